@@ -1,0 +1,1 @@
+"""Kinetic: a decoupled pipeline trainer for deep models on unreliable clusters."""

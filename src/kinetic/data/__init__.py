@@ -1,0 +1,1 @@
+"""The built-in generator, shards and audio preparation."""

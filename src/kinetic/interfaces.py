@@ -1,0 +1,141 @@
+"""The contracts between `protocol`, `learning` and `data`.
+
+The protocol sees tensors only as opaque bytes. A *batch* is a fixed range of consecutive microbatch ids that
+travels through the chain as one message and one matrix product.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from numpy.typing import NDArray
+
+Tensors = dict[str, NDArray[Any]]
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """Examples for the first stage.
+
+    Frames: `features` is float32 (frames, feature_count), and `lengths` is None.
+    Clips: `features` is zero-padded (clips, time, feature_count), and `lengths` is (clips,).
+    `labels` has the leading dimensions of `features`: int32 classes, or float32 regression targets with a trailing
+    dimension. For transcripts it is padded (clips, tokens), token 0 is the CTC blank, and `label_lengths` is set.
+    """
+
+    features: NDArray[Any]
+    labels: NDArray[Any]
+    lengths: NDArray[Any] | None = None
+    label_lengths: NDArray[Any] | None = None
+
+
+class Dataset(Protocol):
+    """Training examples as a pure function of (data set, seed, microbatch id), and the held-out examples."""
+
+    @property
+    def feature_count(self) -> int: ...
+
+    @property
+    def class_count(self) -> int:
+        """The number of classes, of tokens including the blank, or of regression outputs."""
+
+    @property
+    def microbatch_count(self) -> int:
+        """The number of microbatches in the whole job."""
+
+    @property
+    def fingerprint(self) -> str:
+        """A short string that changes when the mapping from ids to examples changes, but not with the job length."""
+
+    def read_microbatches(self, ids: range) -> Batch: ...
+
+    def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
+        """Yield the held-out set, or a fixed sample of about `frame_limit` frames of it."""
+
+
+class Stash(Protocol):
+    """What a forward pass keeps for its late backward pass."""
+
+    @property
+    def nbytes(self) -> int:
+        """Bytes held in addition to the payload, the output and the weights, which the protocol counts itself."""
+
+
+class StageModel(Protocol):
+    """A replica's numerics for one stage.
+
+    It has two accumulators. *Update terms* step the stage's weights. They come from `forward` under the synthetic
+    rule and at the last stage, and otherwise from `backward`. *Feedback terms* train the predictor. They come from
+    `backward` under the synthetic rule, at every stage but the last.
+
+    `forward` and `backward` raise `NonFiniteError` instead of returning or accumulating a NaN or infinity. Both may
+    be repeated for the same ids.
+    """
+
+    def load_weights(self, data: bytes) -> Any:
+        """Return an immutable handle for the result of `StageOptimizer.dump_weights`."""
+
+    def forward(
+        self, weights: Any, ids: range, payload: bytes, *, accumulate: bool, is_backlogged: bool
+    ) -> tuple[bytes, Stash]:
+        """Return the next stage's payload (activations and labels) and the stash.
+
+        The first stage gets an empty `payload` and reads `ids` from the data set. The last stage returns the true
+        gradient of its *input*, and gets no `backward` call. `is_backlogged` asks for the smallest stash.
+        """
+
+    def backward(self, stash: Any, gradient: bytes, *, accumulate: bool) -> bytes:
+        """Return the true gradient of the input (empty at the first stage), through the forward pass's weights."""
+
+    def take_update(self, *, is_remote: bool) -> bytes:
+        """Return the summed update terms and reset them. `is_remote` means that they will cross the network."""
+
+    def take_feedback(self, *, is_remote: bool, step_now: int, forward_step: float) -> bytes:
+        """Return the summed feedback terms and reset them. `forward_step` is the mean over their version tags."""
+
+
+class StageOptimizer(Protocol):
+    """A leader's numerics for one stage: weights, predictor, optimizer moments and drift monitor."""
+
+    def add_update(self, terms: bytes) -> None: ...
+
+    def add_feedback(self, terms: bytes, delay_steps: float) -> None:
+        """Add feedback terms whose forward passes are `delay_steps` old on average, by their version tags."""
+
+    def apply_terms(self, step: int, progress: float) -> None:
+        """Apply all added terms. With feedback terms alone, the predictor changes and the stage's weights do not.
+
+        `step` counts the earlier weight steps, and `progress` is the applied fraction of the job's microbatches.
+        Raises `NonFiniteError` rather than produce a non-finite state.
+        """
+
+    def dump_weights(self) -> bytes:
+        """Return what a replica needs of the stage and predictor weights."""
+
+    def dump_state(self) -> Tensors:
+        """Return the whole state; the arrays are valid until the next call of another method.
+
+        Names start with `model/`, `predictor/` or `optimizer/`. After `model/` comes the name of the parameter or
+        buffer in the unsplit model.
+        """
+
+    def get_metrics(self) -> dict[str, float]:
+        """Return finite moving averages such as `loss` and `agreement`."""
+
+    def get_pause_reason(self) -> str | None:
+        """Return why the drift monitor has paused the stage, if it has."""
+
+
+class Model(Protocol):
+    """A whole chain. `kinetic.learning.models.create_model` builds one from the job's settings."""
+
+    @property
+    def stage_count(self) -> int: ...
+
+    def create_stage(self, stage: int) -> StageModel: ...
+
+    def create_optimizer(self, stage: int, state: Tensors | None) -> StageOptimizer:
+        """Continue from a `dump_state` result, or start from the seeded initial weights."""
+
+    def evaluate(self, parameters: Mapping[str, NDArray[Any]], batches: Iterable[Batch]) -> dict[str, float]:
+        """Return `loss` and, where defined, `accuracy` or `error_rate`. `parameters` has the unsplit model's names."""

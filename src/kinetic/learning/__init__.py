@@ -1,0 +1,1 @@
+"""Stage numerics, predictors, optimizers and the drift monitor. No I/O."""

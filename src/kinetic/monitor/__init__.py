@@ -1,0 +1,1 @@
+"""Status, audit, metrics and the dashboard."""

@@ -1,0 +1,1 @@
+"""Worker processes, transport, version files, stores and the launcher."""

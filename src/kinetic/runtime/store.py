@@ -1,0 +1,26 @@
+"""The coordination store: a small linearizable map with compare-and-swap."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+
+class Record(NamedTuple):
+    value: bytes
+    revision: int  # positive, and larger after every write of the key
+
+
+class Store(Protocol):
+    """Blocking and thread-safe. Every method raises `StoreUnavailableError` when the store does not answer."""
+
+    def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
+        """Return those of `keys` that exist."""
+
+    def list_records(self, prefix: str) -> dict[str, Record]: ...
+
+    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        """Durably write `value` if the key's revision is `expected_revision` (0: absent).
+
+        Return the new revision, or None if the comparison failed.
+        """
+
+    def close(self) -> None: ...
