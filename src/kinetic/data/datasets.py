@@ -1,0 +1,185 @@
+"""Open the data set of a job. Every worker imports this module, so it loads no audio library."""
+
+from collections.abc import Iterator
+from functools import cached_property, lru_cache
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
+from kinetic.data.metadata import METADATA_NAME, read_metadata
+from kinetic.data.settings import CLASS_COUNT_MAX, DataSettings
+from kinetic.data.shards import SPLIT_NAMES, Shard, Split
+from kinetic.data.shuffle import Indices, Permutation, compute_fingerprint
+from kinetic.errors import ConfigError, DataError
+from kinetic.interfaces import Batch, Dataset
+
+DEFAULT_GENERATOR_FRAMES = 4_000_000
+SHUFFLE_VERSION = 1
+
+
+def open_dataset(settings: DataSettings, *, seed: int, total_frames: int | None, epochs: int | None) -> Dataset:
+    """Open the shards at `settings.path`, or the built-in generator if it is None.
+
+    `total_frames` is rounded up to whole microbatches, so that the rows of an id do not depend on the job length.
+    """
+    if total_frames is not None and epochs is not None:
+        raise ConfigError(f"set total_frames ({total_frames}) or epochs ({epochs}), not both")
+    for name, value in (("total_frames", total_frames), ("epochs", epochs)):
+        if value is not None and value < 1:
+            raise ConfigError(f"{name} is {value}; expected at least 1")
+    if settings.path is not None:
+        return ShardDataset(Path(settings.path), settings, seed, total_frames, epochs or 1)
+    if epochs is not None:
+        raise ConfigError("epochs needs data.path: the built-in generator never repeats a frame, so set total_frames")
+    if settings.unit == "clips":
+        raise ConfigError('data.unit = "clips" needs data.path: the built-in generator has no clips')
+    if settings.class_count not in (None, GeneratedDataset.class_count):
+        raise ConfigError(
+            f"data.class_count is {settings.class_count}, but the generator has {GeneratedDataset.class_count} classes"
+        )
+    return GeneratedDataset(settings.microbatch_frames, seed, total_frames or DEFAULT_GENERATOR_FRAMES)
+
+
+def validate_dataset(settings: DataSettings) -> DataSettings:
+    """Check the structure of every shard and the range of every label. Feature values are not read.
+
+    Return `settings` with `class_count` filled in, with which `open_dataset` never scans the labels.
+    """
+    dataset = open_dataset(settings, seed=0, total_frames=None, epochs=None)
+    if not isinstance(dataset, ShardDataset):
+        return settings
+    dataset.validate_labels()
+    return msgspec.structs.replace(settings, class_count=dataset.class_count)
+
+
+class ShardDataset:
+    """Each epoch is a seeded permutation of the examples (frames or clips), cut into microbatches of equal count.
+
+    No microbatch spans two epochs, so the last one of each epoch may be smaller.
+    """
+
+    def __init__(
+        self, directory: Path, settings: DataSettings, seed: int, total_frames: int | None, epochs: int
+    ) -> None:
+        if not directory.is_dir():
+            raise DataError(f"the data set {directory} is not a directory; `kinetic prepare` creates one")
+        self._settings, self._seed = settings, seed
+        self._metadata = read_metadata(directory)
+        self._train, self._validation = (self._open_split(directory / name) for name in SPLIT_NAMES)
+        self._validation.shards[0].require_same_layout(self._train.shards[0])
+        self.feature_count = self._train.feature_count
+        self.task = self._train.task
+        if self.task == "transcription" and settings.unit == "frames":
+            raise ConfigError(f'data.unit is "frames", but {directory} has transcripts, which need "clips"')
+        self._is_clip_unit = settings.unit == "clips" or self.task == "transcription"
+
+        self._epoch_examples = self._count_examples(self._train)
+        self._microbatch_examples = self._convert_frames(self._train, settings.microbatch_frames)
+        self._epoch_microbatches = -(-self._epoch_examples // self._microbatch_examples)
+        remaining_examples = 0
+        if total_frames is not None:
+            total_examples = -(-total_frames * self._epoch_examples // self._train.frame_count)
+            epochs, remaining_examples = divmod(total_examples, self._epoch_examples)
+        self.microbatch_count = epochs * self._epoch_microbatches - (-remaining_examples // self._microbatch_examples)
+        self._get_permutation = lru_cache(4)(lambda epoch: Permutation(self._epoch_examples, "train", seed, epoch))
+
+    def _open_split(self, directory: Path) -> Split:
+        split = Split(directory, self._metadata.context_frames)
+        expected_count = self._metadata.frame_counts.get(directory.name, split.frame_count)
+        if split.frame_count != expected_count:
+            raise DataError(
+                f"{directory} has {split.frame_count} frames, but {METADATA_NAME} records {expected_count}; "
+                "a shard was removed, added or replaced"
+            )
+        return split
+
+    def _count_examples(self, split: Split) -> int:
+        return len(split.clip_offsets) - 1 if self._is_clip_unit else split.frame_count
+
+    def _convert_frames(self, split: Split, frame_count: int) -> int:
+        """Return the number of examples that hold `frame_count` frames on average, and at least 1."""
+        return max(1, round(frame_count * self._count_examples(split) / split.frame_count))
+
+    def _read_examples(self, split: Split, indices: Indices) -> Batch:
+        return split.read_clips(indices) if self._is_clip_unit else split.read_frames(indices)
+
+    @cached_property
+    def class_count(self) -> int:
+        configured_count, names = self._settings.class_count, self._metadata.class_names
+        stored_count = self._train.shards[0].target_count or (len(names) if names else None)
+        if stored_count and configured_count not in (None, stored_count):
+            raise ConfigError(f"data.class_count is {configured_count}, but {self._settings.path} has {stored_count}")
+        if known_count := stored_count or configured_count:
+            return known_count
+        chunks = (labels for shard in self._train.shards for _, labels in shard.iterate_labels())
+        return min(max((int(labels.max(initial=0)) for labels in chunks), default=0) + 1, CLASS_COUNT_MAX)
+
+    @cached_property
+    def fingerprint(self) -> str:
+        return compute_fingerprint(
+            SHUFFLE_VERSION,
+            self._seed,
+            self._is_clip_unit,
+            self._microbatch_examples,
+            self._metadata.context_frames,
+            self._metadata.content_digest,
+            self._train.compute_digest(),
+        )
+
+    def read_microbatches(self, ids: range) -> Batch:
+        parts = []
+        microbatch_id = ids.start
+        while microbatch_id < ids.stop:
+            epoch, first = divmod(microbatch_id, self._epoch_microbatches)
+            count = min(ids.stop - microbatch_id, self._epoch_microbatches - first)
+            stop = min((first + count) * self._microbatch_examples, self._epoch_examples)
+            parts.append(self._get_permutation(epoch).map_range(first * self._microbatch_examples, stop))
+            microbatch_id += count
+        return self._read_examples(self._train, parts[0] if len(parts) == 1 else np.concatenate(parts))
+
+    def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
+        split = self._validation
+        example_count = self._count_examples(split)
+        sample = None
+        if frame_limit is not None and frame_limit < split.frame_count:
+            sample_count = self._convert_frames(split, frame_limit)
+            sample = np.sort(Permutation(example_count, "validation").map_range(0, sample_count))
+            example_count = sample_count
+        batch_examples = self._convert_frames(split, VALIDATION_BATCH_FRAMES)
+        for start in range(0, example_count, batch_examples):
+            indices = np.arange(start, min(start + batch_examples, example_count))
+            yield self._read_examples(split, indices if sample is None else sample[indices])
+
+    def validate_labels(self) -> None:
+        class_count = self.class_count
+        for split in (self._train, self._validation):
+            if self._is_clip_unit or self._metadata.context_frames:
+                _ = split.clip_offsets  # raises if a shard has no clip lengths
+            if self.task != "regression":
+                for shard in split.shards:
+                    _validate_classes(shard, class_count)
+        if self.task == "regression":
+            _reject_float_classes(self._train)
+
+
+def _validate_classes(shard: Shard, class_count: int) -> None:
+    minimum = 1 if shard.task == "transcription" else 0  # token 0 is the CTC blank
+    for start, labels in shard.iterate_labels():
+        if int(labels.min()) < minimum or int(labels.max()) >= class_count:
+            index = int(((labels < minimum) | (labels >= class_count)).argmax())
+            raise DataError(
+                f"{shard.labels_path}: label {labels[index]} at index {start + index} is out of range; "
+                f"expected {minimum} to {class_count - 1} (class_count is {class_count})"
+            )
+
+
+def _reject_float_classes(split: Split) -> None:
+    """Classes that were saved as floats would otherwise train a regression model without any message."""
+    chunks = (labels for shard in split.shards for _, labels in shard.iterate_labels())
+    if all(labels.ndim == 1 and (labels == np.rint(labels)).all() for labels in chunks):
+        raise DataError(
+            f"{split.shards[0].labels_path} has a float dtype but only integer values; save classes with an integer "
+            "dtype, or regression targets with shape (frames, 1)"
+        )

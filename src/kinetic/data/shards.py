@@ -1,0 +1,239 @@
+"""Memory-mapped shards, and the split (`train` or `validation`) that they form together.
+
+Opening a shard reads its array headers and clip lengths and checks their structure. It reads no frames.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from functools import cached_property, lru_cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinetic.data.metadata import Task
+from kinetic.data.shuffle import Indices
+from kinetic.errors import DataError
+from kinetic.interfaces import Batch
+
+SPLIT_NAMES = ("train", "validation")
+ARRAY_NAMES = ("features", "labels", "lengths", "label_lengths")
+MAPPED_ARRAYS_MAX = 256  # for each split; every memory map holds a file descriptor
+SCAN_ROWS = 1 << 20
+DIGEST_SAMPLE_ROWS = 16
+
+
+def get_array_path(split_directory: Path, shard_name: str, array_name: str) -> Path:
+    return split_directory / f"{shard_name}.{array_name}.npy"
+
+
+def map_array(path: Path) -> NDArray[Any]:
+    try:
+        # The base class avoids the per-call overhead of numpy.memmap.
+        return np.asarray(np.lib.format.open_memmap(path, mode="r"))
+    except FileNotFoundError as error:
+        raise DataError(f"{path} is missing") from error
+    except OSError as error:
+        raise DataError(f"{path} cannot be read: {error.strerror}") from error
+    except (ValueError, EOFError) as error:
+        cause = "is empty" if path.stat().st_size == 0 else f"is truncated or is not a numeric .npy file ({error})"
+        raise DataError(f"{path} {cause}") from error
+
+
+def _require_array(is_valid: bool, path: Path, array: NDArray[Any], expected: str) -> None:
+    if not is_valid:
+        raise DataError(f"{path} has dtype {array.dtype} and shape {array.shape}; expected {expected}")
+
+
+def _read_lengths(path: Path, minimum: int, data_path: Path, row_count: int) -> Indices:
+    array = map_array(path)
+    _require_array(array.ndim == 1 and array.dtype.kind in "iu", path, array, "integers of shape (clips,)")
+    lengths = array.astype(np.int64)
+    if lengths.sum() != row_count:
+        raise DataError(f"{path} sums to {lengths.sum()}, but {data_path.name} has {row_count} rows")
+    if lengths.min(initial=minimum) < minimum:
+        raise DataError(f"{path} has length {lengths.min()} at index {lengths.argmin()}; the minimum is {minimum}")
+    return lengths
+
+
+def _compute_offsets(lengths: NDArray[Any]) -> Indices:
+    return np.concatenate([[0], lengths]).cumsum(dtype=np.int64)
+
+
+class Shard:
+    def __init__(self, directory: Path, name: str) -> None:
+        self.features_path, self.labels_path, self.lengths_path, label_lengths_path = (
+            get_array_path(directory, name, array_name) for array_name in ARRAY_NAMES
+        )
+        features, labels = map_array(self.features_path), map_array(self.labels_path)
+        is_valid = features.ndim == 2 and features.dtype.kind == "f"
+        _require_array(is_valid, self.features_path, features, "floats of shape (frames, features)")
+        if features.size == 0:
+            raise DataError(f"{self.features_path} is empty: its shape is {features.shape}")
+        self.frame_count: int = features.shape[0]
+        self.feature_count: int = features.shape[1]
+        self.label_count: int = labels.shape[0] if labels.ndim else 0
+
+        self.task: Task = "regression" if labels.dtype.kind == "f" else "classification"
+        self.lengths: Indices | None = None
+        self.label_lengths: Indices | None = None
+        if label_lengths_path.exists() or self.lengths_path.exists():
+            self.lengths = _read_lengths(self.lengths_path, 1, self.features_path, self.frame_count)
+            if label_lengths_path.exists():
+                self.task = "transcription"
+                self.label_lengths = _read_lengths(label_lengths_path, 0, self.labels_path, self.label_count)
+                if len(self.label_lengths) != len(self.lengths):
+                    raise DataError(
+                        f"{label_lengths_path} has {len(self.label_lengths)} clips, "
+                        f"but {self.lengths_path.name} has {len(self.lengths)}"
+                    )
+        self._validate_labels(labels)
+        self.target_count = labels.size // self.frame_count if self.task == "regression" else 0
+
+    def _validate_labels(self, labels: NDArray[Any]) -> None:
+        if self.task == "regression":
+            is_valid = labels.ndim in (1, 2) and labels.size > 0
+        else:
+            is_valid = labels.ndim == 1 and labels.dtype.kind in "iu"
+        expected = "integer classes of shape (frames,) or float targets of shape (frames, targets)"
+        _require_array(is_valid, self.labels_path, labels, expected)
+        if self.task != "transcription" and self.label_count != self.frame_count:
+            raise DataError(
+                f"{self.labels_path} has {self.label_count} labels, "
+                f"but {self.features_path.name} has {self.frame_count} frames"
+            )
+
+    def require_same_layout(self, reference: "Shard") -> None:
+        for description, value, expected in (
+            ("feature count", self.feature_count, reference.feature_count),
+            ("label type", self.task, reference.task),
+            ("target count", self.target_count, reference.target_count),
+        ):
+            if value != expected:
+                raise DataError(
+                    f"the {description} of shard {self.features_path} is {value}, "
+                    f"but that of {reference.features_path} is {expected}"
+                )
+
+    def iterate_labels(self) -> Iterator[tuple[int, NDArray[Any]]]:
+        """Yield (first index, labels) in chunks. Each has its own memory map, so the resident size stays bounded."""
+        for start in range(0, self.label_count, SCAN_ROWS):
+            yield start, map_array(self.labels_path)[start : start + SCAN_ROWS]
+
+
+class Split:
+    """Frames, labels and clips are numbered consecutively across the shards, in the order of their names."""
+
+    def __init__(self, directory: Path, context_frames: int) -> None:
+        if not directory.is_dir():
+            raise DataError(f"{directory} is not a directory; a data set has train/ and validation/ directories")
+        names = {path.name.rsplit(".", 2)[0] for name in ARRAY_NAMES for path in directory.glob(f"[!.]*.{name}.npy")}
+        if not names:
+            raise DataError(f"{directory} has no shards; expected files such as 0000.features.npy and 0000.labels.npy")
+        self.directory = directory
+        self.shards = [Shard(directory, name) for name in sorted(names)]
+        for shard in self.shards:
+            shard.require_same_layout(self.shards[0])
+        self.task = self.shards[0].task
+        self.frame_count = sum(shard.frame_count for shard in self.shards)
+        self.feature_count = self.shards[0].feature_count * (2 * context_frames + 1)
+        self._context_offsets = np.arange(-context_frames, context_frames + 1)[:, None] if context_frames else None
+        self._features = _ShardedArray([(shard.features_path, shard.frame_count) for shard in self.shards])
+        self._labels = _ShardedArray([(shard.labels_path, shard.label_count) for shard in self.shards])
+
+    @cached_property
+    def clip_offsets(self) -> Indices:
+        """The first frame of each clip, followed by the frame count."""
+        for shard in self.shards:
+            if shard.lengths is None:
+                raise DataError(f'{shard.lengths_path} is missing; data.unit = "clips" and context frames need it')
+        return _compute_offsets(np.concatenate([shard.lengths for shard in self.shards if shard.lengths is not None]))
+
+    @cached_property
+    def _token_offsets(self) -> Indices:
+        lengths = [shard.label_lengths for shard in self.shards if shard.label_lengths is not None]
+        return _compute_offsets(np.concatenate(lengths))
+
+    def compute_digest(self) -> str:
+        """Hash the sizes, the clip lengths and evenly spaced rows, so that the cost is independent of the frame count."""
+        digest = hashlib.sha256()
+        for shard in self.shards:
+            for array in map(map_array, (shard.features_path, shard.labels_path)):
+                digest.update(repr(array.shape).encode())
+                digest.update(array[:: max(1, len(array) // DIGEST_SAMPLE_ROWS)].tobytes())
+            if shard.lengths is not None:
+                digest.update(shard.lengths.tobytes())
+        return digest.hexdigest()
+
+    def read_frames(self, frames: Indices) -> Batch:
+        return Batch(self._read_features(frames), self._read_labels(frames))
+
+    def read_clips(self, clips: Indices) -> Batch:
+        frames, frame_mask = _expand_clips(self.clip_offsets, clips)
+        features, lengths = _pad_rows(self._read_features(frames), frame_mask)
+        if self.task != "transcription":
+            return Batch(features, _pad_rows(self._read_labels(frames), frame_mask)[0], lengths)
+        tokens, token_mask = _expand_clips(self._token_offsets, clips)
+        labels, label_lengths = _pad_rows(self._read_labels(tokens), token_mask)
+        return Batch(features, labels, lengths, label_lengths)
+
+    def _read_features(self, frames: Indices) -> NDArray[Any]:
+        rows = frames
+        if self._context_offsets is not None:
+            # A neighbour outside the clip is replaced by the clip's first or last frame.
+            next_clips = self.clip_offsets.searchsorted(frames, "right")
+            neighbours = frames + self._context_offsets
+            np.maximum(neighbours, self.clip_offsets[next_clips - 1], out=neighbours)
+            np.minimum(neighbours, self.clip_offsets[next_clips] - 1, out=neighbours)
+            rows = neighbours.T.ravel()
+        return self._features.read_rows(rows, np.float32).reshape(len(frames), self.feature_count)
+
+    def _read_labels(self, rows: Indices) -> NDArray[Any]:
+        if self.task == "regression":
+            return self._labels.read_rows(rows, np.float32).reshape(len(rows), -1)
+        return self._labels.read_rows(rows, np.int32)
+
+
+class _ShardedArray:
+    """The concatenation of one array of every shard."""
+
+    def __init__(self, files: list[tuple[Path, int]]) -> None:
+        self._offsets = _compute_offsets(np.array([row_count for _, row_count in files]))
+        self._map_shard = lru_cache(MAPPED_ARRAYS_MAX // 2)(lambda index: map_array(files[index][0]))
+
+    def read_rows(self, rows: Indices, dtype: type[np.generic]) -> NDArray[Any]:
+        if len(self._offsets) == 2 or len(rows) == 0:
+            return _take_rows(self._map_shard(0), rows).astype(dtype, copy=False)
+        order = rows.argsort()
+        sorted_rows = rows[order]
+        bounds = sorted_rows.searchsorted(self._offsets)
+        row_counts = bounds[1:] - bounds[:-1]
+        sorted_rows -= self._offsets[:-1].repeat(row_counts)
+        limits = bounds.tolist()
+        parts = [
+            _take_rows(self._map_shard(index), sorted_rows[limits[index] : limits[index + 1]])
+            for index in row_counts.nonzero()[0].tolist()
+        ]
+        result = np.empty((len(rows), *parts[0].shape[1:]), dtype)
+        result[order] = np.concatenate(parts)
+        return result
+
+
+def _take_rows(array: NDArray[Any], rows: Indices) -> NDArray[Any]:
+    # `take` is faster than indexing, but it copies the whole of a Fortran-ordered array first.
+    return array.take(rows, axis=0) if array.flags.c_contiguous else np.ascontiguousarray(array[rows])
+
+
+def _expand_clips(offsets: Indices, clips: Indices) -> tuple[Indices, NDArray[np.bool_]]:
+    """Return the rows of `clips` in order, and their mask in a padded (clips, longest) array."""
+    starts, stops = offsets[clips, None], offsets[clips + 1, None]
+    rows = starts + np.arange((stops - starts).max())
+    mask = rows < stops
+    return rows[mask], mask
+
+
+def _pad_rows(rows: NDArray[Any], mask: NDArray[np.bool_]) -> tuple[NDArray[Any], NDArray[np.int32]]:
+    padded = np.zeros(mask.shape + rows.shape[1:], rows.dtype)
+    padded[mask] = rows
+    return padded, mask.sum(axis=1, dtype=np.int32)
