@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 PositiveInt = Annotated[int, Meta(gt=0)]
+Fraction = Annotated[float, Meta(ge=0, lt=1)]
 Rule = Literal["synthetic", "backprop", "delayed"]
 
 
@@ -24,7 +25,17 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: Annotated[float, Meta(gt=0, le=10)] = 2e-3
     seed: Annotated[int, Meta(ge=0, lt=2**32)] = 0
     rule: Rule = "synthetic"
+    betas: tuple[Fraction, Fraction] = (0.9, 0.99)  # decay rates of AdamW's first and second moments
+    weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.1  # decoupled; parameters of one dimension are exempt
+    warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
+    decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.5  # final fraction of the job with linear decay to zero
+    clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
+    # Type of activations, gradients, replicas' weights and remote terms. The leader's state is always float32.
+    wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     kind: Literal["head", "regression"] = "head"
+    learning_rate_ratio: Annotated[float, Meta(gt=0, le=100)] = 4.0  # predictor's learning rate over the stage's
+    match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.1  # norm of the matching gradient over the label gradient's
+    bias_weight: Annotated[float, Meta(ge=0, le=1)] = 0.9  # weight of the bias in the stage's update

@@ -1,0 +1,46 @@
+"""Named parameters in one flat float32 buffer, so that a step costs a few array operations at any depth."""
+
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinetic.errors import DataError
+
+Array = NDArray[Any]
+
+
+class Layout:
+    """The shape and position of each named parameter in a flat buffer."""
+
+    def __init__(self, shapes: Mapping[str, tuple[int, ...]]) -> None:
+        self.shapes = dict(shapes)
+        self.slices: dict[str, slice] = {}
+        self.size = 0
+        for name, shape in self.shapes.items():
+            self.slices[name] = slice(self.size, self.size + math.prod(shape))
+            self.size += math.prod(shape)
+
+    def split_buffer(self, buffer: Array, prefix: str = "") -> dict[str, Array]:
+        """Return a view of `buffer` for each parameter, in layout order, keyed by `prefix` + name."""
+        return {prefix + name: buffer[self.slices[name]].reshape(shape) for name, shape in self.shapes.items()}
+
+    def join_tensors(self, tensors: Mapping[str, Array], prefix: str = "") -> Array:
+        """Return a new flat buffer with the entries `prefix` + name of `tensors`. Other entries are ignored."""
+        buffer = np.empty(self.size, np.float32)
+        for name, view in self.split_buffer(buffer, prefix).items():
+            if name not in tensors:
+                raise DataError(f"The saved weights have no tensor {name!r}; they belong to a different model.")
+            if tensors[name].shape != view.shape:
+                raise DataError(f"The saved tensor {name!r} has shape {tensors[name].shape}; expected {view.shape}.")
+            view[...] = tensors[name]
+            if not np.isfinite(view).all():
+                raise DataError(f"The saved tensor {name!r} contains NaN or infinity.")
+        return buffer
+
+
+def draw_matrix(generator: np.random.Generator, shape: tuple[int, ...], gain: float) -> Array:
+    """Return a normal (outputs, inputs) matrix that multiplies the scale of its input by `gain`."""
+    return generator.standard_normal(shape, np.float32) * np.float32(gain / math.sqrt(shape[-1]))

@@ -1,0 +1,105 @@
+"""Builds a job's model: the built-in dense chain, or the PyTorch stages of `model.factory`."""
+
+import importlib
+import math
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from safetensors import SafetensorError, safe_open
+
+from kinetic.errors import ConfigError, DataError
+from kinetic.interfaces import Batch, Dataset, Model, Tensors
+from kinetic.learning.dense import DenseStage, create_layout
+from kinetic.learning.kernels import Branch, normalize_columns
+from kinetic.learning.layout import Array, Layout, draw_matrix
+from kinetic.learning.losses import compute_loss
+from kinetic.learning.optimizer import FlatOptimizer
+from kinetic.learning.predictors import Predictor, create_predictor
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.learning.terms import TermAccumulator
+
+
+def create_model(
+    model: ModelSettings, training: TrainingSettings, predictor: PredictorSettings, dataset: Dataset
+) -> Model:
+    if model.factory is None:
+        return DenseModel(model, training, predictor, dataset)
+    # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
+    adapter = importlib.import_module("kinetic.learning.pytorch.model")
+    result: Model = adapter.create_pytorch_model(model, training, predictor, dataset)
+    return result
+
+
+class DenseModel:
+    """The built-in chain of `model.stages` residual blocks."""
+
+    def __init__(
+        self, model: ModelSettings, training: TrainingSettings, predictor: PredictorSettings, dataset: Dataset
+    ) -> None:
+        if model.stages is None:
+            raise ConfigError("model.stages must be set for the built-in dense model.")
+        self.stage_count = model.stages
+        self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
+
+    def create_stage(self, stage: int) -> DenseStage:
+        layout, predictor = self._create_layout(stage), self._create_predictor(stage)
+        terms = TermAccumulator(layout, predictor, self._training, self._predictor)
+        dataset = self._dataset if stage == 0 else None
+        has_predictor = predictor is not None
+        return DenseStage(layout, terms, dataset, has_predictor=has_predictor, wire_dtype=self._training.wire_dtype)
+
+    def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
+        layout, predictor = self._create_layout(stage), self._create_predictor(stage)
+        weights = self._create_weights(stage, layout) if state is None else None
+        return FlatOptimizer(
+            layout, predictor, self._training, self._predictor, stage=stage, initial_weights=weights, state=state
+        )
+
+    def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
+        weights: dict[str, Array] = {}
+        for layout in map(self._create_layout, range(self.stage_count)):
+            weights |= layout.split_buffer(layout.join_tensors(parameters))
+        row_count, totals = 0, {"loss": 0.0}
+        for batch in batches:
+            x_WR = weights["input"] @ batch.features.T
+            for stage in range(self.stage_count):
+                x_WR = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR).compute_output(x_WR)
+            logits = (weights["output"] @ normalize_columns(x_WR)[0]).T
+            if batch.labels.dtype.kind != "f":
+                totals["accuracy"] = totals.get("accuracy", 0) + int((logits.argmax(axis=1) == batch.labels).sum())
+            totals["loss"] += compute_loss(logits, batch.labels)[0]
+            row_count += len(batch.labels)
+        if not row_count:
+            raise DataError("The held-out set has no frames.")
+        return {name: total / row_count for name, total in totals.items()}
+
+    def _create_layout(self, stage: int) -> Layout:
+        dataset = self._dataset
+        return create_layout(stage, self.stage_count, self._model.width, dataset.feature_count, dataset.class_count)
+
+    def _create_predictor(self, stage: int) -> Predictor | None:
+        if self._training.rule != "synthetic" or stage == self.stage_count - 1:
+            return None
+        return create_predictor(self._predictor, self._model.width, self._dataset.class_count)
+
+    def _create_weights(self, stage: int, layout: Layout) -> Array:
+        if self._model.initial_weights is not None:
+            return layout.join_tensors(_read_tensors(self._model.initial_weights, layout, self.stage_count))
+        generator = np.random.default_rng((self._training.seed, stage, 0))
+        gains = {"up": 1.4, "down": 0.5 / math.sqrt(self.stage_count), "input": 1.0, "output": 0.1}
+        tensors = {
+            name: draw_matrix(generator, shape, gains[name.rpartition(".")[2]]) for name, shape in layout.shapes.items()
+        }
+        tensors[f"blocks.{stage}.up"][:, -1] = 0
+        return layout.join_tensors(tensors)
+
+
+def _read_tensors(path: str, layout: Layout, stage_count: int) -> Tensors:
+    try:
+        with safe_open(path, framework="numpy") as file:
+            names = set(file.keys())
+            if f"blocks.{stage_count}.up" in names:
+                raise DataError(f"model.initial_weights {path!r} has more blocks than model.stages = {stage_count}.")
+            return {name: file.get_tensor(name) for name in layout.shapes if name in names}
+    except (OSError, SafetensorError) as error:
+        raise DataError(f"Cannot read model.initial_weights {path!r}: {error}") from error
