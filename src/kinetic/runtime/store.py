@@ -13,7 +13,7 @@ class Store(Protocol):
     """Blocking and thread-safe. Every method raises `StoreUnavailableError` when the store does not answer."""
 
     def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
-        """Return those of `keys` that exist."""
+        """Return those of `keys` that exist. Each record is read linearizably; together they are not a snapshot."""
 
     def list_records(self, prefix: str) -> dict[str, Record]: ...
 
@@ -22,5 +22,8 @@ class Store(Protocol):
 
         Return the new revision, or None if the comparison failed.
         """
+
+    def compact_history(self) -> None:
+        """Discard old revisions. One process of the job calls this every 30 seconds; concurrent calls are harmless."""
 
     def close(self) -> None: ...

@@ -1,0 +1,209 @@
+"""The store of a multi-machine run: etcd 3.4 or later, through its JSON gateway."""
+
+import random
+import ssl
+from base64 import b64decode, b64encode
+from collections.abc import Sequence
+from typing import Any
+from urllib.parse import quote
+
+import msgspec
+import urllib3
+
+from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.runtime.addresses import format_address, parse_store_url
+from kinetic.runtime.store import Record
+
+# Two minutes of history at 250 writes a second. A count needs no state, so any process can take over compaction.
+RETAINED_REVISION_COUNT = 30_000
+_TRANSACTION_OPERATIONS_MAX = 128  # etcd's default --max-txn-ops
+_POOLED_CONNECTIONS_MAX = 4
+
+# etcd's error texts. Each of these means that the request had no effect.
+_EXPIRED_TOKEN_ERRORS = ("invalid auth token", "revision of auth store is old")
+_CREDENTIAL_ERRORS = (
+    "authentication failed",
+    "authentication is not enabled",
+    "user name is empty",
+    "permission denied",
+    "CommonName of client",
+)
+_ALREADY_COMPACTED_ERROR = "required revision has been compacted"
+
+_Json = dict[str, Any]
+
+
+class _RequestError(Exception):
+    """A request to one member failed. `is_ambiguous` is true if the request may have had an effect."""
+
+    def __init__(self, message: str, *, is_ambiguous: bool) -> None:
+        super().__init__(message)
+        self.is_ambiguous = is_ambiguous
+
+
+class EtcdStore:
+    """Keys are stored as `/kinetic/v1/<quoted job name>/<key>`. `timeout_seconds` applies to each member tried.
+
+    Methods raise `ConfigError` if etcd rejects the user name, the password or the user's permissions.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        *,
+        ca_file: str | None = None,
+        certificate_file: str | None = None,
+        key_file: str | None = None,
+        username: str | None = None,
+        password: str | None = None,
+        timeout_seconds: float = 1.0,
+    ) -> None:
+        store_url = parse_store_url(url)
+        if (username is None) != (password is None):
+            raise ConfigError("The etcd username and password must be set together.")
+        if not store_url.uses_tls and (ca_file or certificate_file or key_file):
+            raise ConfigError(f"TLS files are set for the store, but its URL {url!r} does not start with etcds://.")
+        self._url = url
+        # Quoting removes "/" from the job name, so no job's prefix is a prefix of another's.
+        self._key_prefix = f"/kinetic/v1/{quote(store_url.job_name, safe='')}/".encode()
+        self._login = None if username is None else {"name": username, "password": password}
+        self._token: str | None = None
+        scheme = "https" if store_url.uses_tls else "http"
+        self._endpoints = [f"{scheme}://{format_address(host, port)}" for host, port in store_url.endpoints]
+        # Each client has its own order, which spreads clients over members both initially and after a failure.
+        random.SystemRandom().shuffle(self._endpoints)
+        self._endpoint_index = 0
+        self._pool = urllib3.PoolManager(
+            num_pools=len(self._endpoints),
+            maxsize=_POOLED_CONNECTIONS_MAX,
+            retries=False,
+            timeout=urllib3.Timeout(total=timeout_seconds),
+            ssl_context=_create_tls_context(ca_file, certificate_file, key_file) if store_url.uses_tls else None,
+        )
+
+    def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
+        records: dict[str, Record] = {}
+        for start in range(0, len(keys), _TRANSACTION_OPERATIONS_MAX):
+            chunk = keys[start : start + _TRANSACTION_OPERATIONS_MAX]
+            request = {"success": [{"request_range": {"key": self._encode_key(key)}} for key in chunk]}
+            for response in self._call_cluster("kv/txn", request, is_idempotent=True)["responses"]:
+                records |= self._decode_records(response["response_range"])
+        return records
+
+    def list_records(self, prefix: str) -> dict[str, Record]:
+        start = self._key_prefix + prefix.encode()
+        # The byte 0xFF does not occur in UTF-8, so it sorts after every key that has the prefix.
+        request = {"key": b64encode(start).decode(), "range_end": b64encode(start + b"\xff").decode()}
+        return self._decode_records(self._call_cluster("kv/range", request, is_idempotent=True))
+
+    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        encoded_key = self._encode_key(key)
+        # The gateway ignores unknown field names, so a misspelling here would make the write unconditional.
+        request = {
+            "compare": [{"key": encoded_key, "target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}],
+            "success": [{"request_put": {"key": encoded_key, "value": b64encode(value).decode()}}],
+        }
+        response = self._call_cluster("kv/txn", request, is_idempotent=False)
+        return int(response["header"]["revision"]) if response.get("succeeded") else None
+
+    def compact_history(self) -> None:
+        """Compact the whole etcd key space, keeping the newest `RETAINED_REVISION_COUNT` revisions."""
+        response = self._call_cluster("kv/range", {"key": self._encode_key("")}, is_idempotent=True)
+        revision = int(response["header"]["revision"]) - RETAINED_REVISION_COUNT
+        if revision > 0:
+            try:
+                self._call_cluster("kv/compaction", {"revision": revision}, is_idempotent=True)
+            except ConfigError as error:
+                # A user who may not compact can still train, so this must not look like invalid credentials.
+                raise StoreUnavailableError(f"Compaction failed. {error}") from error
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def _encode_key(self, key: str) -> str:
+        return b64encode(self._key_prefix + key.encode()).decode()
+
+    def _decode_records(self, range_response: _Json) -> dict[str, Record]:
+        return {
+            b64decode(item["key"]).removeprefix(self._key_prefix).decode(): Record(
+                b64decode(item.get("value", "")), int(item["mod_revision"])
+            )
+            for item in range_response.get("kvs", ())
+        }
+
+    def _call_cluster(self, path: str, request: _Json, *, is_idempotent: bool) -> _Json:
+        """Try each member at most once, starting with the one that answered last."""
+        failures = []
+        first_index = self._endpoint_index
+        for offset in range(len(self._endpoints)):
+            index = (first_index + offset) % len(self._endpoints)
+            try:
+                response = self._call_member(self._endpoints[index], path, request)
+            except _RequestError as error:
+                failures.append(f"{self._endpoints[index]}: {error}")
+                self._endpoint_index = (index + 1) % len(self._endpoints)
+                # Repeating a swap that was applied would report a failed comparison.
+                if error.is_ambiguous and not is_idempotent:
+                    break
+            else:
+                self._endpoint_index = index
+                return response
+        raise StoreUnavailableError(f"The store {self._url} is unavailable ({'; '.join(failures)}).")
+
+    def _call_member(self, endpoint: str, path: str, request: _Json) -> _Json:
+        if self._login is None:
+            return self._post_request(endpoint, path, request, None)
+        if (token := self._token) is not None:
+            try:
+                return self._post_request(endpoint, path, request, token)
+            except _RequestError as error:
+                if not any(text in str(error) for text in _EXPIRED_TOKEN_ERRORS):
+                    raise
+        try:
+            self._token = token = self._post_request(endpoint, "auth/authenticate", self._login, None)["token"]
+        except _RequestError as error:
+            raise _RequestError(str(error), is_ambiguous=False) from error
+        return self._post_request(endpoint, path, request, token)
+
+    def _post_request(self, endpoint: str, path: str, request: _Json, token: str | None) -> _Json:
+        # With "hasleader", a member that has no leader refuses at once instead of waiting for the timeout.
+        headers = {"Content-Type": "application/json", "Grpc-Metadata-Hasleader": "true"}
+        if token is not None:
+            headers["Authorization"] = token
+        try:
+            response = self._pool.urlopen(
+                "POST", f"{endpoint}/v3/{path}", body=msgspec.json.encode(request), headers=headers, redirect=False
+            )
+        except urllib3.exceptions.HTTPError as error:
+            # ConnectTimeoutError includes refused connections and failed name resolution.
+            is_unsent = isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+            raise _RequestError(str(error), is_ambiguous=not is_unsent) from error
+        try:
+            body = msgspec.json.decode(response.data, type=_Json)
+        except ValueError:
+            body = {}
+        if response.status == 200 and "header" in body:
+            return body
+        message = str(body.get("message") or f"HTTP {response.status} {response.data[:200]!r}")
+        if _ALREADY_COMPACTED_ERROR in message and path == "kv/compaction":
+            return {}
+        if any(text in message for text in _CREDENTIAL_ERRORS):
+            raise ConfigError(f"The store {self._url} rejected the credentials: {message}.")
+        raise _RequestError(message, is_ambiguous=True)
+
+
+def _create_tls_context(ca_file: str | None, certificate_file: str | None, key_file: str | None) -> ssl.SSLContext:
+    if key_file and not certificate_file:
+        raise ConfigError(f"The store's key_file {key_file!r} is set without a certificate_file.")
+    try:
+        context = ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise ConfigError(f"Cannot load the store's ca_file {ca_file!r}: {error}") from error
+    if certificate_file:
+        try:
+            context.load_cert_chain(certificate_file, key_file, password="")  # An encrypted key must not prompt.
+        except OSError as error:
+            raise ConfigError(
+                f"Cannot load the store's certificate_file {certificate_file!r} and key_file {key_file!r}: {error}"
+            ) from error
+    return context
