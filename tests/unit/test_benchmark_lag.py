@@ -1,0 +1,88 @@
+import math
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from benchmarks.fluid import compute_fluid_bound
+from benchmarks.lag import SCHEDULE_NAMES, LagInterval, build_schedule, generate_signals, inject_lag
+
+
+@pytest.fixture
+def idle_process():
+    with subprocess.Popen([sys.executable, "-c", "import time; time.sleep(600)"]) as process:
+        yield process
+        process.kill()
+
+
+def wait_until(predicate, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize("name", SCHEDULE_NAMES)
+def test_longer_schedule_extends_shorter_schedule(name):
+    shorter, longer = build_schedule(name, 6, 2, 20, seed=3), build_schedule(name, 6, 2, 60, seed=3)
+    assert longer[: len(shorter)] == shorter
+    assert bool(shorter) == (name != "none")
+
+
+def test_moving_lag_changes_stage_every_two_seconds():
+    schedule = build_schedule("moving", 3, 2, 100, seed=0)
+    assert [interval.start_s for interval in schedule] == list(range(0, 100, 2))
+    assert all(schedule[index].slots != schedule[index + 1].slots for index in range(49))
+    assert schedule != build_schedule("moving", 3, 2, 100, seed=1)
+
+
+@pytest.mark.parametrize(("name", "message"), [("typo", "unknown lag schedule"), ("slow_leader", "replica_count")])
+def test_invalid_schedule_is_refused(name, message):
+    with pytest.raises(ValueError, match=message):
+        build_schedule(name, 4, 1, 10, seed=0)
+
+
+def test_duty_cycle_stops_process_for_three_quarters_of_interval():
+    signals = list(generate_signals(LagInterval(1.0, 3.0, ((0, 0),), 4.0), period_s=0.01))
+    assert [number for _, number, _ in signals] == [signal.SIGSTOP, signal.SIGCONT] * 200
+    stopped_s = sum(resume[0] - stop[0] for stop, resume in zip(signals[::2], signals[1::2], strict=True))
+    assert stopped_s == pytest.approx(1.5)
+
+
+def test_terminated_injector_resumes_process(idle_process):
+    arguments = f"slow_stage 0:0:{idle_process.pid} --stages 1 --duration-s 600 --period-s 500".split()
+    target = psutil.Process(idle_process.pid)
+    with subprocess.Popen([sys.executable, "-m", "benchmarks.lag", *arguments, f"--start-time={time.time()}"]) as child:
+        try:
+            wait_until(lambda: target.status() == psutil.STATUS_STOPPED)
+        finally:
+            child.terminate()
+    wait_until(lambda: target.status() != psutil.STATUS_STOPPED)
+
+
+def test_restart_kills_only_scheduled_slot(idle_process):
+    schedule = [LagInterval(0.0, 0.0, ((1, 0),), math.inf)]
+    inject_lag(schedule, {(0, 0): idle_process.pid}, time.time(), 1.0)
+    assert idle_process.poll() is None
+    inject_lag(schedule, {(1, 0): idle_process.pid}, time.time(), 1.0)
+    assert idle_process.wait(60) == -signal.SIGKILL
+
+
+@pytest.mark.parametrize(
+    ("name", "window_microbatches", "expected_rate"),
+    [("none", 0, 100), ("slow_stage", 1e9, 25), ("moving", 0, 25), ("slow_follower", 1e9, 55), ("restart", 0, 100)],
+)
+def test_fluid_bound_matches_closed_form(name, window_microbatches, expected_rate):
+    schedule = build_schedule(name, 4, 2, 20, seed=0)
+    assert compute_fluid_bound(schedule, [100] * 4, 2, window_microbatches, 20) == pytest.approx(expected_rate)
+
+
+@pytest.mark.parametrize(
+    ("stages", "window", "expected_count"), [((1, 0), 1e9, 125), ((1, 0), 30, 80), ((0, 1), 1e9, 50)]
+)
+def test_backlog_absorbs_only_lag_that_moves_upstream(stages, window, expected_count):
+    schedule = [LagInterval(index, index + 1, ((stage, 0),), 4.0) for index, stage in enumerate(stages)]
+    assert compute_fluid_bound(schedule, [100, 100], 1, window, 2) * 2 == pytest.approx(expected_count)
