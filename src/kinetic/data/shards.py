@@ -156,7 +156,7 @@ class Split:
         return _compute_offsets(np.concatenate(lengths))
 
     def compute_digest(self) -> str:
-        """Hash the sizes, the clip lengths and evenly spaced rows, so that the cost is independent of the frame count."""
+        """Hash the sizes, the clip lengths and evenly spaced rows; hashing every frame would delay each worker."""
         digest = hashlib.sha256()
         for shard in self.shards:
             for array in map(map_array, (shard.features_path, shard.labels_path)):

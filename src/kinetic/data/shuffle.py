@@ -12,7 +12,7 @@ Indices = NDArray[np.int64]
 def generate_integers(count: int, *key: int | str) -> Indices:
     """Return `count` uniform 63-bit integers determined by `key`. `numpy.random.Generator` has no stable streams."""
     digest = hashlib.shake_128(repr(key).encode()).digest(8 * count)
-    return (np.frombuffer(digest, "<u8") >> 1).astype(np.int64)
+    return np.asarray(np.frombuffer(digest, "<u8") >> 1, np.int64)
 
 
 def compute_fingerprint(*values: Any) -> str:

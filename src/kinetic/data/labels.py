@@ -1,0 +1,120 @@
+"""Convert the label text of a manifest to the label arrays of a shard."""
+
+import re
+from collections.abc import Sequence
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinetic.data.audio import create_clip_error
+from kinetic.data.clips import Clip, LabelType
+from kinetic.data.settings import CLASS_COUNT_MAX
+from kinetic.errors import DataError
+
+TokenUnit = Literal["characters", "words"]
+BLANK_NAME = "<blank>"
+# Toolkits pad the ends of a clip differently, so their frame counts differ by up to this number.
+FRAME_COUNT_TOLERANCE = 3
+
+_INTEGER = re.compile(r"([+-]?[0-9]{1,18})(\.0*)?")
+_FRACTION = re.compile(r"[+-]?[0-9]*[.,][0-9]+([eE][+-]?[0-9]+)?")
+
+
+class LabelEncoder:
+    """`class_names` is the sorted vocabulary of all `clips`, or None for regression."""
+
+    def __init__(self, clips: Sequence[Clip], label_type: LabelType, token_unit: TokenUnit) -> None:
+        self.label_type = label_type
+        self._is_character_unit = label_type == "transcript" and token_unit == "characters"
+        self.class_names: list[str] | None = None
+        self._class_indices: dict[str, int] = {}
+        self._target_count = len(clips[0].label.split())
+        if label_type == "regression":
+            for clip in clips:
+                self.encode_label(clip)
+            return
+        sources: dict[str, str] = {}
+        for clip in reversed(clips):
+            sources.update(dict.fromkeys(self._split_label(clip), clip.source))
+        names = {text: text if label_type == "transcript" else _normalize_class(text) for text in sources}
+        if label_type == "transcript":
+            self.class_names = [BLANK_NAME, *sorted(names)]
+        else:
+            self.class_names = self._sort_classes({names[text]: source for text, source in sources.items()})
+        if len(self.class_names) > CLASS_COUNT_MAX:
+            raise DataError(f"the labels have {len(self.class_names)} distinct values; the limit is {CLASS_COUNT_MAX}")
+        indices = {name: index for index, name in enumerate(self.class_names)}
+        self._class_indices = {text: indices[name] for text, name in names.items()}
+
+    def _split_label(self, clip: Clip) -> Sequence[str]:
+        if self.label_type == "class":
+            return [clip.label]
+        if self.label_type == "frames":  # also accepts a list that pandas or Kaldi printed: [1, 2] or [ 1 2 ]
+            is_list = clip.label.startswith("[") and clip.label.endswith("]") and "]" not in clip.label[:-1]
+            return (clip.label[1:-1] if is_list else clip.label).replace(",", " ").split()
+        return clip.label if self._is_character_unit else clip.label.split()
+
+    def _sort_classes(self, sources: dict[str, str]) -> list[str]:
+        if not all(map(_INTEGER.fullmatch, sources)):
+            _reject_ambiguous_classes(sources, self.label_type)
+            return sorted(sources)
+        if self.label_type == "class":
+            return sorted(sources, key=int)
+        # Integer frame labels are indices from an aligner, which a decoder expects unchanged.
+        for name, source in sources.items():
+            if not 0 <= int(name) < CLASS_COUNT_MAX:
+                raise DataError(f"{source}: frame label {name} is out of range; expected 0 to {CLASS_COUNT_MAX - 1}")
+        return [str(index) for index in range(max(map(int, sources), default=0) + 1)]
+
+    def encode_label(self, clip: Clip) -> NDArray[Any]:
+        """Return the clip's tokens, frame classes, single class or (1, targets) regression targets."""
+        if self.label_type != "regression":
+            return np.array([self._class_indices[text] for text in self._split_label(clip)], np.int32)
+        try:
+            targets = np.array([[float(text) for text in clip.label.split()]], np.float32)
+        except ValueError:
+            targets = np.empty((1, 0), np.float32)
+        if targets.size != self._target_count or not np.isfinite(targets).all():
+            raise DataError(f"{clip.source}: the label is {clip.label!r}; expected {self._target_count} finite numbers")
+        return targets
+
+    def count_required_frames(self, label: NDArray[Any]) -> int:
+        """CTC needs a frame for each token, and a blank frame between two equal tokens."""
+        return len(label) + int((label[1:] == label[:-1]).sum()) if self.label_type == "transcript" else 1
+
+    def validate_frame_count(self, clip: Clip, label: NDArray[Any], frame_count: int) -> None:
+        if self.label_type == "frames" and (not len(label) or abs(len(label) - frame_count) > FRAME_COUNT_TOLERANCE):
+            raise create_clip_error(clip, f"has {frame_count} frames of 10 ms, but {len(label)} frame labels")
+        if frame_count < (required_count := self.count_required_frames(label)):
+            raise create_clip_error(
+                clip, f"has {frame_count} frames, but CTC needs {required_count} for its transcript"
+            )
+
+    def align_label(self, label: NDArray[Any], frame_count: int) -> NDArray[Any]:
+        """Return the rows to store: the tokens of a transcript, or else the nearest label for each frame."""
+        if self.label_type == "transcript":
+            return label
+        return label[(2 * np.arange(frame_count) + 1) * len(label) // (2 * frame_count)]
+
+
+def _normalize_class(text: str) -> str:
+    """Spreadsheets and data frames rewrite the integer 3 as 3.0, or 03 as 3."""
+    return str(int(match[1])) if (match := _INTEGER.fullmatch(text)) else text
+
+
+def _reject_ambiguous_classes(sources: dict[str, str], label_type: LabelType) -> None:
+    fractions = [name for name in sources if _FRACTION.fullmatch(name)]
+    if fractions and all(_FRACTION.fullmatch(name) or _INTEGER.fullmatch(name) for name in sources):
+        raise DataError(
+            f"{sources[fractions[0]]}: the label {fractions[0]!r} is not an integer or a name; "
+            "for numeric targets set --label-type regression"
+        )
+    if label_type == "class":  # phone sets such as SAMPA distinguish case
+        spellings: dict[str, str] = {}
+        for name, source in sources.items():
+            if (other := spellings.setdefault(name.casefold(), name)) != name:
+                raise DataError(
+                    f"{source}: the label {name!r} differs only in case from {other!r} at {sources[other]}; "
+                    "use one spelling for one class, or different names for two"
+                )
