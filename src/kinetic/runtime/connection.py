@@ -5,6 +5,8 @@ import logging
 from contextlib import suppress
 from typing import Protocol, cast
 
+import msgspec
+
 from kinetic.runtime import sockets
 from kinetic.runtime.addresses import format_address, is_loopback_host
 from kinetic.runtime.framing import FrameReader, PeerError, append_frame
@@ -64,7 +66,7 @@ class Connection(asyncio.BufferedProtocol):
         if not self.is_dialer:
             self._write_handshake_frame(self._handshake.nonce)
 
-    def get_buffer(self, sizehint: int) -> memoryview:
+    def get_buffer(self, sizehint: int = -1) -> memoryview:
         return self._reader.get_buffer()
 
     def buffer_updated(self, nbytes: int) -> None:
@@ -109,7 +111,7 @@ class Connection(asyncio.BufferedProtocol):
     def _continue_handshake(self, payload: memoryview) -> None:
         try:
             reply = self._handshake.process_payload(payload)
-        except (ValueError, RecursionError) as error:
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise PeerError(f"malformed handshake: {error}") from error
         if reply is not None:
             self._write_handshake_frame(reply)

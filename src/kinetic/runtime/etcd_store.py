@@ -180,7 +180,7 @@ class EtcdStore:
             raise _RequestError(str(error), is_ambiguous=not is_unsent) from error
         try:
             body = msgspec.json.decode(response.data, type=_Json)
-        except ValueError:
+        except (msgspec.DecodeError, UnicodeDecodeError):
             body = {}
         if response.status == 200 and "header" in body:
             return body

@@ -46,7 +46,7 @@ class Handshake:
         self.peer_identity: Identity | None = None  # set when the handshake is complete
 
     def process_payload(self, payload: memoryview) -> tuple[bytes, bytes] | None:
-        """Consume one frame and return the reply, if any. Raise PeerError or ValueError if the frame is invalid."""
+        """Consume one frame and return the reply, if any. Raise PeerError or a decoding error if it is invalid."""
         if self._is_dialer and self._peer_nonce is None:
             self._peer_nonce = msgspec.msgpack.decode(payload, type=bytes)
             return self._sign_hello()
