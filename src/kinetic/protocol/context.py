@@ -1,0 +1,61 @@
+"""The state machines' only contact with the outside: the current time, and lists of requested actions."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+from kinetic.protocol.messages import Message
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import Member, ProcessLoad
+
+Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
+
+
+@dataclass(frozen=True, slots=True)
+class ReadRecords:
+    """The driver calls `on_result` exactly once, with None if the store did not answer."""
+
+    keys: list[str]
+    on_result: Callable[[Records | None], None]
+
+
+@dataclass(frozen=True, slots=True)
+class SwapRecord:
+    """The driver calls `on_result` exactly once: with the new revision, or None if the swap failed or timed out."""
+
+    key: str
+    expected_revision: int
+    value: bytes
+    on_result: Callable[[int | None], None]
+
+
+@dataclass(frozen=True, slots=True)
+class LogEvent:
+    level: Literal["info", "warning"]
+    text: str
+
+
+Action = ReadRecords | SwapRecord | LogEvent
+
+
+@dataclass(slots=True)
+class Context:
+    """The driver sets `now` before each call into a `Node`, and afterwards empties `outgoing` and `actions`.
+
+    It delivers messages for `member.address` locally, and passes every `DiskRequest` to the receiver's disk.
+    """
+
+    plan: Plan
+    stage: int
+    member: Member
+    session: int  # positive, and different in every process
+    now: float
+    load: ProcessLoad = field(default_factory=ProcessLoad)
+    outgoing: list[tuple[str, Message]] = field(default_factory=list)
+    actions: list[Action] = field(default_factory=list)
+
+    def send(self, address: str, message: Message) -> None:
+        self.outgoing.append((address, message))
+
+    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
+        self.actions.append(LogEvent(level, text))

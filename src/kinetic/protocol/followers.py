@@ -1,0 +1,67 @@
+"""The leader's list of live replicas, itself included."""
+
+import statistics
+from dataclasses import dataclass
+
+from kinetic.protocol.context import Context
+from kinetic.protocol.messages import Report
+from kinetic.protocol.records import ReplicaReport
+
+# A leader hands over when its passes take this many times as long as those of the median follower.
+_SLOW_LEADER_RATIO = 3.0
+
+
+@dataclass(slots=True)
+class Follower:
+    session: int
+    report: ReplicaReport
+    heard_at: float
+    contribution_number: int = 0
+    reported_sequence: int = -1
+
+
+class Followers:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.by_address: dict[str, Follower] = {}
+        self._slow_since: float | None = None
+        self._ticked_at = context.now
+
+    def get_reports(self) -> tuple[ReplicaReport, ...]:
+        reports = (follower.report for follower in self.by_address.values())
+        return tuple(sorted(reports, key=lambda report: report.member.slot))
+
+    def handle_report(self, sender: str, message: Report) -> Follower:
+        follower = self.by_address.get(sender)
+        if not follower or follower.session != message.session:
+            follower = self.by_address[sender] = Follower(message.session, message.replica, self._context.now)
+        follower.report, follower.heard_at = message.replica, self._context.now
+        follower.contribution_number = max(follower.contribution_number, message.contribution_number)
+        return follower
+
+    def remove_silent(self) -> None:
+        now, plan = self._context.now, self._context.plan
+        stall_seconds = max(0.0, now - self._ticked_at - plan.heartbeat_seconds)
+        self._ticked_at = now
+        for address, follower in list(self.by_address.items()):
+            follower.heard_at = min(now, follower.heard_at + stall_seconds)
+            if now - follower.heard_at > 2 * plan.failure_timeout_seconds:
+                self._context.log_event(f"replica {address} is silent and leaves the stage", "warning")
+                del self.by_address[address]
+
+    def find_successor(self) -> str | None:
+        """Return the fastest follower's address once this leader has been much slower for several timeouts."""
+        context = self._context
+        seconds = {
+            address: follower.report.load.work_seconds
+            for address, follower in self.by_address.items()
+            if address != context.member.address and follower.report.load.work_seconds
+        }
+        if not seconds or context.load.work_seconds < _SLOW_LEADER_RATIO * statistics.median(seconds.values()):
+            self._slow_since = None
+        elif self._slow_since is None:
+            self._slow_since = context.now
+        elif context.now - self._slow_since > 2 * context.plan.failure_timeout_seconds:
+            self._slow_since = None
+            return min(seconds, key=seconds.__getitem__)
+        return None

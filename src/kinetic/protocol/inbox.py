@@ -1,0 +1,139 @@
+"""The receiving end of a hop: the attempts that a replica holds, and what it tells their senders."""
+
+import heapq
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from pyroaring import BitMap
+
+from kinetic.interfaces import Stash
+from kinetic.protocol.context import Context
+from kinetic.protocol.ledger import decode_ids, encode_ids
+from kinetic.protocol.messages import Acknowledge, Backward, Forward, Probe, ProbeReply, Weights
+from kinetic.protocol.router import Transfer
+
+
+@dataclass(slots=True, eq=False)
+class Upstream:
+    session: int
+    address: str
+    heard_at: float
+    held: BitMap = field(default_factory=BitMap)
+    queued: BitMap = field(default_factory=BitMap)
+    accepted: list[int] = field(default_factory=list)  # not yet acknowledged
+    complete: list[int] = field(default_factory=list)  # not yet acknowledged
+    acknowledged_at: float = 0.0
+
+
+@dataclass(slots=True, eq=False)
+class Version:
+    message: Weights
+    weights: Any
+    reference_count: int = 0
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class Attempt(Transfer):
+    """One batch at one replica, from its arrival until it is complete here and downstream."""
+
+    upstream: Upstream
+    upstream_ticket: int
+    payload: bytes
+    version: Version | None = None  # None until the forward pass
+    stash: Stash | None = None
+    byte_count: int = 0
+    forwarded_at: float = 0.0
+    gradient: bytes | None = None
+    tags: bytes = b""
+    is_returned: bool = False  # the backward pass is done
+    is_complete_downstream: bool = False
+
+
+class Inbox:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._upstreams: dict[int, Upstream] = {}
+        self._queue: list[tuple[int, int, Attempt]] = []  # a heap, oldest batch first
+        self._arrival_numbers = itertools.count()
+        self._acknowledge_threshold = context.plan.link_window // 2
+        self.newest_cut = 0
+
+    def __len__(self) -> int:
+        return len(self._queue)
+
+    def handle_forward(self, sender: str, message: Forward) -> None:
+        upstream = self._get_upstream(sender, message.session)
+        if message.ticket in upstream.held:
+            return
+        upstream.held.add(message.ticket)
+        upstream.queued.add(message.ticket)
+        self.newest_cut = max(self.newest_cut, message.cut)
+        self.push(
+            Attempt(
+                message.batch, message.cut, upstream=upstream, upstream_ticket=message.ticket, payload=message.payload
+            )
+        )
+
+    def handle_probe(self, sender: str, message: Probe) -> None:
+        upstream = self._get_upstream(sender, message.session)
+        self._acknowledge(upstream)  # first, or completed tickets would be reported as lost
+        missing = decode_ids(message.tickets) - upstream.held
+        reply = ProbeReply(message.session, encode_ids(missing), encode_ids(upstream.held - upstream.queued))
+        self._context.send(sender, reply)
+
+    def handle_tick(self) -> None:
+        now, plan = self._context.now, self._context.plan
+        for upstream in list(self._upstreams.values()):
+            if now - upstream.acknowledged_at > plan.commit_seconds / 3:
+                self._acknowledge(upstream)
+            if not upstream.held and now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
+                del self._upstreams[upstream.session]
+
+    def push(self, attempt: Attempt) -> None:
+        heapq.heappush(self._queue, (attempt.batch, next(self._arrival_numbers), attempt))
+
+    def get_oldest(self) -> Attempt | None:
+        return self._queue[0][2] if self._queue else None
+
+    def pop_oldest(self, is_eligible: Callable[[Attempt], bool]) -> Attempt | None:
+        """Remove the oldest eligible attempt and return its credit to the sender."""
+        queue = self._queue
+        if is_eligible(queue[0][2]):
+            attempt = heapq.heappop(queue)[2]
+        elif item := min((item for item in queue[1:] if is_eligible(item[2])), default=None):
+            queue.remove(item)
+            heapq.heapify(queue)
+            attempt = item[2]
+        else:
+            return None
+        upstream = attempt.upstream
+        upstream.queued.discard(attempt.upstream_ticket)
+        upstream.accepted.append(attempt.upstream_ticket)
+        if len(upstream.accepted) >= self._acknowledge_threshold:
+            self._acknowledge(upstream)
+        return attempt
+
+    def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes) -> None:
+        upstream = attempt.upstream
+        self._context.send(upstream.address, Backward(upstream.session, attempt.upstream_ticket, gradient, tags))
+        if upstream.complete or self._context.plan.replica_count > 1:
+            self._acknowledge(upstream)  # shares the gradient's write
+
+    def mark_complete(self, attempt: Attempt) -> None:
+        attempt.upstream.held.discard(attempt.upstream_ticket)
+        attempt.upstream.complete.append(attempt.upstream_ticket)
+
+    def _get_upstream(self, address: str, session: int) -> Upstream:
+        upstream = self._upstreams.get(session)
+        if not upstream:
+            upstream = self._upstreams[session] = Upstream(session, address, self._context.now)
+        upstream.address, upstream.heard_at = address, self._context.now
+        return upstream
+
+    def _acknowledge(self, upstream: Upstream) -> None:
+        if upstream.accepted or upstream.complete:
+            self._context.send(upstream.address, Acknowledge(upstream.session, upstream.accepted, upstream.complete))
+            upstream.accepted, upstream.complete = [], []
+            upstream.acknowledged_at = self._context.now

@@ -1,0 +1,141 @@
+"""What is stored: the records in the store, the state in a version file, and step records."""
+
+import struct
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from kinetic.protocol.ledger import EMPTY_IDS
+
+# The job record and every file carry this number. It covers all types in this module.
+FORMAT_VERSION = 1
+
+JOB_KEY = "job"
+CONTROL_KEY = "control"
+HEAD_PREFIX = "heads/"
+WORKER_PREFIX = "workers/"
+
+# A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
+TAG = struct.Struct("<II")
+
+
+def get_head_key(stage: int) -> str:
+    return f"{HEAD_PREFIX}{stage:04d}"
+
+
+class Member(Struct, frozen=True, array_like=True):
+    worker_id: str  # names a data directory, and survives restarts
+    address: str
+    host: str  # the failure domain: durable copies go to distinct hosts
+    slot: int
+
+
+class WorkerRecord(Struct, frozen=True):
+    member: Member
+    stage: int | None  # None for a spare
+    pid: int
+    data_dir: str
+
+
+class Control(Struct, frozen=True):
+    """Requests to all workers."""
+
+    checkpoint_request: int = 0  # incremented to request a checkpoint
+    failure: str | None = None  # an error that a restart would repeat
+    is_stopped: bool = False
+
+
+class StageState(Struct, frozen=True, omit_defaults=True):
+    """The protocol's part of a version, saved atomically with the weights."""
+
+    weights_term: int = 0  # the term in which `step` was made
+    step: int = 0
+    sequence: int = 0  # the predictor version: counts steps and feedback-only updates
+    feedback_step: int = 0  # the forward step of the newest true gradient in the predictor
+    applied: bytes = EMPTY_IDS
+    fed_back: bytes = EMPTY_IDS
+    pinned_cut: int = 0  # the newest checkpoint cut that this stage has passed
+    # The allocator's state, at the first stage only.
+    complete: bytes = EMPTY_IDS
+    issue_limit: int = 0  # no leader has issued a batch at or above this index
+    cut: int = 0
+    checkpoint_request: int = 0  # the newest request that `cut` serves
+
+
+class CommitId(NamedTuple):
+    term: int
+    number: int
+
+
+class Commit(Struct, frozen=True):
+    id: CommitId
+    sha256: str
+    locations: tuple[str, ...]  # the worker ids whose disks hold the version file
+    state: StageState
+
+
+class ProcessLoad(Struct, frozen=True, array_like=True):
+    """Measurements of a worker process, taken by the runtime."""
+
+    capacity: float = 0.0  # batches a second at full use of its core; 0 when unknown
+    work_seconds: float = 0.0  # wall time of one forward or backward pass, stalls included
+    utilization: float = 0.0
+    rss_bytes: int = 0
+    peak_rss_bytes: int = 0
+    messages_sent: int = 0
+    bytes_sent: int = 0
+
+
+class ReplicaReport(Struct, frozen=True, array_like=True):
+    member: Member
+    pause: str | None  # "staleness", "buffer", "checkpoint", "leader", or the leader's own reason
+    buffer_bytes: int
+    inbox_batches: int
+    outbox_batches: int
+    oldest_feedback_steps: int  # the age of the oldest forward pass that awaits its true gradient
+    downstream_silence_seconds: float
+    forward_count: int
+    recompute_count: int
+    replay_count: int
+    round_trips: dict[int, int]  # first stage only: counts by floor(8 * log2(milliseconds))
+    load: ProcessLoad
+
+
+class Head(Struct, frozen=True):
+    """A stage's record in the store. Swapping it acknowledges a commit; raising `term` fences the previous leader."""
+
+    term: int
+    leader: Member
+    commit: Commit | None = None
+    pins: tuple[Commit, ...] = ()  # the versions of the newest checkpoints
+    # The rest is informational, and every heartbeat rewrites it.
+    replicas: tuple[ReplicaReport, ...] = ()
+    step: int = 0
+    feedback_step: int = 0
+    pause_reason: str | None = None
+    metrics: dict[str, float] = {}
+
+    def get_members(self) -> list[Member]:
+        return [replica.member for replica in self.replicas] or [self.leader]
+
+
+class StepRecord(Struct, array_like=True):
+    """One change of a stage's state: a weight step if `applied` is not empty, else a predictor update."""
+
+    step: int  # after the change
+    sequence: int
+    applied: list[int]
+    used_feedback_step: int  # the oldest `feedback_step` among the predictor versions that `applied` used
+    fed_back: list[int]
+    tags: list[bytes]  # for each batch of `fed_back`
+    buffer_bytes: int  # the fullest buffer that a contribution reported
+
+
+class RecordBlock(Struct):
+    """The step records between a commit and its parent."""
+
+    stage: int
+    id: CommitId
+    parent: CommitId | None
+    before: StageState
+    records: list[StepRecord]

@@ -1,0 +1,315 @@
+"""A replica's data path: forward passes, late backward passes, contributions and pushback.
+
+An attempt is held until its batch is saved in both of this stage's ledgers and complete downstream. Until then the
+replica can recompute any of its terms, and the upstream replica holds the attempt too. So any loss is repaired from the
+nearest survivor, and an attempt that is released at the first stage is complete at every stage.
+"""
+
+import itertools
+import math
+from collections import Counter, deque
+from collections.abc import Iterable
+
+from kinetic.errors import NonFiniteError
+from kinetic.interfaces import StageModel
+from kinetic.protocol.context import Context
+from kinetic.protocol.contributor import Contributor
+from kinetic.protocol.inbox import Attempt, Inbox, Version
+from kinetic.protocol.leader_view import LeaderView
+from kinetic.protocol.messages import Acknowledge, Backward, Sync
+from kinetic.protocol.records import TAG, ReplicaReport
+from kinetic.protocol.router import Router
+
+_LINK_COUNT = 4
+_ATTEMPT_OVERHEAD_BYTES = 1024
+# The share of the buffer that batches behind the newest cut cannot use, so that an earlier one always gets through.
+_RESERVED_BUFFER_SHARE = 0.1
+_BACKLOG_BUFFER_SHARE = 0.25
+
+
+class Replica:
+    def __init__(self, context: Context, model: StageModel) -> None:
+        plan = context.plan
+        self._context = context
+        self._plan = plan
+        self._model = model
+        self._is_last = context.stage == plan.stage_count - 1
+        self._has_predictor = plan.has_predictor(context.stage)
+        self._updates_on_forward = self._has_predictor or self._is_last
+        self.inbox = Inbox(context)
+        self.router: Router[Attempt] = Router(context, context.session, _LINK_COUNT)
+        self.leader = LeaderView(context, model)
+        self._updates, self._feedback = self.leader.updates, self.leader.feedback
+        self._tickets = itertools.count()
+        self._attempts: dict[int, Attempt] = {}  # forwarded and not released, by ticket
+        self._awaiting: dict[int, Attempt] = {}  # forwarded and not returned, by ticket
+        self._unsaved: list[Attempt] = []  # has its gradient; its forward version is not saved yet
+        self._returnable: deque[Attempt] = deque()
+        self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
+        self._newest_epoch = -1
+        self._buffer_bytes = 0
+        self.forward_count = self._recompute_count = self._replay_count = 0
+        self._round_trips: Counter[int] = Counter()
+        self.backward_count = 0
+
+    def handle_backward(self, message: Backward) -> None:
+        attempt = self._awaiting.get(message.ticket)
+        if message.session == self._context.session and attempt and attempt.gradient is None:
+            self._receive_gradient(attempt, message.gradient, message.tags)
+
+    def handle_acknowledge(self, sender: str, message: Acknowledge) -> None:
+        for attempt in self.router.handle_acknowledge(sender, message):
+            if attempt.gradient is None:  # the gradient was lost on the way
+                self.router.submit(attempt)
+            else:
+                attempt.is_complete_downstream = True
+                if attempt.is_returned:
+                    self._release_if_saved(attempt)
+
+    def handle_sync(self, sender: str, message: Sync) -> None:
+        previous_term, previous_saved_step = self.leader.synced_term, self.leader.saved_step
+        if not self.leader.handle_sync(sender, message):
+            return
+        self.router.set_members(message.downstream)
+        if message.term != previous_term:
+            self._recover_attempts(message, previous_saved_step)
+        unsaved, self._unsaved = self._unsaved, []
+        for attempt in unsaved:
+            self._queue_return(attempt)
+        finishing, self._finishing = self._finishing, []
+        for attempt in finishing:
+            self._release_if_saved(attempt)
+
+    def handle_tick(self) -> None:
+        self.inbox.handle_tick()
+        self.router.handle_tick()
+        self.leader.flush_idle_contributions(self._buffer_bytes)
+
+    def run_work(self) -> bool:
+        """Run a few forward and backward passes. Return whether there may be more to do."""
+        if not self.leader.is_ready():
+            return False
+        has_worked = False
+        # Feedback has priority over new work, so that a backlog of gradients shrinks.
+        for _ in range(min(2, len(self._returnable))):
+            self._run_backward(self._returnable.popleft())
+            has_worked = True
+        if self._feedback.retries:
+            self._retry_feedback(self._feedback.retries.popleft())
+            has_worked = True
+        if self._updates.retries and self._retry_update():
+            has_worked = True
+        elif self.inbox and (attempt := self.inbox.pop_oldest(self._is_eligible)):
+            self._run_forward(attempt)
+            has_worked = True
+        self.leader.flush_full_contributions(self._buffer_bytes, is_drained=not (self.inbox or self._awaiting))
+        return has_worked and bool(self.inbox or self._returnable or self._updates.retries or self._feedback.retries)
+
+    def create_report(self) -> ReplicaReport:
+        attempt = self.inbox.get_oldest()
+        oldest = next(iter(self._awaiting.values()), None)
+        pause = self.leader.get_update_pause(None) if self.leader.is_ready() else "leader"
+        if attempt and not pause:
+            pause = self._get_hold_reason(attempt)
+        return ReplicaReport(
+            member=self._context.member,
+            pause=None if pause == "barrier" else pause,
+            buffer_bytes=self._buffer_bytes,
+            inbox_batches=len(self.inbox),
+            outbox_batches=self.router.queue_length,
+            oldest_feedback_steps=max(0, self.leader.step - oldest.version.message.step)
+            if oldest and oldest.version
+            else 0,
+            downstream_silence_seconds=round(self.router.get_silence_seconds(), 1),
+            forward_count=self.forward_count,
+            recompute_count=self._recompute_count,
+            replay_count=self._replay_count,
+            round_trips=dict(self._round_trips),
+            load=self._context.load,
+        )
+
+    def _get_hold_reason(self, attempt: Attempt) -> str | None:
+        """Return why the attempt cannot be forwarded even without an update."""
+        if attempt.cut > self.leader.pinned_cut:
+            return "checkpoint"
+        limit: float = self._plan.buffer_bytes
+        if self._plan.rule == "backprop":
+            epoch = self._plan.get_epoch(attempt.batch, attempt.cut)
+            if epoch > self.leader.get_barrier_epoch():
+                return "barrier"
+            if epoch <= self._newest_epoch:  # a step that has begun frees nothing until it is whole
+                return None
+        elif attempt.cut >= self._newest_epoch:
+            limit *= 1 - _RESERVED_BUFFER_SHARE
+        if self._buffer_bytes < limit:
+            return None
+        # The leader may be keeping its step, and with it this buffer, open for a batch that is fed back but unapplied.
+        is_awaited = attempt.batch in self._feedback.accepted and self._updates.needs_batch(attempt.batch)
+        return None if is_awaited else "buffer"
+
+    def _is_eligible(self, attempt: Attempt) -> bool:
+        if self._get_hold_reason(attempt):
+            return False
+        if not self.leader.get_update_pause(attempt.batch) or not self._updates.needs_batch(attempt.batch):
+            return True
+        # A paused stage with no feedback on its way forwards one batch with its update deferred, to get some.
+        return self._has_predictor and not self._awaiting and self._feedback.is_settled
+
+    def _call_forward(self, attempt: Attempt, version: Version, *, accumulate: bool) -> None:
+        """Run the model on the attempt. The first pass of an attempt defines its output and stash."""
+        ids = self._plan.get_microbatch_ids(attempt.batch)
+        is_backlogged = self._buffer_bytes > _BACKLOG_BUFFER_SHARE * self._plan.buffer_bytes
+        try:
+            result = self._model.forward(
+                version.weights, ids, attempt.payload, accumulate=accumulate, is_backlogged=is_backlogged
+            )
+        except NonFiniteError as error:
+            raise self._locate_error(error, [attempt.batch]) from None
+        if attempt.stash is None:
+            attempt.output, attempt.stash = result
+
+    def _call_backward(self, attempt: Attempt, contributor: Contributor, *, is_retry: bool) -> bytes:
+        if attempt.gradient is None or attempt.version is None:
+            raise RuntimeError(f"backward pass of batch {attempt.batch} without a gradient")
+        accumulate = contributor.needs_batch(attempt.batch)
+        try:
+            result = self._model.backward(attempt.stash, attempt.gradient, accumulate=accumulate)
+        except NonFiniteError as error:
+            raise self._locate_error(error, [attempt.batch]) from None
+        if accumulate:
+            contributor.add(attempt, attempt.version.message, is_retry=is_retry)
+        return result
+
+    def _locate_error(self, error: NonFiniteError, batches: Iterable[int]) -> NonFiniteError:
+        return NonFiniteError(f"{self._plan.describe_batches(batches)}: {error}")
+
+    def _run_forward(self, attempt: Attempt) -> None:
+        version = self.leader.get_version()
+        needs_update = self._updates.needs_batch(attempt.batch)
+        accumulate = needs_update and self._updates_on_forward and not self.leader.get_update_pause(attempt.batch)
+        self._call_forward(attempt, version, accumulate=accumulate)
+        if accumulate:
+            self._updates.add(attempt, version.message)
+        elif not needs_update:
+            self._replay_count += 1
+        elif self._updates_on_forward:
+            self._updates.retries.append(attempt)
+        self.forward_count += 1
+        self._newest_epoch = max(self._newest_epoch, self._plan.get_epoch(attempt.batch, attempt.cut))
+        attempt.version, attempt.ticket, attempt.forwarded_at = version, next(self._tickets), self._context.now
+        # The output counts twice, to reserve space for its gradient: gradients need no credit.
+        stash_bytes = attempt.stash.nbytes if attempt.stash else 0
+        attempt.byte_count = len(attempt.payload) + 2 * len(attempt.output) + stash_bytes + _ATTEMPT_OVERHEAD_BYTES
+        self._buffer_bytes += attempt.byte_count + (0 if version.reference_count else len(version.message.data))
+        version.reference_count += 1
+        self._attempts[attempt.ticket] = self._awaiting[attempt.ticket] = attempt
+        if self._is_last:
+            attempt.is_complete_downstream = True
+            self._receive_gradient(attempt, attempt.output, b"")
+        else:
+            self.router.submit(attempt)
+
+    def _receive_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes) -> None:
+        if attempt.version:
+            attempt.gradient = gradient
+            attempt.tags = TAG.pack(attempt.version.message.weights_term, attempt.version.message.step) + tags
+            self._queue_return(attempt)
+
+    def _queue_return(self, attempt: Attempt) -> None:
+        """A gradient trains predictors only once the weights that its tag names can no longer be rolled back."""
+        if self._plan.rule == "synthetic" and attempt.version and attempt.version.message.step > self.leader.saved_step:
+            self._unsaved.append(attempt)
+        else:
+            self._returnable.append(attempt)
+
+    def _run_backward(self, attempt: Attempt) -> None:
+        if self._is_last:
+            gradient = attempt.output
+        else:
+            contributor = self._feedback if self._has_predictor else self._updates
+            gradient = self._call_backward(attempt, contributor, is_retry=False)
+        if self._context.stage:
+            self.inbox.return_gradient(attempt, gradient, attempt.tags)
+        else:
+            milliseconds = max(1.0, 1000 * (self._context.now - attempt.forwarded_at))
+            self._round_trips[int(8 * math.log2(milliseconds))] += 1
+        self.backward_count += 1
+        attempt.is_returned = True
+        del self._awaiting[attempt.ticket]
+        if attempt.is_complete_downstream:
+            self._release_if_saved(attempt)
+
+    def _retry_feedback(self, attempt: Attempt) -> None:
+        if attempt.is_returned and self._feedback.needs_batch(attempt.batch):
+            self._recompute_count += 1
+            self._call_backward(attempt, self._feedback, is_retry=True)
+
+    def _retry_update(self) -> bool:
+        """Recompute or discard one refused, lost or deferred update. Return whether one could be handled."""
+        retries = self._updates.retries
+        for index, attempt in enumerate(retries):
+            if attempt.version is None or not self._updates.needs_batch(attempt.batch):
+                pass
+            elif pause := self.leader.get_update_pause(attempt.batch):
+                # The batch's own feedback ends the pause only if it comes from recent weights.
+                is_stale = self.leader.step + 1 - attempt.version.message.step > self._plan.pause_staleness_steps
+                if pause != "staleness" or not is_stale or attempt.batch in self._feedback.accepted:
+                    continue
+                self._restart([attempt])
+            elif self._plan.rule == "backprop" and self._get_hold_reason(attempt) == "barrier":
+                continue
+            elif self._updates_on_forward:
+                self._recompute_count += 1
+                version = self.leader.get_version()
+                self._call_forward(attempt, version, accumulate=True)
+                self._updates.add(attempt, version.message, is_retry=True)
+            elif attempt.is_returned:
+                self._recompute_count += 1
+                self._call_backward(attempt, self._updates, is_retry=True)
+            del retries[index]
+            return True
+        return False
+
+    def _recover_attempts(self, sync: Sync, previous_saved_step: int) -> None:
+        """Start a new term: repeat forward passes whose weights were rolled back, and all unsaved terms."""
+        rolled_back = []
+        for attempt in self._attempts.values():
+            version = attempt.version.message if attempt.version else None
+            if self._plan.rule == "synthetic" and version and version.step > previous_saved_step:  # noqa: SIM102
+                if version.weights_term != sync.base_term or version.step > sync.base_step:
+                    rolled_back.append(attempt)
+                    continue
+            if self._updates.needs_batch(attempt.batch):
+                self._updates.retries.append(attempt)
+            if self._has_predictor and attempt.is_returned and self._feedback.needs_batch(attempt.batch):
+                self._feedback.retries.append(attempt)
+        self._restart(rolled_back)
+
+    def _restart(self, attempts: list[Attempt]) -> None:
+        """Discard the attempts' forward passes and put them back into the inbox."""
+        for attempt in attempts:
+            self.router.cancel(attempt)
+            self._awaiting.pop(attempt.ticket, None)
+            self._free(attempt)
+            self.inbox.push(attempt)
+        self._unsaved = [attempt for attempt in self._unsaved if attempt.version]
+        self._returnable = deque(attempt for attempt in self._returnable if attempt.version)
+        self._finishing = [attempt for attempt in self._finishing if attempt.version]
+
+    def _release_if_saved(self, attempt: Attempt) -> None:
+        if attempt.batch in self._updates.saved and (not self._has_predictor or attempt.batch in self._feedback.saved):
+            self._free(attempt)
+            self.inbox.mark_complete(attempt)
+        else:
+            self._finishing.append(attempt)
+
+    def _free(self, attempt: Attempt) -> None:
+        del self._attempts[attempt.ticket]
+        self._buffer_bytes -= attempt.byte_count
+        if version := attempt.version:
+            version.reference_count -= 1
+            if not version.reference_count:
+                self._buffer_bytes -= len(version.message.data)
+        attempt.version = attempt.stash = attempt.gradient = None
+        attempt.output = b""
+        attempt.is_returned = attempt.is_complete_downstream = False
