@@ -1,0 +1,74 @@
+"""Kinetic's dense chain and optimizer in PyTorch, with Kinetic's initial weights and learning-rate schedule."""
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.nn import functional
+
+from kinetic.interfaces import Model, Tensors
+from kinetic.learning.adamw import compute_schedule_factor
+from kinetic.learning.kernels import NORM_EPSILON
+from kinetic.learning.settings import TrainingSettings
+
+
+def normalize_rows(x: Tensor) -> Tensor:
+    return functional.rms_norm(x, x.shape[-1:], eps=NORM_EPSILON)
+
+
+class Block(nn.Module):
+    """One stage. Kinetic stores the bias as the last column of `up`; here it is a separate parameter."""
+
+    def __init__(self, model: Model, stage: int) -> None:
+        super().__init__()
+        self.stage = stage
+        state = model.create_optimizer(stage, None).dump_state()
+        up = state[f"model/blocks.{stage}.up"]
+        arrays = {"up": up[:, :-1], "bias": up[:, -1], "down": state[f"model/blocks.{stage}.down"]}
+        arrays |= {name: state.get(f"model/{name}") for name in ("input", "output")}
+        for name, array in arrays.items():
+            self.register_parameter(name, None if array is None else nn.Parameter(torch.from_numpy(array.copy())))
+
+    def forward(self, x: Tensor) -> Tensor:
+        if self.input is not None:
+            x = functional.linear(x, self.input)
+        x = torch.addmm(x, functional.linear(normalize_rows(x), self.up, self.bias).relu_(), self.down.T)
+        return x if self.output is None else functional.linear(normalize_rows(x), self.output)
+
+    @torch.no_grad()
+    def copy_parameters(self) -> Tensors:
+        """Return the parameters under the names that `Model.evaluate` expects."""
+        tensors = {f"blocks.{self.stage}.up": torch.column_stack((self.up, self.bias))}
+        tensors |= {f"blocks.{self.stage}.down": self.down, "input": self.input, "output": self.output}
+        return {name: tensor.detach().numpy().copy() for name, tensor in tensors.items() if tensor is not None}
+
+
+class FlatAdamW:
+    """Fused AdamW on one flat buffer, so that a step makes one all-reduce and one kernel call."""
+
+    def __init__(self, module: nn.Module, training: TrainingSettings, group: dist.ProcessGroup | None) -> None:
+        parameters = list(module.parameters())
+        self._weights = nn.utils.parameters_to_vector(parameters).detach()
+        self.gradient = self._weights.grad = torch.zeros_like(self._weights)
+        sizes = [parameter.numel() for parameter in parameters]
+        views = zip(parameters, self._weights.split(sizes), self.gradient.split(sizes), strict=True)
+        for parameter, weights, gradient in views:
+            parameter.data, parameter.grad = weights.view_as(parameter), gradient.view_as(parameter)
+        self._adamw = torch.optim.AdamW(
+            [self._weights], betas=training.betas, weight_decay=training.weight_decay, fused=True
+        )
+        self._training, self._group, self._mean_norm = training, group, 0.0
+
+    def apply_gradient(self, step: int, progress: float) -> None:
+        """Average the gradient over the replicas, clip it as Kinetic does, step and reset the gradient."""
+        if self._group is not None:
+            dist.all_reduce(self.gradient, group=self._group)
+            self.gradient /= self._group.size()
+        norm, limit = float(self.gradient.norm()), self._training.clip_ratio * self._mean_norm
+        if 0 < limit < norm:
+            self.gradient *= limit / norm
+            norm = limit
+        self._mean_norm += max(0.02, 1 / (step + 1)) * (norm - self._mean_norm)
+        factor = compute_schedule_factor(self._training, step, progress)
+        self._adamw.param_groups[0]["lr"] = self._training.learning_rate * factor
+        self._adamw.step()
+        self.gradient.zero_()

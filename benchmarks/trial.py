@@ -1,0 +1,163 @@
+"""The settings and the result of one timed training run, and the parts of a run that all systems share."""
+
+import contextlib
+import itertools
+import os
+import subprocess
+import sys
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from benchmarks.lag import DEFAULT_PERIOD_S, Slot, build_schedule
+from kinetic.data.datasets import open_dataset
+from kinetic.data.settings import DataSettings
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Dataset, Model, Tensors
+from kinetic.learning.models import create_model
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+KINETIC_RULES = ("synthetic", "backprop", "delayed")
+TRIAL_TIMEOUT_S = 600.0
+
+
+class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`single_process` and `data_parallel` hold the whole model in each process; the others hold one stage."""
+
+    system: Literal["synthetic", "backprop", "delayed", "pipeline", "data_parallel", "single_process"]
+    stages: int = 24
+    replicas: int = 1
+    width: int = 64
+    microbatch_frames: int = 64
+    step_frames: int = 512  # frames in one optimizer step, summed over the replicas
+    learning_rate: float = 2e-3
+    total_frames: int = 2_000_000
+    seed: int = 0  # of the weights, the data order and the lag schedule
+    lag: str = "none"
+    lag_period_s: float = DEFAULT_PERIOD_S
+    data_path: str | None = None
+    pipeline_schedule: str = "GPipe"  # a name that torch.distributed.pipelining.schedules.get_schedule_class accepts
+    is_compiled: bool = False  # apply torch.compile to the PyTorch model
+    overrides: dict[str, Any] = {}  # job settings such as limits.max_staleness_steps; PyTorch reads only training.*
+
+    def __post_init__(self) -> None:
+        build_schedule(self.lag, self.stages, self.replicas, 0, self.seed)
+        if self.step_frames % self.microbatch_frames:
+            raise ValueError(f"step_frames {self.step_frames} is not a multiple of {self.microbatch_frames}")
+
+    @property
+    def process_count(self) -> int:
+        return 1 if self.system == "single_process" else self.stages * self.replicas
+
+    @property
+    def microbatches_per_step(self) -> int:
+        return self.step_frames // self.microbatch_frames
+
+
+class Result(msgspec.Struct, omit_defaults=True):
+    trial: Trial
+    label: str = ""
+    error: str | None = None  # a failed run or audit; such a result has no figures
+    duration_s: float = 0.0
+    frame_count: int = 0
+    curve: list[tuple[float, float]] = []  # (seconds since the start, held-out loss)
+    busy_fractions: list[float] = []  # for each stage, its replicas' mean CPU time divided by the wall time
+    metrics: dict[str, float] = {}
+
+    @property
+    def frames_per_second(self) -> float:
+        return self.frame_count / self.duration_s
+
+    @property
+    def final_loss(self) -> float:
+        return self.curve[-1][1]
+
+    def compute_time_to_loss(self, target_loss: float) -> float:
+        """Return when the linearly interpolated curve first reaches `target_loss`, or infinity."""
+        for (start_s, start_loss), (end_s, end_loss) in itertools.pairwise(self.curve[:1] + self.curve):
+            if end_loss <= target_loss:
+                fraction = (start_loss - target_loss) / (start_loss - end_loss) if start_loss > target_loss else 0.0
+                return start_s + fraction * (end_s - start_s)
+        return float("inf")
+
+
+def parse_grid(text: str) -> list[Trial]:
+    """Return the product of `key=value,value ...`. A key with a dot is a job setting; a later key replaces an earlier."""
+    choices = {key: values.split(",") for key, _, values in (item.partition("=") for item in text.split())}
+    trials = []
+    for values in itertools.product(*choices.values()):
+        fields: dict[str, Any] = dict(zip(choices, values, strict=True))
+        try:
+            overrides = {key: msgspec.json.decode(fields.pop(key)) for key in choices if "." in key}
+            trials.append(msgspec.convert(fields | {"overrides": overrides}, Trial, strict=False))
+        except msgspec.DecodeError as error:
+            raise ConfigError(f"invalid trial {text!r}: {error}") from error
+    return trials
+
+
+def build_job(trial: Trial) -> dict[str, dict[str, Any]]:
+    """Return the tables of the trial's job file."""
+    job: dict[str, dict[str, Any]] = {
+        "model": {"stages": trial.stages, "width": trial.width},
+        "data": {"microbatch_frames": trial.microbatch_frames} | ({"path": trial.data_path} if trial.data_path else {}),
+        "training": {
+            "total_frames": trial.total_frames,
+            "microbatches_per_step": trial.microbatches_per_step,
+            "learning_rate": trial.learning_rate,
+            "seed": trial.seed,
+            "rule": trial.system if trial.system in KINETIC_RULES else "backprop",
+        },
+        "cluster": {"replicas": trial.replicas},
+    }
+    for key, value in trial.overrides.items():
+        table, _, name = key.partition(".")
+        job.setdefault(table, {})[name] = value
+    return job
+
+
+def open_job(trial: Trial) -> tuple[Model, Dataset, TrainingSettings]:
+    """Return Kinetic's model, which supplies the initial weights and the evaluation for every system."""
+    job = build_job(trial)
+    training = msgspec.convert(job["training"], TrainingSettings)
+    data = msgspec.convert(job["data"], DataSettings)
+    dataset = open_dataset(data, seed=trial.seed, total_frames=trial.total_frames, epochs=None)
+    predictor = msgspec.convert(job.get("predictor", {}), PredictorSettings)
+    return create_model(msgspec.convert(job["model"], ModelSettings), training, predictor, dataset), dataset, training
+
+
+def split_cores(trial: Trial) -> tuple[list[int], list[int]]:
+    """Return one core for each process of the system, and the other cores for the injector and the observer."""
+    cores = sorted(os.sched_getaffinity(0))
+    return cores[: trial.process_count], cores[trial.process_count :] or cores
+
+
+@contextlib.contextmanager
+def run_injector(trial: Trial, pids: Mapping[Slot, int], start_time: float) -> Iterator[None]:
+    """Apply the trial's lag schedule from a separate process while the context is open."""
+    command = [sys.executable, "-m", "benchmarks.lag", trial.lag]
+    command += [f"{stage}:{replica}:{pid}" for (stage, replica), pid in pids.items()]
+    command += [f"--stages={trial.stages}", f"--replicas={trial.replicas}", f"--seed={trial.seed}"]
+    command += [f"--start-time={start_time}", f"--duration-s={TRIAL_TIMEOUT_S}", f"--period-s={trial.lag_period_s}"]
+    with subprocess.Popen(command, cwd=REPOSITORY_ROOT) as injector:
+        try:
+            with contextlib.suppress(ProcessLookupError):  # with an empty schedule it exits at once
+                os.sched_setaffinity(injector.pid, split_cores(trial)[1])
+            yield
+            if injector.poll():
+                raise RuntimeError(f"the lag injector exited with status {injector.returncode}")
+        finally:
+            injector.terminate()
+
+
+def evaluate_snapshots(trial: Trial, snapshots: Sequence[tuple[float, Tensors]]) -> list[tuple[float, float]]:
+    """Return (time, loss on the whole held-out set) for each (time, parameters). Call it after the timed run."""
+    model, dataset, _ = open_job(trial)
+    batches = list(dataset.iterate_validation())
+    with threadpool_limits(1), ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+        losses = pool.map(lambda snapshot: model.evaluate(snapshot[1], batches)["loss"], snapshots)
+        return [(round(time_s, 3), round(loss, 4)) for (time_s, _), loss in zip(snapshots, losses, strict=True)]
