@@ -33,7 +33,9 @@ def prepare_command(
         int, Option(help="Extra copies of each training clip, with random speed, gain and noise.")
     ] = 0,
     seed: Annotated[int, Option(help="The seed of the held-out share and the augmentation.")] = 0,
-    thread_count: Annotated[int | None, Option(help="Parallel threads.", show_default="one for each core")] = None,
+    process_count: Annotated[
+        int | None, Option(help="Parallel processes.", show_default="up to one for each core")
+    ] = None,
 ) -> None:
     """Convert audio clips and their labels to log-mel shards."""
     from kinetic.data.prepare import PrepareSettings, prepare_shards
@@ -49,7 +51,7 @@ def prepare_command(
         context_frames=context_frames,
         augmented_copies=augmented_copies,
         seed=seed,
-        thread_count=thread_count,
+        process_count=process_count,
     )
     summary = prepare_shards(
         manifest,

@@ -20,6 +20,7 @@ LOW_FREQUENCY_HZ = 20.0
 HIGH_FREQUENCY_RATIO = 0.95  # of the Nyquist frequency; resamplers and codecs attenuate the band above
 POWER_FLOOR = 1e-8  # about the quantization noise of 16-bit audio, so that digital silence is no outlier
 CLIP_SECONDS_MAX = 3600
+FFT_BATCH_FRAMES = 2048  # bounds the temporary arrays of a long clip
 # Manifests round their times: an end in this interval around the end of the file means the end of the file.
 END_UNDERSHOOT_SECONDS, END_OVERSHOOT_SECONDS = 0.01, 0.5
 STREAMED_WAV_BYTES = 0x7FFF0000  # a writer that cannot seek declares a data size of at least this
@@ -60,15 +61,15 @@ def _get_sample_range(clip: Clip, file: soundfile.SoundFile) -> tuple[int, int]:
     return round(clip.start_seconds * file.samplerate), round(end_seconds * file.samplerate)
 
 
-def read_sample_rate(clip: Clip) -> int:
-    """Check the header of the clip's file and the clip's time range, without decoding."""
+def read_header(clip: Clip) -> tuple[int, float]:
+    """Return the sample rate and the clip's length in seconds. Checks the file and the time range without decoding."""
     with _open_audio(clip) as file:
         # libsndfile reads a truncated WAV file without an error, and reports the mismatch only in its log.
         sizes = re.search(r"^data : (\d+) \(should be (\d+)\)", file.extra_info, re.MULTILINE)
         if sizes and int(sizes[2]) < int(sizes[1]) < STREAMED_WAV_BYTES:
             raise create_clip_error(clip, f"is truncated: it has {sizes[2]} of {sizes[1]} bytes of audio")
-        _get_sample_range(clip, file)
-        return int(file.samplerate)
+        start, stop = _get_sample_range(clip, file)
+        return file.samplerate, (stop - start) / file.samplerate
 
 
 def read_samples(clip: Clip, sample_rate: int) -> Samples:
@@ -120,6 +121,9 @@ class LogMelExtractor:
         if len(samples) < self.window_samples:  # resampling can remove a sample from a clip of exactly one window
             samples = np.pad(samples, (0, self.window_samples - len(samples)))
         windows = sliding_window_view(samples, self.window_samples)[:: self.hop_samples]
-        spectrum = np.fft.rfft(windows * self._window, self._fft_size)
-        frames: NDArray[np.float32] = np.log((spectrum.real**2 + spectrum.imag**2) @ self._filters + POWER_FLOOR)
+        frames = np.empty((len(windows), self._filters.shape[1]), np.float32)
+        for start in range(0, len(windows), FFT_BATCH_FRAMES):
+            rows = slice(start, start + FFT_BATCH_FRAMES)
+            spectrum = np.fft.rfft(windows[rows] * self._window, self._fft_size)
+            frames[rows] = np.log((spectrum.real**2 + spectrum.imag**2) @ self._filters + POWER_FLOOR)
         return frames

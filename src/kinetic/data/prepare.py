@@ -1,41 +1,27 @@
 """Turn a manifest of audio clips into normalized log-mel shards."""
 
-import hashlib
-import itertools
-import os
-from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated
 
 import msgspec
-import numpy as np
-import psutil
 from msgspec import Meta, Struct
-from numpy.typing import NDArray
-from rich.console import Console
-from rich.progress import MofNCompleteColumn, Progress
-from threadpoolctl import threadpool_limits
 
-from kinetic.data.audio import LogMelExtractor, augment_samples, read_sample_rate, read_samples
+from kinetic.data.audio import LogMelExtractor, read_header
 from kinetic.data.clips import Clip, LabelType
+from kinetic.data.executor import open_executor
+from kinetic.data.extraction import SHARD_NAME, ClipExtractor, write_shard
 from kinetic.data.labels import LabelEncoder, TokenUnit
 from kinetic.data.manifests import read_manifest
 from kinetic.data.metadata import METADATA_NAME, FeatureExtraction, Metadata
-from kinetic.data.shards import get_array_path
+from kinetic.data.shards import SPLIT_NAMES, get_array_path
 from kinetic.data.splits import split_clips
-from kinetic.data.writer import ArrayWriter, get_staging_path, normalize_features, stage_output
+from kinetic.data.writer import get_staging_path, normalize_features, stage_output
 from kinetic.errors import ConfigError, DataError
 
 AUTOMATIC_SAMPLE_RATE_MAX = 16000
 DEFAULT_CONTEXT_FRAMES = 5
-DEVIATION_MIN = 1e-3  # of a mel band; keeps a constant band finite
-REPORTED_ERRORS_MAX = 10
-SHARD_NAME = "0000"  # one shard for each split: a random read then needs a single gather
-
-Result = TypeVar("Result")
 
 
 class PrepareSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,7 +39,7 @@ class PrepareSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # where it lowers the held-out loss (journal/data-preparation.md).
     augmented_copies: Annotated[int, Meta(ge=0, le=1000)] = 0
     seed: Annotated[int, Meta(ge=0)] = 0
-    thread_count: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    process_count: Annotated[int, Meta(ge=1, le=1024)] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,82 +87,8 @@ def prepare_shards(
     return PrepareSummary(metadata, label_type, {name: len(clips) for name, clips in splits.items()})
 
 
-class _ClipExecutor:
-    """Runs a function on clips in threads. Decoding, resampling and the FFT release the interpreter lock."""
-
-    def __init__(self, thread_count: int | None, progress: Progress) -> None:
-        core_count = len(psutil.Process().cpu_affinity()) if psutil.LINUX else os.cpu_count()
-        self._thread_count = thread_count or core_count or 1
-        self._progress = progress
-
-    def map_clips(
-        self, description: str, function: Callable[[int, Clip], Result], clips: Sequence[Clip]
-    ) -> Iterator[Result]:
-        """Yield `function(index, clip)` in order; then raise one error that lists the invalid clips, if any."""
-        task = self._progress.add_task(description, total=len(clips))
-        errors: list[str] = []
-        with ThreadPoolExecutor(self._thread_count) as executor:
-            submissions = (executor.submit(function, index, clip) for index, clip in enumerate(clips))
-            pending: deque[Future[Result]] = deque(itertools.islice(submissions, 4 * self._thread_count))
-            while pending and len(errors) < REPORTED_ERRORS_MAX:
-                try:
-                    yield pending.popleft().result()
-                except DataError as error:
-                    errors.append(str(error))
-                pending.extend(itertools.islice(submissions, 1))
-                self._progress.advance(task)
-        if errors:
-            raise DataError("\n".join([*errors, "the remaining clips were not checked"] if pending else errors))
-
-
-class _SplitWriter:
-    def __init__(self, executor: _ClipExecutor, extractor: LogMelExtractor, encoder: LabelEncoder, seed: int) -> None:
-        self._executor, self._extractor, self._encoder, self._seed = executor, extractor, encoder, seed
-        self.digest = hashlib.sha256()
-
-    def write_split(
-        self, directory: Path, clips: Sequence[Clip], copy_count: int
-    ) -> tuple[int, NDArray[np.float32], NDArray[np.float32]]:
-        """Write features that are not yet normalized; return their frame count, mean and standard deviation."""
-        directory.mkdir()
-        lengths, label_lengths = [], []
-        sums, square_sums = np.zeros(1), np.zeros(1)
-        with (
-            get_array_path(directory, SHARD_NAME, "features").open("wb") as features_file,
-            get_array_path(directory, SHARD_NAME, "labels").open("wb") as labels_file,
-        ):
-            features_writer, labels_writer = ArrayWriter(features_file), ArrayWriter(labels_file)
-            results = self._executor.map_clips(
-                f"Extracting {directory.stem}", lambda index, clip: self._extract_clip(index, clip, copy_count), clips
-            )
-            for features, labels in itertools.chain.from_iterable(results):
-                features_writer.append_rows(features)
-                labels_writer.append_rows(labels)
-                lengths.append(len(features))
-                label_lengths.append(len(labels))
-                sums = sums + features.sum(axis=0, dtype=np.float64)
-                square_sums = square_sums + np.square(features, dtype=np.float64).sum(axis=0)
-                self.digest.update(features.tobytes() + labels.tobytes())
-            features_writer.finish_header()
-            labels_writer.finish_header()
-        np.save(get_array_path(directory, SHARD_NAME, "lengths"), np.array(lengths, np.int32))
-        if self._encoder.label_type == "transcript":
-            np.save(get_array_path(directory, SHARD_NAME, "label_lengths"), np.array(label_lengths, np.int32))
-        mean = sums / features_writer.row_count
-        deviation = np.sqrt(np.maximum(square_sums / features_writer.row_count - mean**2, DEVIATION_MIN**2))
-        return features_writer.row_count, mean.astype(np.float32), deviation.astype(np.float32)
-
-    def _extract_clip(self, index: int, clip: Clip, copy_count: int) -> list[tuple[NDArray[Any], NDArray[Any]]]:
-        samples = read_samples(clip, self._extractor.sample_rate)
-        label = self._encoder.encode_label(clip)
-        copies = [self._extractor.compute_frames(samples)]
-        self._encoder.validate_frame_count(clip, label, len(copies[0]))
-        if copy_count:
-            generator = np.random.default_rng([self._seed, index])
-            minimum_count = self._extractor.count_samples(self._encoder.count_required_frames(label))
-            for _ in range(copy_count):
-                copies.append(self._extractor.compute_frames(augment_samples(samples, generator, minimum_count)))
-        return [(features, self._encoder.align_label(label, len(features))) for features in copies]
+def _read_clip_header(_index: int, clip: Clip) -> tuple[int, float]:
+    return read_header(clip)
 
 
 def _write_dataset(
@@ -186,39 +98,39 @@ def _write_dataset(
     settings: PrepareSettings,
     show_progress: bool,
 ) -> Metadata:
-    clips = splits["train"] + splits["validation"]
+    clips, train_count = splits["train"] + splits["validation"], len(splits["train"])
     encoder = LabelEncoder(clips, label_type, settings.token_unit)
-    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-    with Progress(*columns, console=Console(stderr=True), disable=not show_progress) as progress, threadpool_limits(1):
-        executor = _ClipExecutor(settings.thread_count, progress)
-        rates = Counter(executor.map_clips("Checking headers", lambda _, clip: read_sample_rate(clip), clips))
-        common_rate = max(rates, key=lambda rate: (rates[rate], rate))
-        extractor = LogMelExtractor(
+    context_frames = settings.context_frames
+    if context_frames is None:
+        context_frames = 0 if label_type == "transcript" else DEFAULT_CONTEXT_FRAMES
+    train_directory, validation_directory = (get_staging_path(staging_directory, name) for name in SPLIT_NAMES)
+
+    with open_executor(settings.process_count, len(clips), show_progress) as executor:
+        rates, seconds = zip(*executor.map_clips("Checking headers", _read_clip_header, clips), strict=True)
+        _, common_rate = max((count, rate) for rate, count in Counter(rates).items())
+        log_mel = LogMelExtractor(
             settings.sample_rate or min(common_rate, AUTOMATIC_SAMPLE_RATE_MAX), settings.mel_count
         )
-        writer = _SplitWriter(executor, extractor, encoder, settings.seed)
-        directories = {name: get_staging_path(staging_directory, name) for name in ("train", "validation")}
-        validation_frames, _, _ = writer.write_split(directories["validation"], splits["validation"], 0)
-        train_frames, mean, deviation = writer.write_split(
-            directories["train"], splits["train"], settings.augmented_copies
-        )
-        for directory in progress.track(directories.values(), description="Normalizing"):
-            normalize_features(get_array_path(directory, SHARD_NAME, "features"), mean, deviation)
+        extractor = ClipExtractor(log_mel, encoder, context_frames, settings.seed)
+        validation = write_shard(validation_directory, splits["validation"], seconds[train_count:], extractor, executor)
+        extractor = replace(extractor, augmented_copies=settings.augmented_copies)
+        train = write_shard(train_directory, splits["train"], seconds[:train_count], extractor, executor)
+        for directory in executor.progress.track([validation_directory, train_directory], description="Normalizing"):
+            normalize_features(get_array_path(directory, SHARD_NAME, "features"), train.mean, train.deviation)
 
-    default_context = 0 if label_type == "transcript" else DEFAULT_CONTEXT_FRAMES
     metadata = Metadata(
         format_version=1,
-        context_frames=default_context if settings.context_frames is None else settings.context_frames,
+        context_frames=context_frames,
         class_names=encoder.class_names,
-        frame_counts={"train": train_frames, "validation": validation_frames},
-        content_digest=writer.digest.hexdigest(),
+        frame_counts={"train": train.frame_count, "validation": validation.frame_count},
+        content_digest=train.digest,
         extraction=FeatureExtraction(
-            sample_rate=extractor.sample_rate,
+            sample_rate=log_mel.sample_rate,
             mel_count=settings.mel_count,
-            window_samples=extractor.window_samples,
-            hop_samples=extractor.hop_samples,
-            mean=mean.tolist(),
-            deviation=deviation.tolist(),
+            window_samples=log_mel.window_samples,
+            hop_samples=log_mel.hop_samples,
+            mean=train.mean.tolist(),
+            deviation=train.deviation.tolist(),
         ),
     )
     get_staging_path(staging_directory, METADATA_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(metadata)))

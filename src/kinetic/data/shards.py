@@ -4,12 +4,13 @@ Opening a shard reads its array headers and clip lengths and checks their struct
 """
 
 import hashlib
-from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from collections.abc import Callable, Iterator
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from kinetic.data.metadata import Task
@@ -18,10 +19,12 @@ from kinetic.errors import DataError
 from kinetic.interfaces import Batch
 
 SPLIT_NAMES = ("train", "validation")
-ARRAY_NAMES = ("features", "labels", "lengths", "label_lengths")
-MAPPED_ARRAYS_MAX = 256  # for each split; every memory map holds a file descriptor
+ARRAY_NAMES = ("features", "labels", "lengths", "label_lengths", "window_starts")
+MAPPED_SHARDS_MAX = 128  # for each split; every memory map holds a file descriptor
 SCAN_ROWS = 1 << 20
 DIGEST_SAMPLE_ROWS = 16
+
+RowReader = Callable[[Indices], NDArray[Any]]
 
 
 def get_array_path(split_directory: Path, shard_name: str, array_name: str) -> Path:
@@ -62,8 +65,8 @@ def _compute_offsets(lengths: NDArray[Any]) -> Indices:
 
 
 class Shard:
-    def __init__(self, directory: Path, name: str) -> None:
-        self.features_path, self.labels_path, self.lengths_path, label_lengths_path = (
+    def __init__(self, directory: Path, name: str, context_frames: int) -> None:
+        self.features_path, self.labels_path, self.lengths_path, label_lengths_path, self._starts_path = (
             get_array_path(directory, name, array_name) for array_name in ARRAY_NAMES
         )
         features, labels = map_array(self.features_path), map_array(self.labels_path)
@@ -78,18 +81,36 @@ class Shard:
         self.task: Task = "regression" if labels.dtype.kind == "f" else "classification"
         self.lengths: Indices | None = None
         self.label_lengths: Indices | None = None
-        if label_lengths_path.exists() or self.lengths_path.exists():
+        # A padded shard repeats the edge frames of each clip, so a frame with its context is one contiguous window.
+        self.is_padded = self._starts_path.exists()
+        self._window_rows = 2 * context_frames + 1
+        if self.is_padded:
+            self.lengths = self._read_padded_lengths(features)
+            self.frame_count = int(self.lengths.sum())
+        elif label_lengths_path.exists() or self.lengths_path.exists():
             self.lengths = _read_lengths(self.lengths_path, 1, self.features_path, self.frame_count)
-            if label_lengths_path.exists():
-                self.task = "transcription"
-                self.label_lengths = _read_lengths(label_lengths_path, 0, self.labels_path, self.label_count)
-                if len(self.label_lengths) != len(self.lengths):
-                    raise DataError(
-                        f"{label_lengths_path} has {len(self.label_lengths)} clips, "
-                        f"but {self.lengths_path.name} has {len(self.lengths)}"
-                    )
+        if self.lengths is not None and label_lengths_path.exists():
+            self.task = "transcription"
+            self.label_lengths = _read_lengths(label_lengths_path, 0, self.labels_path, self.label_count)
+            if len(self.label_lengths) != len(self.lengths):
+                raise DataError(
+                    f"{label_lengths_path} has {len(self.label_lengths)} clips, "
+                    f"but {self.lengths_path.name} has {len(self.lengths)}"
+                )
         self._validate_labels(labels)
         self.target_count = labels.size // self.frame_count if self.task == "regression" else 0
+
+    def _read_padded_lengths(self, features: NDArray[Any]) -> Indices:
+        starts = map_array(self._starts_path)
+        is_valid = starts.ndim == 1 and starts.dtype.kind == "i"
+        _require_array(is_valid, self._starts_path, starts, "integers of shape (frames,)")
+        lengths = _read_lengths(self.lengths_path, 1, self._starts_path, len(starts))
+        row_count = len(starts) + (self._window_rows - 1) * len(lengths)
+        expected = (
+            f"{row_count} rows for {len(starts)} frames with context_frames {self._window_rows // 2} (metadata.json)"
+        )
+        _require_array(len(features) == row_count, self.features_path, features, expected)
+        return lengths
 
     def _validate_labels(self, labels: NDArray[Any]) -> None:
         if self.task == "regression":
@@ -109,12 +130,25 @@ class Shard:
             ("feature count", self.feature_count, reference.feature_count),
             ("label type", self.task, reference.task),
             ("target count", self.target_count, reference.target_count),
+            ("presence of a window_starts file", self.is_padded, reference.is_padded),
         ):
             if value != expected:
                 raise DataError(
                     f"the {description} of shard {self.features_path} is {value}, "
                     f"but that of {reference.features_path} is {expected}"
                 )
+
+    def open_features(self) -> RowReader:
+        features = map_array(self.features_path)
+        if not self.is_padded:
+            return partial(_take_rows, features)
+        starts = map_array(self._starts_path)
+        window_size = self._window_rows * self.feature_count
+        windows = sliding_window_view(features.ravel(), window_size)[:: self.feature_count]
+        return lambda frames: windows[starts.take(frames)]
+
+    def open_labels(self) -> RowReader:
+        return partial(_take_rows, map_array(self.labels_path))
 
     def iterate_labels(self) -> Iterator[tuple[int, NDArray[Any]]]:
         """Yield (first index, labels) in chunks. Each has its own memory map, so the resident size stays bounded."""
@@ -132,15 +166,16 @@ class Split:
         if not names:
             raise DataError(f"{directory} has no shards; expected files such as 0000.features.npy and 0000.labels.npy")
         self.directory = directory
-        self.shards = [Shard(directory, name) for name in sorted(names)]
+        self.shards = [Shard(directory, name, context_frames) for name in sorted(names)]
         for shard in self.shards:
             shard.require_same_layout(self.shards[0])
         self.task = self.shards[0].task
         self.frame_count = sum(shard.frame_count for shard in self.shards)
         self.feature_count = self.shards[0].feature_count * (2 * context_frames + 1)
-        self._context_offsets = np.arange(-context_frames, context_frames + 1)[:, None] if context_frames else None
-        self._features = _ShardedArray([(shard.features_path, shard.frame_count) for shard in self.shards])
-        self._labels = _ShardedArray([(shard.labels_path, shard.label_count) for shard in self.shards])
+        needs_gather = context_frames and not self.shards[0].is_padded
+        self._context_offsets = np.arange(-context_frames, context_frames + 1)[:, None] if needs_gather else None
+        self._features = _ShardedArray([(shard.open_features, shard.frame_count) for shard in self.shards])
+        self._labels = _ShardedArray([(shard.open_labels, shard.label_count) for shard in self.shards])
 
     @cached_property
     def clip_offsets(self) -> Indices:
@@ -198,13 +233,13 @@ class Split:
 class _ShardedArray:
     """The concatenation of one array of every shard."""
 
-    def __init__(self, files: list[tuple[Path, int]]) -> None:
-        self._offsets = _compute_offsets(np.array([row_count for _, row_count in files]))
-        self._map_shard = lru_cache(MAPPED_ARRAYS_MAX // 2)(lambda index: map_array(files[index][0]))
+    def __init__(self, shards: list[tuple[Callable[[], RowReader], int]]) -> None:
+        self._offsets = _compute_offsets(np.array([row_count for _, row_count in shards]))
+        self._get_reader = lru_cache(MAPPED_SHARDS_MAX)(lambda index: shards[index][0]())
 
     def read_rows(self, rows: Indices, dtype: type[np.generic]) -> NDArray[Any]:
         if len(self._offsets) == 2 or len(rows) == 0:
-            return _take_rows(self._map_shard(0), rows).astype(dtype, copy=False)
+            return self._get_reader(0)(rows).astype(dtype, copy=False)
         order = rows.argsort()
         sorted_rows = rows[order]
         bounds = sorted_rows.searchsorted(self._offsets)
@@ -212,7 +247,7 @@ class _ShardedArray:
         sorted_rows -= self._offsets[:-1].repeat(row_counts)
         limits = bounds.tolist()
         parts = [
-            _take_rows(self._map_shard(index), sorted_rows[limits[index] : limits[index + 1]])
+            self._get_reader(index)(sorted_rows[limits[index] : limits[index + 1]])
             for index in row_counts.nonzero()[0].tolist()
         ]
         result = np.empty((len(rows), *parts[0].shape[1:]), dtype)

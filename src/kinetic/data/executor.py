@@ -1,0 +1,122 @@
+"""Apply a function to clips in a process pool, in order, with bounded memory and a progress bar."""
+
+import itertools
+import multiprocessing
+import os
+import signal
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from contextlib import contextmanager
+from typing import TypeVar
+
+import psutil
+from rich.console import Console
+from rich.progress import MofNCompleteColumn, Progress
+from threadpoolctl import threadpool_limits
+
+from kinetic.data.clips import Clip
+from kinetic.errors import DataError, KineticError
+
+CLIPS_PER_PROCESS_MIN = 200  # by default; a process takes about as long to start as this many short clips
+TASK_CLIPS_MAX = 64
+TASK_AUDIO_SECONDS = 120.0
+REPORTED_ERRORS_MAX = 10
+
+Result = TypeVar("Result")
+
+
+class ClipExecutor:
+    def __init__(self, executor: Executor, process_count: int, progress: Progress) -> None:
+        self._executor, self._pending_max, self.progress = executor, 2 * process_count, progress
+
+    def map_clips(
+        self,
+        description: str,
+        function: Callable[[int, Clip], Result],
+        clips: Sequence[Clip],
+        audio_seconds: Sequence[float] | None = None,
+    ) -> Iterator[Result]:
+        """Yield `function(index, clip)` in order; then raise one error that lists the invalid clips, if any.
+
+        `audio_seconds` is the length of audio that each clip produces, which limits the size of a task's result.
+        """
+        progress_id = self.progress.add_task(description, total=len(clips))
+        submissions = (
+            self._executor.submit(_run_task, function, task.start, clips[task])
+            for task in _partition_clips(audio_seconds or [0.0] * len(clips))
+        )
+        pending = deque(itertools.islice(submissions, self._pending_max))
+        errors: list[str] = []
+        while pending and len(errors) <= REPORTED_ERRORS_MAX:
+            results, task_errors = pending.popleft().result()
+            pending.extend(itertools.islice(submissions, 1))
+            errors += task_errors
+            yield from results
+            self.progress.advance(progress_id, len(results))
+        if len(errors) > REPORTED_ERRORS_MAX:
+            errors[REPORTED_ERRORS_MAX:] = [f"stopped after {REPORTED_ERRORS_MAX} invalid clips; there are more"]
+        if errors:
+            raise DataError("\n".join(errors))
+
+
+@contextmanager
+def open_executor(process_count: int | None, clip_count: int, show_progress: bool) -> Iterator[ClipExecutor]:
+    """Threads would be slower than one process on short clips, whose work mostly holds the interpreter lock."""
+    if process_count is None:
+        core_count = len(psutil.Process().cpu_affinity()) if psutil.LINUX else os.cpu_count() or 1
+        process_count = max(1, min(core_count, clip_count // CLIPS_PER_PROCESS_MIN))
+    executor: Executor = (
+        ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), _initialize_process)
+        if process_count > 1
+        else ThreadPoolExecutor(1)
+    )
+    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+    try:
+        with (
+            Progress(*columns, console=Console(stderr=True), disable=not show_progress) as progress,
+            threadpool_limits(1),
+        ):
+            yield ClipExecutor(executor, process_count, progress)
+    except BrokenProcessPool as error:
+        raise KineticError(
+            "a prepare process was killed or failed to start; a script must call prepare_shards under "
+            '`if __name__ == "__main__":`, and a lower process_count needs less memory'
+        ) from error
+    finally:
+        executor.shutdown(cancel_futures=True)
+
+
+def _initialize_process() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent process shuts the pool down
+    threadpool_limits(1)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
+def _partition_clips(audio_seconds: Sequence[float]) -> Iterator[slice]:
+    start, total_seconds = 0, 0.0
+    for stop, seconds in enumerate(audio_seconds, 1):
+        total_seconds += seconds
+        if total_seconds >= TASK_AUDIO_SECONDS or stop - start == TASK_CLIPS_MAX or stop == len(audio_seconds):
+            yield slice(start, stop)
+            start, total_seconds = stop, 0.0
+
+
+def _run_task(
+    function: Callable[[int, Clip], Result], first_index: int, clips: Sequence[Clip]
+) -> tuple[list[Result], list[str]]:
+    results, errors = [], []
+    for index, clip in enumerate(clips, first_index):
+        try:
+            results.append(function(index, clip))
+        except DataError as error:
+            errors.append(str(error))
+    return results, errors
