@@ -87,7 +87,7 @@ class Result(msgspec.Struct, omit_defaults=True):
 
 
 def parse_grid(text: str) -> list[Trial]:
-    """Return the product of `key=value,value ...`. A key with a dot is a job setting; a later key replaces an earlier."""
+    """Return the product of `key=value,value ...`. A dotted key is a job setting. The last of equal keys wins."""
     choices = {key: values.split(",") for key, _, values in (item.partition("=") for item in text.split())}
     trials = []
     for values in itertools.product(*choices.values()):
