@@ -19,7 +19,7 @@ from kinetic.data.shuffle import compute_fingerprint, generate_integers
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 
-GENERATOR_VERSION = 1
+GENERATOR_VERSION = 2
 FEATURE_COUNT = 64
 CLASS_COUNT = 30
 VALIDATION_FRAMES = 32768
@@ -34,7 +34,7 @@ TRAINING_FRAMES_MAX = 1 << (_CODE_BITS - 2)
 _VALIDATION_START = 1 << (_CODE_BITS - 1)
 
 _LATENT_COUNT = 6
-_TEACHER_WIDTH, _TEACHER_DEPTH = 32, 4
+_TEACHER_WIDTH, _TEACHER_DEPTH = 32, 6
 _LOGIT_SCALE = 6.0
 _NOISE_SCALE = 0.15
 _CHUNK_ROWS = 1024  # bounds the temporary arrays while the tables are built
@@ -70,7 +70,9 @@ def _compute_logits(latents: NDArray[np.float64]) -> NDArray[np.float32]:
     hidden = latents
     for layer in range(_TEACHER_DEPTH + 1):
         width = _TEACHER_WIDTH if layer < _TEACHER_DEPTH else CLASS_COUNT
-        hidden = (np.abs(hidden) if layer else hidden) @ _generate_uniform(f"layer {layer}", hidden.shape[1], width)
+        if layer:
+            np.maximum(hidden, 0, out=hidden)
+        hidden = hidden @ _generate_uniform(f"layer {layer}", hidden.shape[1], width)
         hidden -= hidden.mean(axis=0)
         hidden /= np.sqrt(np.einsum("ij,ij->j", hidden, hidden) / len(hidden))
     return (hidden * _LOGIT_SCALE).astype(np.float32)
