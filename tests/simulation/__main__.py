@@ -1,0 +1,47 @@
+"""Runs a range of seeds: `python -m tests.simulation START STOP [--processes N]`, or one with `SEED --trace`."""
+
+import argparse
+import multiprocessing
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.simulation.model import Violation
+from tests.simulation.scenario import run_seed
+
+
+def try_seed(seed):
+    try:
+        return seed, run_seed(seed), None
+    except Violation as error:
+        return seed, Counter(), str(error).splitlines()[0]
+    except Exception:
+        return seed, Counter(), f"exception: {traceback.format_exc()}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("start", type=int)
+    parser.add_argument("stop", type=int, nargs="?", help="one more than the last seed; omit to run one seed")
+    parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--trace", action="store_true", help="print every message and fault of one seed")
+    arguments = parser.parse_args()
+    if arguments.stop is None:
+        print(dict(run_seed(arguments.start, is_tracing=arguments.trace)))
+        return 0
+    started_at, totals, failure_count = time.monotonic(), Counter(), 0
+    seeds = range(arguments.start, arguments.stop)
+    with multiprocessing.Pool(arguments.processes) as pool:
+        for seed, statistics, failure in pool.imap_unordered(try_seed, seeds, chunksize=4):
+            totals.update(statistics)
+            if failure:
+                failure_count += 1
+                print(f"seed {seed}: {failure}", flush=True)
+    print(dict(sorted(totals.items())))
+    print(f"{failure_count} of {len(seeds)} seeds failed in {time.monotonic() - started_at:.0f} s")
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,185 @@
+"""Random faults. Each `inject_*` method starts one and schedules its end."""
+
+from collections import Counter
+
+
+class Faults:
+    def __init__(self, cluster):
+        self._cluster, self._random, self._scheduler = cluster, cluster.random, cluster.scheduler
+        self._damage_counts = Counter()  # copies destroyed, by (stage, commit id)
+        self.ends_at = 0.0
+        self.counts = Counter()
+
+    def inject_random_fault(self, names):
+        name = self._random.choice(names)
+        seconds = (
+            self._cluster.plan.failure_timeout_seconds * self._random.choice([0.1, 1, 3, 6]) * self._random.random()
+        )
+        self._cluster.print_trace("fault", f"{name} for {seconds:.2f} s")
+        self.counts[name] += 1
+        getattr(self, f"inject_{name}")(seconds)
+
+    def inject_message_faults(self, seconds):
+        """Drop, duplicate, delay and thereby reorder a share of all messages, or of one machine's."""
+        random, share = self._random, self._random.choice([0.02, 0.1, 0.4])
+        max_delay = random.choice([0.02, 0.3, 5]) * self._cluster.plan.failure_timeout_seconds
+        copy_counts = random.choice([[0], [1], [2], [0, 1, 2, 3]])
+        address = random.choice([None, self._choose_machine().address])
+
+        def select_delays(sender, receiver, message):
+            if address in (None, sender, receiver) and random.random() < share:
+                return [max_delay * random.random() for _ in range(random.choice(copy_counts))]
+            return None
+
+        self._add_temporarily(self._cluster.network.filters, select_delays, seconds)
+
+    def inject_partition(self, seconds):
+        """Block one or both directions between a random group and the rest."""
+        inside = {machine.address for machine in self._choose_machines()}
+        blocked = self._random.choice([[(True, False)], [(False, True)], [(True, False), (False, True)]])
+        self.block_links(lambda sender, receiver: (sender in inside, receiver in inside) in blocked, seconds)
+
+    def inject_stage_cutoff(self, seconds, stage=None):
+        stage = self._choose_machine().stage if stage is None else stage
+        inside = {machine.address for machine in self._cluster.machines if machine.stage == stage}
+        self.block_links(lambda sender, receiver: (sender in inside) != (receiver in inside), seconds)
+        if self._random.random() < 0.5:
+            self._add_temporarily(self._cluster.store.outages, inside.__contains__, seconds)
+
+    def inject_connection_reset(self, seconds):
+        self._cluster.network.reset_connections(self._choose_machine().address)
+
+    def inject_pause(self, seconds):
+        for machine in self._choose_machines():
+            if machine.process:
+                machine.process.paused_until = max(machine.process.paused_until, self._scheduler.now + seconds)
+        self._call_at_end(seconds, lambda: None)
+
+    def inject_crash(self, seconds):
+        is_power_loss = self._random.random() < 0.5
+        for machine in self._choose_machines():
+            self.restart_machine(machine, seconds * self._random.uniform(0.5, 1), is_power_loss=is_power_loss)
+
+    def inject_empty_disk(self, seconds):
+        machine = self._choose_machine()
+        if self._reserve_damage(machine.disk.files):
+            self.restart_machine(machine, seconds, is_power_loss=True)
+            machine.disk.files.clear()
+            machine.disk = self._cluster.create_disk(machine.disk.host)
+
+    def inject_stale_disk(self, seconds):
+        """Copy a disk now, and restart its machine from the copy later."""
+        machine = self._choose_machine()
+        disk, files = machine.disk, dict(machine.disk.files)
+
+        def restore_copy():
+            if machine.disk is disk and self._reserve_damage([k for k, v in disk.files.items() if files.get(k) != v]):
+                self.restart_machine(machine, self._random.random(), is_power_loss=True)
+                disk.files = files
+
+        self._call_at_end(seconds, restore_copy)
+
+    def inject_machine_loss(self, seconds):
+        """Remove a replica for good, if its stage has another and enough hosts remain."""
+        cluster, machine = self._cluster, self._choose_machine()
+        others = [other for other in cluster.machines if other is not machine]
+        is_spare = len({other.disk.host for other in others}) >= cluster.plan.durable_copies
+        if is_spare and any(o.stage == machine.stage for o in others) and self._reserve_damage(machine.disk.files):
+            cluster.stop_process(machine, is_power_loss=self._random.random() < 0.5)
+            cluster.machines.remove(machine)
+            machine.disk.files.clear()
+
+    def inject_corrupt_file(self, seconds):
+        files = self._choose_machine().disk.files
+        if self._reserve_damage(files):
+            for key, data in files.items():
+                files[key] = data[:-1] + bytes([data[-1] ^ self._random.randint(1, 255)])
+
+    def inject_full_disk(self, seconds):
+        disk = self._choose_machine().disk
+        disk.is_full = True
+        self._call_at_end(seconds, setattr, disk, "is_full", False)
+
+    def inject_slow_disk(self, seconds):
+        machine = self._choose_machine()
+        machine.disk_slowdown = 50
+        self._call_at_end(seconds, setattr, machine, "disk_slowdown", 1)
+
+    def inject_slow_replica(self, seconds):
+        machine = self._choose_machine()
+        self.set_slowdown(machine, 10)
+        self._call_at_end(seconds, self.set_slowdown, machine, 1)
+
+    def inject_store_outage(self, seconds):
+        inside = {machine.address for machine in self._choose_machines()}
+        is_total, share = self._random.random() < 0.5, self._random.choice([0.3, 1])
+
+        def is_out(address):
+            return (is_total or address in inside) and self._random.random() < share
+
+        self._add_temporarily(self._cluster.store.outages, is_out, seconds)
+
+    def block_links(self, is_blocked, seconds):
+        """Lose the messages of the blocked links, or deliver them after the partition as TCP would."""
+        end_time, is_lossy = self._scheduler.now + seconds, self._random.random() < 0.6
+
+        def select_delays(sender, receiver, message):
+            if is_blocked(sender, receiver):
+                return [] if is_lossy else [end_time - self._scheduler.now]
+            return None
+
+        self._add_temporarily(self._cluster.network.filters, select_delays, seconds)
+
+    def restart_machine(self, machine, seconds, *, is_power_loss):
+        self._cluster.stop_process(machine, is_power_loss=is_power_loss)
+        if self._random.random() < 0.15:
+            machine.address += "'"
+        self._call_at_end(seconds, self._cluster.start_process, machine)
+
+    def set_slowdown(self, machine, slowdown):
+        machine.slowdown = slowdown
+        if machine.process:
+            machine.process.update_load()
+
+    def _choose_machine(self):
+        machine = self._random.choice(self._cluster.machines)
+        return (self._random.random() < 0.4 and self._cluster.get_leader(machine.stage)) or machine
+
+    def _choose_machines(self):
+        """Return one machine, its stage, its host, a random group or every machine."""
+        machines, chosen, draw = self._cluster.machines, self._choose_machine(), self._random.random()
+        if draw < 0.55:
+            return [chosen]
+        if draw < 0.75:
+            return [machine for machine in machines if machine.stage == chosen.stage]
+        if draw < 0.85:
+            return [machine for machine in machines if machine.disk.host == chosen.disk.host]
+        return [machine for machine in machines if draw > 0.95 or self._random.random() < 0.4]
+
+    def _reserve_damage(self, keys):
+        """Return whether one more copy of these files can be destroyed while each needed version keeps a copy."""
+        cluster = self._cluster
+        exported_cut = cluster.checkpoints[-1].cut if cluster.checkpoints else 0
+        for stage, commit_id in keys:
+            head = cluster.heads[stage]
+            is_pinned = any(pin.id == commit_id and pin.state.pinned_cut > exported_cut for pin in head.pins)
+            is_needed = is_pinned or not head.commit or commit_id >= head.commit.id
+            if is_needed and self._damage_counts[stage, commit_id] + 1 >= cluster.plan.durable_copies:
+                return False
+        self._damage_counts.update(list(keys))
+        return True
+
+    def _add_temporarily(self, collection, item, seconds):
+        collection.append(item)
+        self._call_at_end(seconds, collection.remove, item)
+
+    def _call_at_end(self, seconds, function, *arguments):
+        self.ends_at = max(self.ends_at, self._scheduler.now + seconds)
+        self._scheduler.call_later(seconds, function, *arguments)
+
+
+FAULT_NAMES = [
+    name.removeprefix("inject_")
+    for name in vars(Faults)
+    if name.startswith("inject_") and name != "inject_random_fault"
+]
