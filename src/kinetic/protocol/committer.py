@@ -85,7 +85,8 @@ class Committer:
         self._commit_number += 1
         commit_id = CommitId(self.head.term, self._commit_number)
         parent = self.head.commit.id if self.head.commit else None
-        block = encode_block(RecordBlock(stage, commit_id, parent, before, records))
+        limits = self._plan.max_staleness_steps, self._plan.buffer_bytes
+        block = encode_block(RecordBlock(stage, commit_id, parent, before, records, *limits))
         message = WriteVersion(stage, commit_id, data, block, parent, [pin.id for pin in self.head.pins])
         self._replication = _Replication(message, state, compute_checksum(data), now)
         size_seconds = min(len(data) / _COMMIT_BYTES_PER_SECOND, 2 * self._plan.heartbeat_seconds)

@@ -43,7 +43,7 @@ class Leader:
         self._base = (head.commit.state.weights_term, head.commit.state.step) if head.commit else (0, -1)
         self._snapshot = StageState()  # the state of the newest commit, confirmed or not
         self._heads: dict[int, Head] = {}
-        self._is_polling = False
+        self._is_polling = self._is_exiting = False
         self._polled_at = self._polled_all_at = float("-inf")
         self._sync_number = 0
         self._cut = 0
@@ -57,9 +57,16 @@ class Leader:
         commit = self.committer.head.commit
         return commit.state.step if commit else -1
 
-    def is_all_saved(self) -> bool:
+    def prepare_exit(self) -> bool:
+        """Stop taking contributions. Once all steps are saved, ask a follower to take over and return True."""
+        self._is_exiting = True
         commit = self.committer.head.commit
-        return not self._stepper or (commit is not None and commit.state.sequence == self._stepper.sequence)
+        if self._stepper and not (commit and commit.state.sequence == self._stepper.sequence):
+            return False
+        successors = [address for address in self._followers.by_address if address != self._context.member.address]
+        if successors:
+            self._context.send(successors[0], Handover(self.term))
+        return True
 
     def should_resign(self) -> bool:
         """Return whether another replica might reach the disks that this one cannot."""
@@ -91,6 +98,8 @@ class Leader:
     def handle_contribution(self, sender: str, message: Contribution) -> None:
         follower = self._followers.by_address.get(sender)
         if message.term != self.term or not self._stepper or not follower or follower.session != message.session:
+            return
+        if self._is_exiting:
             return
         follower.contribution_number = max(follower.contribution_number, message.number)
         follower.heard_at = self._context.now

@@ -113,10 +113,6 @@ class Handover(_Message):
     term: int
 
 
-class Halt(_Message):
-    """The control record asks all workers to exit."""
-
-
 # To and from the disk of any worker.
 
 
@@ -170,7 +166,6 @@ Message = (
     | Weights
     | Sync
     | Handover
-    | Halt
     | DiskRequest
     | VersionWritten
     | VersionRead

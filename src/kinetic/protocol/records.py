@@ -139,3 +139,6 @@ class RecordBlock(Struct):
     parent: CommitId | None
     before: StageState
     records: list[StepRecord]
+    # The limits in force, which may change when a run is resumed.
+    max_staleness_steps: int
+    buffer_bytes: int

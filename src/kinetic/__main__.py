@@ -1,0 +1,6 @@
+"""`python -m kinetic`."""
+
+from kinetic.cli import main
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,140 @@
+"""The typed Python API. Each command of the command line calls one function of this module."""
+
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from kinetic.config import JobConfig, load_config
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Tensors
+from kinetic.runtime import checkpoints
+from kinetic.runtime.access import update_control
+from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.credentials import create_credentials
+from kinetic.runtime.evaluation import create_evaluator
+from kinetic.runtime.job import list_import_paths, read_job
+from kinetic.runtime.launcher import launch_local_run, read_stored_job, run_cluster_workers
+from kinetic.runtime.registration import resolve_job, resume_job
+from kinetic.runtime.run import Run
+
+__all__ = [
+    "JobConfig",
+    "create_credentials",
+    "evaluate_checkpoint",
+    "export_checkpoint",
+    "load_config",
+    "read_saved_parameters",
+    "resume_run",
+    "run_workers",
+    "stop_run",
+    "train_model",
+]
+
+_POLL_SECONDS = 0.1
+
+
+def train_model(
+    job: JobConfig | Path | str | None,
+    run_directory: Path | str,
+    *,
+    overrides: Iterable[str] = (),
+    from_checkpoint: Path | str | None = None,
+    on_poll: Callable[[Run], None] = lambda _: None,
+) -> Path:
+    """Train on this machine until all frames are complete, and return the final checkpoint's directory.
+
+    An existing run is resumed. Without `job`, the settings are the run's, the checkpoint's or the defaults.
+    """
+    run_directory = Path(run_directory)
+    checkpoint = Checkpoint(Path(from_checkpoint)) if from_checkpoint else None
+    job_file = Path(job) if isinstance(job, Path | str) else None
+    previous = None if job else read_stored_job(run_directory) or (checkpoint.manifest.job if checkpoint else None)
+    base = job if isinstance(job, JobConfig) else previous.config if previous else None
+    config = load_config(job_file, overrides, base=base)
+    import_paths = previous.import_paths if previous else list_import_paths(job_file)
+    final_directory = run_directory / "checkpoints" / "final"
+    with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
+        while not run.is_complete(run.read_heads()):
+            check_health()
+            on_poll(run)
+            time.sleep(_POLL_SECONDS)
+        on_poll(run)
+        if not final_directory.exists():
+            checkpoints.export_checkpoint(run, final_directory, is_final=True, timeout_seconds=60)
+    return final_directory
+
+
+def run_workers(
+    job_file: Path | str,
+    data_directory: Path | str,
+    *,
+    process_count: int = 1,
+    stage: int | None = None,
+    from_checkpoint: Path | str | None = None,
+    port: int = 0,
+    advertised_host: str | None = None,
+    failure_domain: str | None = None,
+) -> None:
+    """Run this machine's workers of a cluster's job until `stop_run` is called."""
+    run_cluster_workers(
+        load_config(Path(job_file)),
+        list_import_paths(Path(job_file)),
+        Path(data_directory),
+        process_count=process_count,
+        stage=stage,
+        checkpoint=Checkpoint(Path(from_checkpoint)) if from_checkpoint else None,
+        port=port,
+        advertised_host=advertised_host,
+        failure_domain=failure_domain,
+    )
+
+
+def stop_run(location: Path | str) -> None:
+    """Ask every worker to save its steps and exit."""
+    with Run(location) as run:
+        update_control(run.store, lambda control: replace(control, is_stopped=True))
+
+
+def resume_run(job_file: Path | str) -> None:
+    """Clear a cluster job's stop or failure and adopt the job file's settings, so that workers can start again."""
+    with Run(job_file) as run:
+        control = run.read_control()
+        if run.access.run_directory:
+            raise ConfigError("a run on one machine resumes with `kinetic train`")
+        if not control.is_stopped and not control.failure:
+            raise ConfigError("the job is not stopped; run `kinetic stop` first")
+        stored, revision = read_job(run.store)
+        resume_job(run.store, resolve_job(load_config(run.location), run.import_paths, stored, None), revision)
+
+
+def export_checkpoint(
+    location: Path | str,
+    output_directory: Path | str,
+    *,
+    is_final: bool = False,
+    timeout_seconds: float | None = None,
+    on_wait: Callable[[str], None] = lambda _: None,
+) -> None:
+    """Request, await and export a checkpoint. With `is_final`, wait for the end of the job instead."""
+    with Run(location) as run:
+        checkpoints.export_checkpoint(
+            run, Path(output_directory), is_final=is_final, timeout_seconds=timeout_seconds, on_wait=on_wait
+        )
+
+
+def evaluate_checkpoint(checkpoint_directory: Path | str, data_directory: Path | str | None = None) -> dict[str, float]:
+    """Return the held-out metrics on `data_directory`, or else on the data that the job trained on."""
+    checkpoint = Checkpoint(Path(checkpoint_directory))
+    job = checkpoint.manifest.job
+    config = job.config
+    if data_directory:
+        config = replace(config, data=replace(config.data, path=str(data_directory)))
+    return create_evaluator(config, list_import_paths(None) + job.import_paths)(checkpoint.parameters, None)
+
+
+def read_saved_parameters(location: Path | str) -> Tensors:
+    """Return every stage's newest saved parameters without stopping training. They are not a consistent checkpoint."""
+    with Run(location) as run:
+        return run.fetch_saved_parameters()

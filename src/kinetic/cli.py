@@ -1,0 +1,35 @@
+"""The `kinetic` command."""
+
+import os
+import signal
+import sys
+
+import typer
+
+from kinetic.commands import cluster, prepare, training
+from kinetic.errors import KineticError
+
+app = typer.Typer(
+    help="Train deep chain models on unreliable clusters.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command("train")(training.train_command)
+app.command("checkpoint")(training.checkpoint_command)
+app.command("evaluate")(training.evaluate_command)
+app.command("prepare")(prepare.prepare_command)
+app.command("credentials")(cluster.credentials_command)
+app.command("worker")(cluster.worker_command)
+app.command("stop")(cluster.stop_command)
+app.command("resume")(cluster.resume_command)
+
+
+def main() -> None:
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # like Ctrl-C: save and stop
+    try:
+        app()
+    except (KineticError, OSError) as error:
+        print(f"Error: {error}", file=sys.stderr)
+        sys.exit(1)

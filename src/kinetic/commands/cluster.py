@@ -1,0 +1,65 @@
+"""`kinetic credentials`, `worker`, `stop` and `resume`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from kinetic.commands.training import FromOption, RunArgument
+
+JobArgument = Annotated[Path, Argument(metavar="JOB.toml", help="A job file that sets cluster.store.")]
+
+
+def credentials_command(directory: Annotated[Path, Argument(help="A new directory.")]) -> None:
+    """Create the TLS credentials that all machines of one job share."""
+    from kinetic import api
+
+    api.create_credentials(directory)
+    typer.echo(f"Copy {directory} to every machine, and set cluster.credentials to its path.")
+
+
+def worker_command(
+    job_file: JobArgument,
+    data_directory: Annotated[Path, Option("--data-dir", help="A directory on this machine's own disk.")],
+    process_count: Annotated[int, Option("--processes", min=1, max=1024, help="Replicas on this machine.")] = 1,
+    stage: Annotated[int | None, Option(help="Serve only this stage.", show_default="any free slot")] = None,
+    from_checkpoint: FromOption = None,
+    port: Annotated[int, Option(min=0, max=64511, help="The first process's port.", show_default="any")] = 0,
+    advertised_host: Annotated[
+        str | None, Option("--advertise", help="The address for peers.", show_default="the one that reaches the store")
+    ] = None,
+    failure_domain: Annotated[
+        str | None, Option(help="Durable copies go to distinct domains.", show_default="this machine")
+    ] = None,
+) -> None:
+    """Run this machine's workers of a cluster's job."""
+    from kinetic import api
+
+    try:
+        api.run_workers(
+            job_file,
+            data_directory,
+            process_count=process_count,
+            stage=stage,
+            from_checkpoint=from_checkpoint,
+            port=port,
+            advertised_host=advertised_host,
+            failure_domain=failure_domain,
+        )
+    except KeyboardInterrupt:
+        typer.echo("The workers have left the job.", err=True)
+
+
+def stop_command(run: RunArgument) -> None:
+    """Make every worker save its steps and exit."""
+    from kinetic import api
+
+    api.stop_run(run)
+
+
+def resume_command(job_file: JobArgument) -> None:
+    """Clear a cluster job's stop or failure and adopt changed settings. Then start the workers again."""
+    from kinetic import api
+
+    api.resume_run(job_file)

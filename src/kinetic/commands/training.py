@@ -1,0 +1,66 @@
+"""`kinetic train`, `checkpoint` and `evaluate`."""
+
+import json
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+RunArgument = Annotated[Path, Argument(metavar="RUN", help="A run directory, or the job file of a cluster.")]
+JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
+FromOption = Annotated[Path | None, Option("--from", help="A checkpoint from which a new run continues.")]
+
+
+def train_command(
+    job_file: Annotated[Path | None, Argument(metavar="[JOB.toml]", help="Omit it for the built-in demo.")] = None,
+    run_directory: Annotated[Path, Option("--run-dir", help="Holds all state. An existing run resumes.")] = Path(
+        "runs/default"
+    ),
+    overrides: Annotated[
+        list[str] | None, Option("--set", metavar="TABLE.KEY=VALUE", help="Override a setting.")
+    ] = None,
+    from_checkpoint: FromOption = None,
+) -> None:
+    """Start and supervise every process of a job on this machine."""
+    from kinetic import api
+
+    checkpoint = api.train_model(job_file, run_directory, overrides=overrides or (), from_checkpoint=from_checkpoint)
+    typer.echo(f"Final checkpoint: {checkpoint}")
+    evaluate_command(checkpoint)
+
+
+def checkpoint_command(
+    run: RunArgument,
+    output_directory: Annotated[Path, Option("--output", "-o", help="A new or empty directory.")],
+    is_final: Annotated[bool, Option("--final", help="Wait for the end of the job and export its result.")] = False,
+    timeout_seconds: Annotated[float | None, Option("--timeout", help="Give up after this many seconds.")] = None,
+) -> None:
+    """Request, await and export a consistent checkpoint."""
+    from kinetic import api
+
+    previous_reason = None
+
+    def print_reason(reason: str) -> None:
+        nonlocal previous_reason
+        if reason != previous_reason:
+            typer.echo(reason, err=True)
+        previous_reason = reason
+
+    api.export_checkpoint(
+        run, output_directory, is_final=is_final, timeout_seconds=timeout_seconds, on_wait=print_reason
+    )
+    typer.echo(f"Checkpoint: {output_directory}")
+
+
+def evaluate_command(
+    checkpoint: Annotated[Path, Argument(help="A checkpoint directory.")],
+    data_directory: Annotated[Path | None, Option("--data", help="Shards.", show_default="the job's data")] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Print a checkpoint's held-out loss and accuracy."""
+    from kinetic import api
+
+    metrics = api.evaluate_checkpoint(checkpoint, data_directory)
+    text = ", ".join(f"{name.replace('_', ' ')} {value:.4f}" for name, value in metrics.items())
+    typer.echo(json.dumps(metrics) if is_json else f"Held-out {text}")

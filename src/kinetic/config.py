@@ -1,0 +1,133 @@
+"""The job file: its tables, `--set` overrides and validation."""
+
+import re
+import tomllib
+from collections.abc import Iterable
+from decimal import Decimal
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+
+from kinetic.data.settings import DataSettings
+from kinetic.errors import ConfigError
+from kinetic.learning.settings import ModelSettings, PositiveInt, PredictorSettings, TrainingSettings
+
+Seconds = Annotated[float, Meta(gt=0, le=86_400)]
+Size = PositiveInt | str
+
+_SIZE_PATTERN = re.compile(r"\s*(\d+(?:\.\d+)?)\s*(?:([KMGT])(i?))?B\s*", re.IGNORECASE)
+_PATH_SETTINGS = (
+    ("data", "path"),
+    ("model", "initial_weights"),
+    ("cluster", "credentials"),
+    ("cluster", "store_ca_file"),
+    ("cluster", "store_certificate_file"),
+    ("cluster", "store_key_file"),
+)
+
+
+class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    max_staleness_steps: PositiveInt = 2000  # K; under the `delayed` rule, the steps in flight
+    buffer_bytes: Size | None = None  # per replica; None: 1 GiB, or less if one machine runs all replicas
+    max_unsaved_steps: PositiveInt = 1000
+    max_contribution_age_steps: PositiveInt = 16
+    # The share of the slowest stage's usual capacity at which batches are issued. Well above 1, buffers always fill.
+    target_utilization: Annotated[float, Meta(gt=0, le=100)] = 0.95
+    record_bytes: Size = "256MiB"  # step records that each disk keeps
+
+
+class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    replicas: Annotated[int, Meta(gt=0, le=256)] = 1
+    batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
+    durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
+    commit_seconds: Seconds | None = None  # None: 0.05 on one machine, 0.25 with etcd
+    failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores
+    store: str | None = None  # etcd://host:port,.../job, or etcds:// for TLS; None selects the embedded store
+    credentials: str | None = None  # the directory that `kinetic credentials` wrote; required with `store`
+    store_ca_file: str | None = None
+    store_certificate_file: str | None = None
+    store_key_file: str | None = None
+    store_username: str | None = None  # the password is read from KINETIC_STORE_PASSWORD
+
+
+class MonitorSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    evaluate_seconds: Seconds | None = 30.0  # the period of held-out evaluation during training
+    evaluate_frames: PositiveInt = 8192
+    checkpoint_seconds: Seconds | None = 1800.0
+    checkpoint_count: PositiveInt = 3  # periodic checkpoints that are kept
+
+
+class JobConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    model: ModelSettings = msgspec.field(default_factory=ModelSettings)
+    data: DataSettings = msgspec.field(default_factory=DataSettings)
+    training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
+    predictor: PredictorSettings = msgspec.field(default_factory=PredictorSettings)
+    limits: LimitSettings = msgspec.field(default_factory=LimitSettings)
+    cluster: ClusterSettings = msgspec.field(default_factory=ClusterSettings)
+    monitor: MonitorSettings = msgspec.field(default_factory=MonitorSettings)
+
+
+def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base: JobConfig | None = None) -> JobConfig:
+    """Read a job file, or else start from `base` or the defaults, and apply overrides of the form `table.key=value`.
+
+    Relative paths are resolved against the job file's directory, and in overrides against the working directory.
+    """
+    tables: dict[str, Any] = msgspec.to_builtins(base) if base else {}
+    if path:
+        try:
+            tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        except (OSError, ValueError) as error:
+            raise ConfigError(f"cannot read the job file {path}: {error}") from error
+        _resolve_paths(tables, path.absolute().parent)
+    for override in overrides:
+        _apply_override(tables, override)
+    _resolve_paths(tables, Path.cwd())
+    try:
+        return msgspec.convert(tables, JobConfig)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid setting in {path or 'the job'}: {str(error).replace('`$.', '`')}") from error
+
+
+def parse_size(name: str, size: int | str) -> int:
+    if isinstance(size, int):
+        return size
+    match = _SIZE_PATTERN.fullmatch(size)
+    if not match or not Decimal(match[1]):
+        raise ConfigError(f'{name} is {size!r}; expected a positive number of bytes or a size such as "512MiB"')
+    exponent = "KMGT".index(match[2].upper()) + 1 if match[2] else 0
+    return int(Decimal(match[1]) * (1024 if match[3] else 1000) ** exponent)
+
+
+def list_differences(stored: JobConfig, requested: JobConfig) -> dict[str, str]:
+    """Describe each setting that differs, by its dotted name. Paths may differ between machines and are left out."""
+    stored_tables, requested_tables = msgspec.to_builtins(stored), msgspec.to_builtins(requested)
+    return {
+        f"{table}.{key}": f"{table}.{key} is {requested_tables[table][key]!r} but was {value!r}"
+        for table, settings in stored_tables.items()
+        for key, value in settings.items()
+        if value != requested_tables[table][key] and (table, key) not in _PATH_SETTINGS
+    }
+
+
+def _apply_override(tables: dict[str, Any], override: str) -> None:
+    name, separator, text = override.partition("=")
+    *parents, key = name.strip().split(".")
+    if not separator or not parents:
+        raise ConfigError(f"--set {override!r}: expected table.key=value, such as training.seed=1")
+    table = tables
+    for parent in parents:
+        table = table.setdefault(parent, {})
+        if not isinstance(table, dict):
+            raise ConfigError(f"--set {override!r}: {parent} is not a table")
+    try:
+        table[key] = text if (*parents, key) in _PATH_SETTINGS else tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        table[key] = None if text == "none" else text  # a string needs no quotes on the command line
+
+
+def _resolve_paths(tables: dict[str, Any], directory: Path) -> None:
+    for table, key in _PATH_SETTINGS:
+        if isinstance(tables.get(table), dict) and isinstance(tables[table].get(key), str):
+            tables[table][key] = str(directory / Path(tables[table][key]).expanduser())

@@ -1,0 +1,78 @@
+"""How a process reaches a run: its store, and the credentials of its links."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from kinetic.config import ClusterSettings
+from kinetic.errors import ConfigError
+from kinetic.protocol.messages import Message
+from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.runtime.credentials import TlsContexts, load_tls_contexts
+from kinetic.runtime.embedded_store import open_embedded_store
+from kinetic.runtime.job import Job
+from kinetic.runtime.store import Store
+from kinetic.runtime.transport import Transport
+
+STORE_NAME = "store"
+SECRET_NAME = "secret"
+WORKERS_NAME = "workers"
+
+
+class Access(Struct, frozen=True):
+    cluster: ClusterSettings
+    run_directory: str | None = None  # for a run on one machine
+
+    def open_store(self) -> Store:
+        cluster = self.cluster
+        if self.run_directory:
+            return open_embedded_store(Path(self.run_directory, STORE_NAME))
+        if not cluster.store:
+            raise ConfigError("the job file has no cluster.store; for a run on one machine, name its run directory")
+        from kinetic.runtime.etcd_store import EtcdStore  # the HTTP client costs memory in every local worker
+
+        return EtcdStore(
+            cluster.store,
+            ca_file=cluster.store_ca_file,
+            certificate_file=cluster.store_certificate_file,
+            key_file=cluster.store_key_file,
+            username=cluster.store_username,
+            password=os.environ.get("KINETIC_STORE_PASSWORD") if cluster.store_username else None,
+        )
+
+    def load_tls(self) -> TlsContexts | None:
+        if self.run_directory:
+            return None
+        if not self.cluster.credentials:
+            raise ConfigError("cluster.store needs cluster.credentials; create them with `kinetic credentials DIR`")
+        return load_tls_contexts(Path(self.cluster.credentials))
+
+    def create_transport(
+        self, job: Job, on_message: Callable[[str, Message], None], on_disconnect: Callable[[str], None]
+    ) -> Transport[Message]:
+        return Transport(
+            decoder=msgspec.msgpack.Decoder(Message),
+            run_id=job.run_id,
+            secret=Path(self.run_directory, SECRET_NAME).read_bytes() if self.run_directory else None,
+            tls=self.load_tls(),
+            frame_bytes_max=job.frame_bytes_max,
+            on_message=on_message,
+            on_disconnect=on_disconnect,
+        )
+
+
+def read_control(store: Store) -> tuple[Control, int]:
+    """Return the control record and its revision."""
+    record = store.get_records([CONTROL_KEY]).get(CONTROL_KEY)
+    return (msgspec.msgpack.decode(record.value, type=Control), record.revision) if record else (Control(), 0)
+
+
+def update_control(store: Store, update: Callable[[Control], Control]) -> Control:
+    while True:
+        control, revision = read_control(store)
+        updated = update(control)
+        if updated == control or store.swap_record(CONTROL_KEY, revision, msgspec.msgpack.encode(updated)):
+            return updated

@@ -1,0 +1,110 @@
+"""Requests, awaits and exports checkpoints."""
+
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from kinetic.errors import KineticError, StoreUnavailableError
+from kinetic.interfaces import Tensors
+from kinetic.protocol.records import Commit, Head
+from kinetic.runtime.access import update_control
+from kinetic.runtime.checkpoint_format import require_unused, write_checkpoint
+from kinetic.runtime.run import Run
+
+CHECKPOINT_PREFIX = "checkpoints/"
+_POLL_SECONDS = 0.2
+
+
+def export_checkpoint(
+    run: Run,
+    output_directory: Path,
+    *,
+    is_final: bool = False,
+    timeout_seconds: float | None = None,
+    on_wait: Callable[[str], None] = lambda _: None,
+) -> None:
+    """Export a checkpoint taken after this call began, or with `is_final` the one at the end of the job.
+
+    `on_wait` gets the reason for waiting at each poll, and may raise to abandon the export.
+    """
+    require_unused(output_directory)
+    started_at = time.monotonic()
+    request = 0
+    commits: dict[int, Commit] = {}
+    versions: dict[int, Tensors] = {}
+    revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first seen
+    while True:
+        try:
+            records = run.read_head_records()
+            heads = {stage: head for stage, (head, _) in records.items()}
+            for stage, (_, revision) in records.items():
+                if revisions.get(stage, (0, 0))[0] != revision:
+                    revisions[stage] = revision, time.monotonic()
+            if run.is_complete(heads):
+                selected = {stage: head.commit for stage, head in heads.items() if head.commit}
+            elif is_final:
+                selected = {}
+            else:
+                request = request or _request_checkpoint(run)
+                selected = _select_pins(heads, request)
+            versions = {stage: tensors for stage, tensors in versions.items() if selected.get(stage) == commits[stage]}
+            commits = selected
+            missing = [stage for stage in range(run.plan.stage_count) if stage not in commits]
+            if missing:
+                _require_running(run)
+                reason = "the job to finish" if is_final else _describe_stage(run, missing[0], heads, revisions)
+            else:
+                versions |= run.fetch_versions({stage: commits[stage] for stage in commits if stage not in versions})
+                if len(versions) == len(commits):
+                    _record_manifest(run, commits)
+                    write_checkpoint(output_directory, run.job, commits, versions)
+                    return
+                reason = f"a valid copy of the pinned version of stage {min(set(commits) - set(versions))}"
+        except StoreUnavailableError as error:
+            reason = f"the store ({error})"
+        if timeout_seconds is not None and time.monotonic() - started_at > timeout_seconds:
+            raise KineticError(f"no checkpoint after {timeout_seconds:g} s: still waiting for {reason}")
+        on_wait(f"waiting for {reason}")
+        time.sleep(_POLL_SECONDS)
+
+
+def _request_checkpoint(run: Run) -> int:
+    control = update_control(run.store, lambda old: replace(old, checkpoint_request=old.checkpoint_request + 1))
+    return control.checkpoint_request
+
+
+def _require_running(run: Run) -> None:
+    control = run.read_control()
+    if control.failure or control.is_stopped:
+        state = "has failed" if control.failure else "is stopped"
+        raise KineticError(f"the job {state} before its end; a checkpoint needs running workers, so resume it first")
+
+
+def _select_pins(heads: Mapping[int, Head], request: int) -> dict[int, Commit]:
+    """Return the pins of the oldest retained cut that serves `request`, for those stages that have passed it."""
+    first_pins = heads[0].pins if 0 in heads else ()
+    cuts = [pin.state.pinned_cut for pin in first_pins if pin.state.checkpoint_request >= request]
+    return {
+        stage: pin for stage, head in heads.items() for pin in head.pins if cuts and pin.state.pinned_cut == cuts[0]
+    }
+
+
+def _describe_stage(run: Run, stage: int, heads: Mapping[int, Head], revisions: Mapping[int, tuple[int, float]]) -> str:
+    silent = [
+        other
+        for other in range(run.plan.stage_count)
+        if other not in revisions or time.monotonic() - revisions[other][1] > 2 * run.plan.failure_timeout_seconds
+    ]
+    if silent:
+        return f"stage {silent[0]}, whose leader does not answer"
+    reason = heads[stage].pause_reason
+    return f"stage {stage} to reach the cut" + (f" (paused: {reason})" if reason else "")
+
+
+def _record_manifest(run: Run, commits: Mapping[int, Commit]) -> None:
+    """Name the checkpoint's versions in the store, where the audit checks them."""
+    key = f"{CHECKPOINT_PREFIX}{commits[0].id.term:06d}-{commits[0].id.number:010d}"
+    run.store.swap_record(key, 0, msgspec.msgpack.encode([commits[stage] for stage in sorted(commits)]))

@@ -1,0 +1,54 @@
+"""Durable file operations and advisory locks."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+from typing import IO
+
+from kinetic.errors import ConfigError
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def write_file(path: Path, data: bytes, *, mode: int = 0o644) -> None:
+    """Replace `path` atomically and durably."""
+    partial_path = path.with_name(path.name + ".partial")
+    try:
+        with open(partial_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        partial_path.replace(path)
+    except OSError:
+        partial_path.unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)
+
+
+def lock_directory(directory: Path, timeout_seconds: float) -> IO[bytes]:
+    """Return a file that holds the directory's lock until it is closed. The timeout lets a killed holder exit."""
+    file = (directory / "lock").open("ab")
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return file
+        except BlockingIOError:
+            if time.monotonic() > deadline:
+                file.close()
+                raise ConfigError(f"{directory} is in use by another Kinetic process") from None
+            time.sleep(0.05)

@@ -1,0 +1,137 @@
+"""Runs a whole job on this machine, or this machine's share of a cluster's job."""
+
+import logging
+import secrets
+import socket
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from kinetic.config import JobConfig
+from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
+from kinetic.runtime.access import SECRET_NAME, STORE_NAME, WORKERS_NAME, Access, read_control, update_control
+from kinetic.runtime.addresses import find_advertised_host
+from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.files import create_directory, lock_directory, write_file
+from kinetic.runtime.job import Job, read_job
+from kinetic.runtime.registration import join_job, require_empty_disks, resolve_job, resume_job
+from kinetic.runtime.run import Run
+from kinetic.runtime.slots import Slot
+from kinetic.runtime.store import Store
+from kinetic.runtime.supervisor import start_supervisor
+from kinetic.runtime.worker import WorkerSpec
+
+_LOOPBACK_HOST = "127.0.0.1"
+_JOIN_TIMEOUT_SECONDS = 300.0
+
+logger = logging.getLogger(__name__)
+
+
+def read_stored_job(run_directory: Path) -> Job | None:
+    if not (run_directory / STORE_NAME).is_dir():
+        return None
+    with closing(Access(JobConfig().cluster, str(run_directory)).open_store()) as store:
+        return read_job(store)[0]
+
+
+@contextmanager
+def launch_local_run(
+    config: JobConfig, run_directory: Path, import_paths: list[str], checkpoint: Checkpoint | None
+) -> Iterator[tuple[Run, Callable[[], None]]]:
+    """Create or resume the run and start its workers. Yield it with a function that raises once the job has failed."""
+    if config.cluster.store:
+        raise ConfigError("the job sets cluster.store, so start `kinetic worker` on each machine instead")
+    run_directory = run_directory.absolute()
+    stored = read_stored_job(run_directory)
+    job = resolve_job(config, import_paths, stored, checkpoint)
+    create_directory(run_directory)
+    access = Access(job.config.cluster, str(run_directory))
+    with lock_directory(run_directory, timeout_seconds=1), closing(access.open_store()) as store:
+        current, revision = read_job(store)
+        if current != stored:
+            raise ConfigError(f"{run_directory} is in use by another Kinetic process")
+        existing_directories = sorted((run_directory / WORKERS_NAME).glob("*"))
+        if not stored:
+            require_empty_disks(existing_directories)
+        write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
+        resume_job(store, job, revision)
+        # The directories of replicas that the job no longer has may hold the only copies of a head.
+        slots: dict[Path, Slot | None] = dict.fromkeys(existing_directories)
+        for number in range(job.plan.replica_count):
+            for stage in range(job.plan.stage_count):
+                slots[run_directory / WORKERS_NAME / f"{stage:04d}-{number:02d}"] = Slot(stage, number)
+        specs = [
+            WorkerSpec(str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST, slot=slot) for path, slot in slots.items()
+        ]
+        try:
+            with Run(run_directory) as run, start_supervisor(access, job, specs) as supervisor:
+
+                def check_health() -> None:
+                    exit_code = supervisor.poll()
+                    _raise_failure(store)
+                    if exit_code is not None:
+                        raise KineticError(f"the workers exited with code {exit_code}; run the command again to resume")
+                    if read_control(store)[0].is_stopped:
+                        raise KineticError("the job was stopped; run the command again to resume")
+
+                yield run, check_health
+        finally:
+            update_control(store, lambda control: replace(control, is_stopped=True))
+
+
+def run_cluster_workers(
+    config: JobConfig,
+    import_paths: list[str],
+    data_directory: Path,
+    *,
+    process_count: int,
+    stage: int | None,
+    checkpoint: Checkpoint | None,
+    port: int,
+    advertised_host: str | None,
+    failure_domain: str | None,
+) -> None:
+    """Run workers until the job is stopped. Process i uses `data_directory/i`, and `port + i` if `port` is set."""
+    if not config.cluster.store:
+        raise ConfigError("`kinetic worker` needs cluster.store; on one machine, use `kinetic train`")
+    if not config.model.stages and not config.model.factory:
+        raise ConfigError("a cluster's job needs model.stages")
+    access = Access(config.cluster)
+    access.load_tls()
+    directories = [data_directory.absolute() / str(index) for index in range(process_count)]
+    with closing(access.open_store()) as store:
+        job = _retry_store(lambda: join_job(store, config, import_paths, checkpoint, directories))
+        if stage is not None and not 0 <= stage < job.plan.stage_count:
+            raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
+        host = advertised_host or find_advertised_host(config.cluster.store)
+        bind_host = host if not advertised_host else "::" if ":" in host else "0.0.0.0"
+        domain = failure_domain or f"{socket.gethostname()}/{host}"
+        specs = [
+            WorkerSpec(str(path), domain, bind_host, host, port + index if port else 0, stage=stage)
+            for index, path in enumerate(directories)
+        ]
+        with start_supervisor(access, job, specs) as supervisor:
+            if exit_code := supervisor.wait():
+                _raise_failure(store)
+                raise KineticError(f"the workers exited with code {exit_code}")
+
+
+def _retry_store(function: Callable[[], Job]) -> Job:
+    """Wait for a store that starts at the same time as the workers."""
+    deadline = time.monotonic() + _JOIN_TIMEOUT_SECONDS
+    while True:
+        try:
+            return function()
+        except StoreUnavailableError as error:
+            if time.monotonic() > deadline:
+                raise
+            logger.warning("%s", error)
+            time.sleep(1)
+
+
+def _raise_failure(store: Store) -> None:
+    if failure := read_control(store)[0].failure:
+        raise KineticError(f"the job failed at {failure}")

@@ -1,0 +1,44 @@
+"""Measures a worker process's capacity, speed and memory, for pacing, handover and status."""
+
+import resource
+import time
+from pathlib import Path
+
+from kinetic.protocol.records import ProcessLoad
+
+
+def _read_runnable_seconds() -> float:
+    """Return the time that this thread has run or waited for a core. Time spent stopped or idle is not counted."""
+    try:
+        wait_nanoseconds = int(Path("/proc/thread-self/schedstat").read_text().split()[1])
+    except FileNotFoundError:  # the kernel was built without scheduler statistics
+        wait_nanoseconds = 0
+    return time.thread_time() + wait_nanoseconds / 1e9
+
+
+class LoadMeter:
+    def __init__(self) -> None:
+        self.work_seconds = 0.0  # wall time in forward and backward passes since the last sample
+        self._sampled_at, self._runnable_seconds = time.monotonic(), _read_runnable_seconds()
+        self._forward_count = self._backward_count = 0
+        self._load = ProcessLoad()
+
+    def take_sample(self, forward_count: int, backward_count: int, messages_sent: int, bytes_sent: int) -> ProcessLoad:
+        now, runnable_seconds = time.monotonic(), _read_runnable_seconds()
+        forwards, backwards = forward_count - self._forward_count, backward_count - self._backward_count
+        busy_seconds = runnable_seconds - self._runnable_seconds
+        # Capacity is defined for the steady state, in which the two kinds of pass are equally frequent.
+        is_balanced = forwards > 0 and abs(forwards - backwards) <= forwards / 4
+        rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+        self._load = ProcessLoad(
+            capacity=(forwards + backwards) / 2 / busy_seconds if is_balanced else self._load.capacity,
+            work_seconds=self.work_seconds / (forwards + backwards) if forwards else self._load.work_seconds,
+            utilization=round(busy_seconds / (now - self._sampled_at), 3),
+            rss_bytes=rss_bytes,
+            peak_rss_bytes=max(rss_bytes, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024),
+            messages_sent=messages_sent,
+            bytes_sent=bytes_sent,
+        )
+        self.work_seconds, self._sampled_at, self._runnable_seconds = 0.0, now, runnable_seconds
+        self._forward_count, self._backward_count = forward_count, backward_count
+        return self._load

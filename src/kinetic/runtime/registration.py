@@ -1,0 +1,93 @@
+"""Creates a run's job record, or checks a job against the record that is already in the store."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from kinetic.config import JobConfig, list_differences
+from kinetic.errors import ConfigError
+from kinetic.protocol.records import JOB_KEY
+from kinetic.runtime.access import update_control
+from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.disk import read_identity
+from kinetic.runtime.job import Job, create_job, read_job, require_compatible
+from kinetic.runtime.store import Store
+
+# Settings that may differ between the machines of one job.
+_MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device")
+
+
+def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
+    """Return the job that continues `stored`, or else restores `checkpoint`, or else is new. Nothing is written."""
+    if stored:
+        if checkpoint and checkpoint.digest != stored.checkpoint_digest:
+            raise ConfigError(f"this run was not started from {checkpoint.directory}; restore it into a new run")
+        job = create_job(config, import_paths, previous=stored)
+        require_compatible(stored, job, is_restore=False)
+        if job.plan.stage_count * job.plan.replica_count < stored.plan.durable_copies:
+            raise ConfigError(
+                f"cluster.replicas is too small for the run's {stored.plan.durable_copies} durable copies"
+            )
+        return replace(
+            job,
+            run_id=stored.run_id,
+            plan=replace(job.plan, durable_copies=stored.plan.durable_copies),
+            checkpoint_path=str(checkpoint.directory.absolute()) if checkpoint else stored.checkpoint_path,
+            checkpoint_digest=stored.checkpoint_digest,
+        )
+    if not checkpoint:
+        return create_job(config, import_paths)
+    manifest = checkpoint.manifest
+    first_microbatch = manifest.microbatch_count if manifest.is_drained else None
+    job = create_job(config, import_paths, previous=manifest.job, first_microbatch=first_microbatch)
+    require_compatible(manifest.job, job, is_restore=True)
+    if job.plan.microbatch_count <= manifest.microbatch_count:
+        raise ConfigError(
+            f"{checkpoint.directory} has trained on {manifest.microbatch_count} microbatches, and the job has only "
+            f"{job.plan.microbatch_count}; raise training.total_frames or training.epochs"
+        )
+    return replace(job, checkpoint_path=str(checkpoint.directory.absolute()), checkpoint_digest=checkpoint.digest)
+
+
+def require_empty_disks(data_directories: list[Path]) -> None:
+    """Refuse to start a new job over the disks of one whose store was lost."""
+    for directory in data_directories:
+        if identity := read_identity(directory):
+            raise ConfigError(
+                f"{directory} holds state of run {identity.run_id}, but the store has no job. Restore the store, or "
+                "start from a checkpoint with empty data directories."
+            )
+
+
+def resume_job(store: Store, job: Job, revision: int) -> None:
+    """Store the job's current settings and clear a stop or a failure. No worker may be running."""
+    if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
+        raise ConfigError("another process changed the job record at the same time")
+    update_control(store, lambda control: replace(control, failure=None, is_stopped=False))
+
+
+def join_job(
+    store: Store,
+    config: JobConfig,
+    import_paths: list[str],
+    checkpoint: Checkpoint | None,
+    data_directories: list[Path],
+) -> Job:
+    """Return a cluster's job with this machine's paths. The first worker to arrive creates it."""
+    while True:
+        stored, _ = read_job(store)
+        if not stored:
+            require_empty_disks(data_directories)
+        job = resolve_job(config, import_paths, stored, checkpoint)
+        if stored:
+            break
+        if store.swap_record(JOB_KEY, 0, msgspec.json.encode(job)):
+            return job
+    differences = list_differences(stored.config, job.config)
+    if texts := [text for name, text in differences.items() if not name.startswith(_MACHINE_SETTINGS)]:
+        raise ConfigError(
+            f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "
+            "`kinetic stop`, then `kinetic resume` with the new job file."
+        )
+    return replace(job, plan=stored.plan)

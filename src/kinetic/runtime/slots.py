@@ -1,0 +1,83 @@
+"""Assigns a cluster's workers to (stage, slot) pairs. Safety does not depend on it: a surplus replica is harmless."""
+
+import random
+import time
+from typing import NamedTuple
+
+import msgspec
+
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import HEAD_PREFIX, Head, get_head_key
+from kinetic.runtime.store import Store
+
+_SLOT_PREFIX = "slots/"
+# A spare takes a slot whose holder has been absent for this many failure timeouts, which outlasts a restart.
+_REPLACEMENT_TIMEOUTS = 7
+
+
+class Slot(NamedTuple):
+    stage: int
+    number: int
+
+    @property
+    def key(self) -> str:
+        return f"{_SLOT_PREFIX}{self.stage:04d}/{self.number:04d}"
+
+
+class SlotFinder:
+    def __init__(self, store: Store, plan: Plan, worker_id: str, stage: int | None) -> None:
+        self._store, self._plan = store, plan
+        self._worker_id = worker_id.encode()
+        stages = range(plan.stage_count) if stage is None else [stage]
+        self._slots = [Slot(stage, number) for number in range(plan.replica_count) for stage in stages]
+        self._absent_since: dict[tuple[Slot, int], float] = {}  # by slot and the revision of its record
+        self._head_revisions: dict[str, int] = {}
+
+    def is_holder(self, slot: Slot) -> bool:
+        record = self._store.get_records([slot.key]).get(slot.key)
+        return record is not None and record.value == self._worker_id
+
+    def claim_slot(self) -> Slot | None:
+        """Return this worker's earlier slot, a free one, or a dead replica's. A spare calls this periodically."""
+        # Every stage gets a first replica before any gets a second, unless many workers are competing.
+        choice_count = self._plan.stage_count
+        while True:
+            records = self._store.list_records(_SLOT_PREFIX)
+            for slot in self._slots:
+                if slot.key in records and records[slot.key].value == self._worker_id:
+                    return slot
+            free_slots = [slot for slot in self._slots if slot.key not in records]
+            if not free_slots:
+                break
+            if choice_count == self._plan.stage_count:
+                free_slots = [slot for slot in free_slots if slot.number == free_slots[0].number]
+            slot = random.SystemRandom().choice(free_slots[:choice_count])
+            if self._store.swap_record(slot.key, 0, self._worker_id):
+                return slot
+            choice_count *= 8
+        for slot, revision in self._find_dead_slots(
+            {key: (r.value.decode(), r.revision) for key, r in records.items()}
+        ):
+            if self._store.swap_record(slot.key, revision, self._worker_id):
+                return slot
+        return None
+
+    def _find_dead_slots(self, holders: dict[str, tuple[str, int]]) -> list[tuple[Slot, int]]:
+        records, now = self._store.list_records(HEAD_PREFIX), time.monotonic()
+        heads = {key: msgspec.msgpack.decode(record.value, type=Head) for key, record in records.items()}
+        absent = []
+        for slot in self._slots:
+            key, (worker_id, revision) = get_head_key(slot.stage), holders[slot.key]
+            if key not in heads or records[key].revision == self._head_revisions.get(key):
+                is_absent = slot.number == 0  # one spare is enough to find out whether a silent stage can continue
+            else:
+                head = heads[key]
+                is_absent = not head.pause_reason and all(
+                    member.worker_id != worker_id for member in head.get_members()
+                )
+            if is_absent:
+                absent.append((slot, revision))
+        self._head_revisions = {key: record.revision for key, record in records.items()}
+        self._absent_since = {item: self._absent_since.get(item, now) for item in absent}
+        timeout = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
+        return [item for item, since in self._absent_since.items() if now - since > timeout]

@@ -1,0 +1,216 @@
+"""The life cycle of one worker process: join the run, find a slot, train, and leave."""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from enum import IntEnum
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import uvloop
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kinetic.config import parse_size
+from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
+from kinetic.interfaces import Tensors
+from kinetic.protocol.context import Context
+from kinetic.protocol.node import Node
+from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
+from kinetic.runtime.access import Access, read_control, update_control
+from kinetic.runtime.addresses import parse_address
+from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.disk import Disk, load_identity, write_identity
+from kinetic.runtime.driver import Driver
+from kinetic.runtime.files import create_directory, lock_directory
+from kinetic.runtime.job import Job, create_job_model, open_job_dataset
+from kinetic.runtime.logs import configure_logging
+from kinetic.runtime.slots import Slot, SlotFinder
+
+_COMPACTION_SECONDS = 30.0
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+class ExitCode(IntEnum):
+    STOPPED = 0
+    CRASHED = 1  # a restart may help
+    FAILED = 3  # a restart would fail again
+    EVICTED = 4  # a spare took the slot; restart as a spare
+
+
+class WorkerSpec(Struct, frozen=True):
+    data_directory: str
+    host: str  # the failure domain
+    bind_host: str
+    advertised_host: str
+    port: int = 0
+    slot: Slot | None = None  # assigned by the local launcher; a local worker without one only serves its disk
+    stage: int | None = None  # restricts the slots that a cluster's worker may claim
+
+
+def run_worker(access: Access, job: Job, spec: WorkerSpec) -> ExitCode:
+    directory = Path(spec.data_directory)
+    create_directory(directory)
+    with lock_directory(directory, timeout_seconds=5):
+        configure_logging(directory, uses_stderr=not access.run_directory)
+        loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
+        return loop.run_until_complete(Worker(access, job, spec).run())
+
+
+class Worker:
+    def __init__(self, access: Access, job: Job, spec: WorkerSpec) -> None:
+        self._access, self._job, self._spec, self._plan = access, job, spec, job.plan
+        self._directory = Path(spec.data_directory)
+        self._identity = load_identity(self._directory, job.run_id)
+        self._store = access.open_store()
+        self._slot = spec.slot
+        self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
+
+    async def run(self) -> ExitCode:
+        record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
+        disk = Disk(self._directory, self._identity.worker_id, self._spec.host, record_bytes)
+        driver = Driver(self._access, self._job, self._store, disk)
+        await self._listen(driver)
+        training = asyncio.create_task(self._train(driver))
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
+        exit_code = ExitCode.STOPPED
+        with suppress(asyncio.CancelledError):
+            exit_code = await training
+        await self._leave(driver)
+        return exit_code
+
+    async def _listen(self, driver: Driver) -> None:
+        spec = self._spec
+        try:
+            await driver.transport.listen(spec.bind_host, spec.port or self._identity.port, spec.advertised_host)
+        except ConfigError:
+            if spec.port:
+                raise
+            await driver.transport.listen(spec.bind_host, 0, spec.advertised_host)
+        write_identity(self._directory, replace(self._identity, port=parse_address(driver.transport.address)[1]))
+
+    async def _call_store(self, function: Callable[[], T]) -> T:
+        while True:
+            try:
+                return await asyncio.to_thread(function)
+            except StoreUnavailableError as error:
+                logger.warning("%s", error)
+                await asyncio.sleep(self._plan.heartbeat_seconds)
+
+    def _register(self, address: str) -> Member:
+        slot = self._slot
+        member = Member(self._identity.worker_id, address, self._spec.host, slot.number if slot else 0)
+        key = WORKER_PREFIX + member.worker_id
+        value = msgspec.msgpack.encode(
+            WorkerRecord(member, slot.stage if slot else None, os.getpid(), str(self._directory))
+        )
+        while True:
+            record = self._store.get_records([key]).get(key)
+            if self._store.swap_record(key, record.revision if record else 0, value):
+                return member
+
+    async def _train(self, driver: Driver) -> ExitCode:
+        register = partial(self._register, driver.transport.address)
+        is_registered = False
+        while not self._slot:
+            if not self._access.run_directory:
+                self._slot = await self._call_store(self._slot_finder.claim_slot)
+            if not self._slot:
+                if not is_registered:
+                    is_registered = bool(await self._call_store(register))
+                    logger.info("waiting as a spare")
+                if (
+                    exit_code := _check_control((await self._call_store(partial(read_control, self._store)))[0])
+                ) is not None:
+                    return exit_code
+                await asyncio.sleep(self._plan.failure_timeout_seconds)
+        member = await self._call_store(register)
+        logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
+        try:
+            node = self._create_node(self._slot.stage, member)
+        except Exception as error:
+            return await self._report_failure(self._slot.stage, error)
+        driver.start_node(node)
+        return await self._supervise_node(driver, node, self._slot)
+
+    def _create_node(self, stage: int, member: Member) -> Node:
+        job = self._job
+        model = create_job_model(job.config, open_job_dataset(job.config), job.import_paths)
+        context = Context(job.plan, stage, member, 1 + secrets.randbits(62), time.monotonic())
+
+        def read_initial_state() -> tuple[StageState, Tensors | None]:
+            if not job.checkpoint_path:
+                return StageState(), None
+            checkpoint = Checkpoint(Path(job.checkpoint_path))
+            if checkpoint.digest != job.checkpoint_digest:
+                raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
+            return checkpoint.get_stage(stage)
+
+        return Node(context, model.create_stage(stage), partial(model.create_optimizer, stage), read_initial_state)
+
+    async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
+        compacted_at = time.monotonic()
+        while True:
+            checked_at = time.monotonic()
+            await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
+            if driver.error.done():
+                return await self._report_failure(slot.stage, driver.error.result())
+            if (exit_code := _check_control(node.get_control())) is not None:
+                return exit_code
+            if self._access.run_directory:
+                continue
+            # Only a worker that its leader has lost sight of can have been replaced.
+            seen_at = min(checked_at, node.replica.leader.heard_at)
+            was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
+            if was_absent and not await self._call_store(partial(self._slot_finder.is_holder, slot)):
+                logger.warning("a spare has taken stage %d, slot %d", *slot)
+                return ExitCode.EVICTED
+            if slot.stage == 0 and node.leader and time.monotonic() - compacted_at > _COMPACTION_SECONDS:
+                compacted_at = time.monotonic()
+                try:
+                    await asyncio.to_thread(self._store.compact_history)
+                except StoreUnavailableError as error:
+                    logger.warning("%s", error)
+
+    async def _report_failure(self, stage: int, error: Exception) -> ExitCode:
+        """Stop the whole job, because the same input would raise the same error after a restart."""
+        if isinstance(error, MemoryError):
+            raise error
+        detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
+        failure = f"stage {stage}: {detail}"
+        logger.error("%s", failure)
+        await self._call_store(
+            partial(update_control, self._store, lambda old: replace(old, failure=old.failure or failure))
+        )
+        return ExitCode.FAILED
+
+    async def _leave(self, driver: Driver) -> None:
+        """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
+        driver.is_working = False
+        deadline = time.monotonic() + 2 * self._plan.failure_timeout_seconds
+        while driver.node and driver.node.leader and time.monotonic() < deadline:
+            if driver.node.leader.prepare_exit():
+                break
+            await asyncio.sleep(self._plan.tick_seconds)
+        await asyncio.sleep(2 * self._plan.tick_seconds)
+        driver.node = None
+        while time.monotonic() < min(deadline, driver.written_at + 3 * self._plan.heartbeat_seconds):
+            await asyncio.sleep(self._plan.tick_seconds)
+        await driver.transport.close()
+
+
+def _check_control(control: Control) -> ExitCode | None:
+    if control.failure:
+        logger.error("the job has failed: %s", control.failure)
+        return ExitCode.FAILED
+    return ExitCode.STOPPED if control.is_stopped else None
