@@ -1,0 +1,55 @@
+# The coordination stores
+
+Figures are single runs on 4 cores of a busy 32-core AMD EPYC virtual machine, on ext4 without a journal.
+
+## Embedded store: revision files instead of SQLite
+
+**Problem.** The starting design was one SQLite file. Lag injection stops processes with SIGSTOP at arbitrary
+instructions for up to 90 s, and a stopped process keeps its file locks. One stopped leader would then block every
+stage's commits, including the swap with which its own successor fences it.
+
+**Experiment.** A process that swaps one key in a loop was stopped 20 times at random moments; each time another process
+tried the same key and a different key, with a 100 ms busy timeout. Separately, 50 processes each swapped 3 KB 20 times a
+second for 5 s. SQLite ran in WAL mode with `synchronous=FULL` and its default busy handler (1 s timeout).
+
+| Option | Same key blocked | Other key blocked | Swap p50 / p99 / max (ms) | CPU per swap (ms) |
+|---|---|---|---|---|
+| One SQLite file | 19 of 20 | 19 of 20 | 0.6 / 231 / 1,005 (1 timeout) | 0.5 |
+| One SQLite file per key | 17 of 20 | 0 of 20 | 1.4 / 26 / 104 | 0.8 |
+| Revision files with link(2) | 0 of 20 | 0 of 20 | 9.3 / 107 / 169 | 1.7 |
+
+All three completed the 5,000 swaps on schedule. Without contention a revision-file swap takes 1.4 ms (0.6 ms of CPU,
+the largest part in its two fsync calls), and listing 50 keys takes 4 ms.
+
+**Choice.** Revision files. They cost twice the CPU of SQLite per key and have the worst median, but they are the only
+option in which a stopped leader cannot block its own failover. A store server process was not built: it would be a
+master that lag injection can stop.
+
+**Designs rejected on paper.**
+
+- Linking revision r + 1 and deleting old revisions has an ABA fault: a writer that is stopped before its link can
+  recreate a deleted revision and report success. Checking afterwards for a later revision does not help, because that
+  cannot distinguish a stale link from a valid one that was superseded at once. The fix is to delete a stale writer's
+  *source* file before the target name becomes free.
+- Keeping the last N revisions only moves the fault: a leader writes 1,800 revisions in 90 s, and pauses have no bound.
+- A published revision is visible before its directory is synced, so a reader could report as saved a version that a
+  power loss then undoes. An fsync on every read would be costly with 960 readers. The file's link count marks the
+  window, and readers sync only inside it.
+
+**Test.** `tests/unit/test_store_embedded.py` interrupts a swap before every executed line and runs rival swaps there.
+It fails when the verification before the link is removed (2 cases) and when other writers' pending files are not
+deleted (6 cases). A real power loss was not tested here.
+
+## etcd
+
+- **Compaction by revision count.** A time-based rule needs a remembered (time, revision) pair, which is lost whenever the
+  compacting process changes, so frequent failovers would disable it. Keeping the newest 30,000 revisions needs no
+  state. With default etcd 3.4.23, 250 swaps of 3 KB a second and a compaction every 30 s, the database grew by 30 MiB
+  every 30 s, reached 150 MiB at 180 s and stayed there until the end at 420 s (105,000 swaps, no errors; swap p50
+  3.3 ms, p99 13 ms, maximum 46 ms). Compaction applies to the whole etcd cluster, not only to the job's prefix.
+- **Retries.** A read tries every member. A swap moves to the next member only if the TCP connection was never made or
+  the login failed. After anything else it may have been applied, and a repeat would report a failed comparison, so it
+  raises `StoreUnavailableError` and the next call starts at the next member.
+- **Client certificates.** With etcd authentication enabled, the gateway refuses a client certificate that has a common
+  name (`server/embed/serve.go` in etcd). Such clusters need a certificate without one, plus a user name and password.
+- Only etcd 3.4.23 was run. 3.5 and 3.6 are untested.
