@@ -1,6 +1,7 @@
 """The clip record that every manifest reader produces, and the parsing that the readers share."""
 
 import math
+import re
 import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,6 +11,10 @@ from typing import Literal
 from kinetic.errors import DataError
 
 LabelType = Literal["class", "frames", "transcript", "regression"]
+
+# Editors substitute typographic quotation marks, which would otherwise become separate tokens.
+_ASCII_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"", "\u200b\ufeff")
+_DECIMAL_COMMA = re.compile(r"(?![1-9][0-9]{0,2},[0-9]{3}$)[0-9]+,[0-9]+")  # not 1,234, which may be an integer
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,12 +48,19 @@ def read_lines(path: Path, encoding: str) -> list[str]:
 
 
 def normalize_text(text: str) -> str:
-    return " ".join(unicodedata.normalize("NFC", text).split())
+    return " ".join(unicodedata.normalize("NFC", text).translate(_ASCII_QUOTES).split())
+
+
+def parse_label(text: str, source: str) -> str:
+    label = normalize_text(text)
+    if not label or re.search(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]", label):
+        raise DataError(f"{source}: the label " + (f"{label!r} has a control character" if label else "is empty"))
+    return label
 
 
 def parse_seconds(text: str, name: str, source: str) -> float:
     try:
-        seconds = float(text)
+        seconds = float(text.replace(",", ".") if _DECIMAL_COMMA.fullmatch(text) else text)
     except ValueError:
         seconds = math.nan
     if not 0 <= seconds < math.inf:

@@ -50,7 +50,7 @@ def validate_dataset(settings: DataSettings) -> DataSettings:
     dataset = open_dataset(settings, seed=0, total_frames=None, epochs=None)
     if not isinstance(dataset, ShardDataset):
         return settings
-    dataset.validate_labels()
+    dataset.validate_shards()
     return msgspec.structs.replace(settings, class_count=dataset.class_count)
 
 
@@ -152,13 +152,14 @@ class ShardDataset:
             indices = np.arange(start, min(start + batch_examples, example_count))
             yield self._read_examples(split, indices if sample is None else sample[indices])
 
-    def validate_labels(self) -> None:
+    def validate_shards(self) -> None:
         class_count = self.class_count
         for split in (self._train, self._validation):
             if self._is_clip_unit or self._metadata.context_frames:
                 _ = split.clip_offsets  # raises if a shard has no clip lengths
-            if self.task != "regression":
-                for shard in split.shards:
+            for shard in split.shards:
+                shard.validate_window_starts()
+                if self.task != "regression":
                     _validate_classes(shard, class_count)
         if self.task == "regression":
             _reject_float_classes(self._train)

@@ -2,7 +2,15 @@
 
 from pathlib import Path
 
-from kinetic.data.clips import Clip, Manifest, normalize_text, parse_seconds, read_lines, resolve_audio_path
+from kinetic.data.clips import (
+    Clip,
+    Manifest,
+    normalize_text,
+    parse_label,
+    parse_seconds,
+    read_lines,
+    resolve_audio_path,
+)
 from kinetic.errors import DataError
 
 NON_LABEL_FILES = ("utt2dur", "utt2num_frames", "utt2num_samples", "utt2uniq")
@@ -37,7 +45,8 @@ def read_kaldi_directory(
             raise DataError(f"{source}: utterance {utterance_id!r} is not in {label_path}")
         recording_source, audio = recordings[recording_id]
         audio_path = resolve_audio_path(audio, directories, recording_source)
-        clips.append(Clip(source, audio_path, normalize_text(labels[utterance_id][1]), start_seconds, end_seconds))
+        label_source, label = labels[utterance_id]
+        clips.append(Clip(source, audio_path, parse_label(label, label_source), start_seconds, end_seconds))
     return Manifest(clips, "transcript" if label_path.name == "text" else "class")
 
 

@@ -2,12 +2,22 @@
 
 import csv
 import json
+import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from kinetic.data.clips import Clip, LabelType, Manifest, normalize_text, parse_seconds, read_lines, resolve_audio_path
+from kinetic.data.clips import (
+    Clip,
+    LabelType,
+    Manifest,
+    normalize_text,
+    parse_label,
+    parse_seconds,
+    read_lines,
+    resolve_audio_path,
+)
 from kinetic.data.kaldi import read_kaldi_directory
 from kinetic.errors import DataError
 
@@ -52,7 +62,8 @@ def read_manifest(path: Path, *, label_column: str | None, audio_directory: Path
     if path.is_dir() or path.name == "wav.scp":
         return read_kaldi_directory(path if path.is_dir() else path.parent, label_column, audio_directory, encoding)
     lines = read_lines(path, encoding)
-    is_json = next((line for line in lines if line.strip()), "").lstrip().startswith(("{", "["))
+    first_line = next((line for line in lines if line.strip()), "").lstrip()
+    is_json = path.suffix.lower() in (".json", ".jsonl") or first_line.startswith("{")
     rows = list(_parse_json_lines(path, lines) if is_json else _parse_table(path, lines))
     if not rows:
         raise DataError(f"{path} lists no clips")
@@ -163,9 +174,25 @@ def _get_text(row: Row, columns: Iterable[str]) -> str:
             value = " ".join(map(str, value))
         if isinstance(value, dict):
             raise DataError(f"{source}: {column} is a JSON object; expected a string or a number")
-        if value == value and (text := str(value).strip()):  # pandas writes a missing value as NaN
+        if isinstance(value, float) and math.isnan(value):
+            raise DataError(f"{source}: {column} is NaN")
+        if text := str(value).strip():
             return text
     return ""
+
+
+def _parse_time_range(row: Row) -> tuple[float, float | None]:
+    source, values = row
+    start, end, duration = (_get_text(row, columns) for columns in (START_COLUMNS, END_COLUMNS, ["duration"]))
+    if not start and (end or duration) and any(values.get(column) == "" for column in START_COLUMNS):
+        raise DataError(f"{source}: the start is empty, but the row has an end or a duration; write 0 if it is zero")
+    start_seconds = parse_seconds(start or "0", "the start", source)
+    if end:
+        return start_seconds, parse_seconds(end, "the end", source)
+    # NeMo cuts a clip at its duration. Elsewhere, a duration without a start is descriptive and often rounded.
+    if duration and (start or "audio_filepath" in values):
+        return start_seconds, start_seconds + parse_seconds(duration, "duration", source)
+    return start_seconds, None
 
 
 def _create_clip(row: Row, label_column: str, directories: Sequence[Path]) -> Clip:
@@ -173,16 +200,8 @@ def _create_clip(row: Row, label_column: str, directories: Sequence[Path]) -> Cl
     if not (audio := _get_text(row, AUDIO_COLUMNS)):
         raise DataError(f"{source}: the audio path is missing; expected one of {', '.join(AUDIO_COLUMNS)}")
     audio_path = resolve_audio_path(audio, directories, source)
-    if not (label := normalize_text(_get_text(row, [label_column]))):
-        raise DataError(f"{source}: {label_column} is empty for {audio!r}")
-
-    start_seconds = parse_seconds(_get_text(row, START_COLUMNS) or "0", "the start", source)
-    end_seconds = None
-    if end := _get_text(row, END_COLUMNS):
-        end_seconds = parse_seconds(end, "the end", source)
-    elif duration := _get_text(row, ["duration"]):
-        end_seconds = start_seconds + parse_seconds(duration, "duration", source)
-
+    label = parse_label(_get_text(row, [label_column]), source)
+    start_seconds, end_seconds = _parse_time_range(row)
     split = None
     if "split" in values:
         split_text = _get_text(row, ["split"])

@@ -138,6 +138,15 @@ class Shard:
                     f"but that of {reference.features_path} is {expected}"
                 )
 
+    def validate_window_starts(self) -> None:
+        if not self.is_padded:
+            return
+        start_max = len(map_array(self.features_path)) - self._window_rows
+        for index in range(0, self.frame_count, SCAN_ROWS):
+            starts = map_array(self._starts_path)[index : index + SCAN_ROWS]
+            if starts.min() < 0 or starts.max() > start_max:
+                raise DataError(f"{self._starts_path} has a row index outside the range 0 to {start_max}")
+
     def open_features(self) -> RowReader:
         features = map_array(self.features_path)
         if not self.is_padded:
