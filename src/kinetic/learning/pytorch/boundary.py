@@ -1,0 +1,139 @@
+"""The values that cross a boundary between stages, and their wire format."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor
+
+from kinetic.errors import ConfigError, DataError, NonFiniteError
+from kinetic.interfaces import Batch
+
+FORMAT_VERSION = 1
+_DTYPES = {
+    name: getattr(torch, name)
+    for name in ("float64", "float32", "float16", "bfloat16", "int64", "int32", "int16", "int8", "uint8", "bool")
+}
+_DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
+
+
+@dataclass(frozen=True, slots=True)
+class Targets:
+    """The labels of a `Batch`, which travel with the activations. They stay on the CPU."""
+
+    labels: Tensor
+    lengths: Tensor | None
+    label_lengths: Tensor | None
+    input_time: int  # padded time dimension of the features; 0 for frames
+
+    @property
+    def label_count(self) -> int:
+        """The weight of the batch in a mean loss: its number of labelled frames or of tokens."""
+        lengths = self.lengths if self.label_lengths is None else self.label_lengths
+        return len(self.labels) if lengths is None else max(int(lengths.sum()), 1)
+
+
+class EncodedTensor(msgspec.Struct, array_like=True):
+    dtype: str
+    wire_dtype: str
+    shape: tuple[int, ...]
+    requires_grad: bool
+    data: bytearray
+
+
+class _Payload(msgspec.Struct, array_like=True):
+    version: int
+    tensors: list[EncodedTensor]
+    targets: tuple[EncodedTensor, EncodedTensor | None, EncodedTensor | None]
+    input_time: int
+
+
+_payload_decoder = msgspec.msgpack.Decoder(_Payload)
+_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor]])
+
+
+def encode_tensor(tensor: Tensor, wire_dtype: torch.dtype | None = None, requires_grad: bool = False) -> EncodedTensor:
+    """`wire_dtype` applies only to float32 tensors."""
+    wire = tensor.detach()
+    if wire_dtype is not None and tensor.dtype == torch.float32:
+        wire = wire.to(wire_dtype)
+    array = (wire.view(torch.int16) if wire.dtype == torch.bfloat16 else wire).numpy(force=True)
+    data: Any = np.ascontiguousarray(array).reshape(-1).data  # msgspec encodes a memoryview without a copy
+    return EncodedTensor(_DTYPE_NAMES[tensor.dtype], _DTYPE_NAMES[wire.dtype], tuple(tensor.shape), requires_grad, data)
+
+
+def decode_tensor(encoded: EncodedTensor, device: torch.device | None = None) -> Tensor:
+    if not encoded.data:
+        return torch.empty(encoded.shape, dtype=_DTYPES[encoded.dtype], device=device)
+    tensor = torch.frombuffer(encoded.data, dtype=_DTYPES[encoded.wire_dtype]).view(encoded.shape)
+    return tensor.to(device).to(_DTYPES[encoded.dtype]).requires_grad_(encoded.requires_grad)
+
+
+def get_differentiable(tensors: Sequence[Tensor]) -> list[Tensor]:
+    """Return the tensors that get a gradient: the first, and the others that depend on an input or a weight."""
+    return [tensors[0], *(tensor for tensor in tensors[1:] if tensor.requires_grad)]
+
+
+def encode_payload(tensors: Sequence[Tensor], targets: Targets, wire_dtype: torch.dtype) -> bytes:
+    encoded = [
+        encode_tensor(tensor, wire_dtype, True) if index == 0 or tensor.requires_grad else encode_tensor(tensor)
+        for index, tensor in enumerate(tensors)
+    ]
+    lengths, label_lengths = (
+        None if tensor is None else encode_tensor(tensor) for tensor in (targets.lengths, targets.label_lengths)
+    )
+    encoded_targets = (encode_tensor(targets.labels), lengths, label_lengths)
+    return msgspec.msgpack.encode(_Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time))
+
+
+def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Targets]:
+    payload = _payload_decoder.decode(data)
+    if payload.version != FORMAT_VERSION:
+        raise DataError(f"boundary payload has format version {payload.version}, expected {FORMAT_VERSION}")
+    lengths, label_lengths = (None if item is None else decode_tensor(item) for item in payload.targets[1:])
+    targets = Targets(decode_tensor(payload.targets[0]), lengths, label_lengths, payload.input_time)
+    return [decode_tensor(item, device) for item in payload.tensors], targets
+
+
+def encode_gradients(loss: float, gradients: Sequence[Tensor], wire_dtype: torch.dtype) -> bytes:
+    """`loss` is the last stage's mean loss, which every stage reports."""
+    return msgspec.msgpack.encode((loss, [encode_tensor(gradient, wire_dtype) for gradient in gradients]))
+
+
+def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor]]:
+    loss, gradients = _gradient_decoder.decode(data)
+    return loss, [decode_tensor(item, device) for item in gradients]
+
+
+def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> tuple[list[Tensor], Targets]:
+    """Return the first stage's arguments and the targets. Both are copies, so a stage may modify its input."""
+    lengths, label_lengths = (
+        None if array is None else torch.tensor(array, dtype=torch.int64)
+        for array in (batch.lengths, batch.label_lengths)
+    )
+    features = torch.tensor(batch.features, device=device)
+    check_finite([features], "input features")
+    targets = Targets(torch.tensor(batch.labels), lengths, label_lengths, 0 if lengths is None else features.shape[1])
+    return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets
+
+
+def convert_outputs(result: Any) -> list[Tensor]:
+    """Check the return value of a stage or head and flatten it to a list."""
+    outputs = list(result) if isinstance(result, tuple | list) else [result]
+    if not outputs or not all(isinstance(output, Tensor) and output.dtype in _DTYPE_NAMES for output in outputs):
+        found = ", ".join(str(getattr(output, "dtype", type(output).__name__)) for output in outputs)
+        raise ConfigError(f"forward must return a real tensor or a flat tuple of them, got ({found})")
+    if not outputs[0].is_floating_point():
+        raise ConfigError(f"the first tensor that forward returns must be floating-point, got {outputs[0].dtype}")
+    return outputs
+
+
+def check_finite(tensors: Sequence[Tensor], description: str) -> None:
+    for tensor in tensors:
+        # One reduction is several times faster than isfinite(), which only has to rule out an overflow of the sum.
+        if not math.isfinite(tensor.detach().sum(dtype=torch.float32).item()) and not tensor.isfinite().all():
+            raise NonFiniteError(f"NaN or infinity in the {description}")

@@ -1,0 +1,97 @@
+"""A dry run of the whole chain on real batches, which finds shape errors before any worker starts."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Batch
+from kinetic.learning.pytorch.boundary import Targets, convert_batch, convert_outputs, get_differentiable
+from kinetic.learning.pytorch.factory import report_user_errors
+from kinetic.learning.pytorch.losses import (
+    compute_loss_sum,
+    count_unalignable_clips,
+    get_label_kind,
+    get_loss_arguments,
+)
+from kinetic.learning.pytorch.parameters import compute_gradients
+from kinetic.learning.pytorch.pipeline import LossFunction, Pipeline
+
+
+def run_chain(
+    pipeline: Pipeline, loss: LossFunction, batch: Batch, devices: Sequence[torch.device], class_count: int
+) -> tuple[list[list[Tensor]], Targets]:
+    """Run each stage forward and backward, leaving the modules unchanged. Return each stage's outputs on the CPU."""
+    tensors, targets = convert_batch(batch, devices[0], pass_lengths=pipeline.pass_lengths)
+    results = []
+    for stage, (module, device) in enumerate(zip(pipeline.stages, devices, strict=True)):
+        description = f"stage {stage}, called with {_describe_tensors(tensors)},"
+        if stage == 0 and len(tensors) > 1:
+            description = f"{description[:-1]} (Pipeline(pass_lengths=False) omits the lengths),"
+        with report_user_errors(description), _borrow_module(module, device):
+            inputs = [
+                tensor.detach().to(device).requires_grad_(tensor.requires_grad or (index == 0 and stage > 0))
+                for index, tensor in enumerate(tensors)
+            ]
+            tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs)))
+            sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
+            outputs = get_differentiable(tensors)
+            compute_gradients(outputs, [torch.ones_like(output) for output in outputs], sources)
+        results.append([tensor.detach().cpu() for tensor in tensors])
+    with report_user_errors(f"the loss, given the last stage's {_describe_tensors(tensors)},"):
+        if not callable(pipeline.loss):
+            _check_outputs(tensors, targets, class_count)
+        elif targets.label_lengths is None:
+            _check_mean_reduction(loss, tensors, targets)
+        if not compute_loss_sum(loss, [tensors[0].detach().requires_grad_(), *tensors[1:]], targets).requires_grad:
+            raise ConfigError("its result has no gradient")
+    return results, targets
+
+
+def _check_outputs(tensors: Sequence[Tensor], targets: Targets, class_count: int) -> None:
+    """Refuse what a built-in loss would broadcast, fail on later or ignore."""
+    kind = get_label_kind(targets)
+    outputs, labels, *_ = get_loss_arguments(tensors, targets)
+    if kind == "regression":
+        is_valid = outputs.shape == labels.shape
+    else:
+        has_rank = outputs.ndim == (3 if kind == "ctc" else 2)
+        is_valid = has_rank and len(outputs) == len(labels) and outputs.shape[-1] >= class_count
+    if not is_valid:
+        leading = "frames" if targets.lengths is None else "clips, time"
+        raise ConfigError(f"{kind} on this data set needs outputs of shape ({leading}, {class_count})")
+    if kind == "ctc" and 2 * (count := count_unalignable_clips(tensors, targets)) > len(labels) >= 4:
+        raise ConfigError(
+            f"{count} of {len(labels)} clips have fewer output frames than CTC needs for their transcripts: "
+            "subsample less, or use larger tokens"
+        )
+
+
+def _check_mean_reduction(loss: LossFunction, tensors: Sequence[Tensor], targets: Targets) -> None:
+    """Refuse a loss that doubles when every frame is repeated: it would weight a batch by the square of its size."""
+    arguments = get_loss_arguments(tensors, targets)
+    single, double = loss(*arguments), loss(*(torch.cat([argument, argument]) for argument in arguments))
+    if isinstance(single, Tensor) and not single.ndim and single != 0 and abs(double / single - 2) < 1e-3:
+        raise ConfigError("Pipeline.loss must return the mean over frames, not the sum")
+
+
+@contextmanager
+def _borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
+    """Move `module` to `device`, and afterwards restore its buffers and move it back to the CPU."""
+    buffers = [
+        (owner, name, buffer, buffer.clone())
+        for owner in module.modules()
+        for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
+    ]
+    module.to(device)
+    yield
+    module.cpu()
+    for owner, name, buffer, values in buffers:
+        buffer.data = values
+        setattr(owner, name, buffer)
+
+
+def _describe_tensors(tensors: Sequence[Tensor]) -> str:
+    return " and ".join(f"{str(tensor.dtype).removeprefix('torch.')} {tuple(tensor.shape)}" for tensor in tensors)

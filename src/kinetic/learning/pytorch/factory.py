@@ -1,0 +1,165 @@
+"""Calling the user's model factory, and checking what it returns."""
+
+import inspect
+import pkgutil
+import traceback
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from itertools import chain
+from typing import Any
+
+import torch
+from safetensors import SafetensorError
+from safetensors.torch import load_file
+from torch import Tensor, nn
+
+from kinetic.errors import ConfigError, KineticError
+from kinetic.interfaces import Dataset
+from kinetic.learning.pytorch.pipeline import Pipeline, get_unsplit_model, split_sequential
+from kinetic.learning.settings import ModelSettings
+
+
+@contextmanager
+def report_user_errors(description: str) -> Iterator[None]:
+    """Turn an exception in user code into a `ConfigError` that includes its traceback."""
+    try:
+        yield
+    except ConfigError as error:
+        raise ConfigError(f"{description}: {error}") from error
+    except KineticError:
+        raise
+    except Exception as error:
+        lines = traceback.format_exception(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+        raise ConfigError(f"{description} raised {type(error).__name__}: {error}\n{''.join(lines)}") from error
+
+
+def call_factory(settings: ModelSettings, dataset: Dataset) -> Pipeline:
+    """Return the factory's result as a `Pipeline` whose `model` is set."""
+    name = settings.factory or ""
+    if name.count(":") != 1 or not all(part.isidentifier() for part in name.replace(":", ".").split(".")):
+        raise ConfigError(f'model.factory must have the form "package:function", got {name!r}')
+    with report_user_errors(f"importing model.factory {name!r}"):
+        factory = pkgutil.resolve_name(name)
+    if not callable(factory):
+        raise ConfigError(f"model.factory {name!r} is not callable: its type is {type(factory).__name__}")
+
+    signature = inspect.signature(factory)
+    offered = {"feature_count": dataset.feature_count, "class_count": dataset.class_count}
+    if settings.stages is not None:
+        offered["stage_count"] = settings.stages
+    arguments = {key: value for key, value in offered.items() if key in signature.parameters} | settings.arguments
+    try:
+        signature.bind(**arguments)
+    except TypeError as error:
+        raise ConfigError(f"model.arguments do not fit {name}{signature}: {error}") from error
+    with report_user_errors(f"model.factory {name!r}"):
+        result = factory(**arguments)
+    pipeline = _convert_result(result, settings)
+
+    if settings.stages is not None and settings.stages != len(pipeline.stages):
+        raise ConfigError(f"model.stages is {settings.stages}, but {name} returned {len(pipeline.stages)} stages")
+    return replace(pipeline, model=get_unsplit_model(pipeline))
+
+
+def _convert_result(result: Any, settings: ModelSettings) -> Pipeline:
+    pipeline = result if isinstance(result, Pipeline) else Pipeline(result)
+    stages: Any = pipeline.stages
+    if isinstance(stages, nn.Sequential):
+        if settings.stages is None:
+            raise ConfigError(f"{settings.factory} returned an nn.Sequential: set model.stages to split it")
+        model = stages if pipeline.model is None else pipeline.model
+        return replace(pipeline, stages=split_sequential(stages, settings.stages), model=model)
+    is_list = isinstance(stages, Sequence | nn.ModuleList)
+    if not is_list or not len(stages) or not all(isinstance(stage, nn.Module) for stage in stages):
+        found = [type(stage).__name__ for stage in stages[:8]] if is_list else type(stages).__name__
+        raise ConfigError(
+            f"{settings.factory} must return an nn.Sequential, a non-empty list of nn.Module stages or a "
+            f"kinetic.pytorch.Pipeline of them, got {found}"
+        )
+    return replace(pipeline, stages=list(stages))
+
+
+def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[dict[str, list[str]]]:
+    """Map, for each stage, the local name of each saved tensor to its names in `model`.
+
+    A tensor that is tied within a stage has one entry and several names. Ties across stages are refused.
+    """
+    names_by_id: dict[int, list[str]] = {}
+    for name, tensor in model.state_dict(keep_vars=True).items():
+        _check_tensor(name, tensor)
+        names_by_id.setdefault(id(tensor), []).append(name)
+
+    result: list[dict[str, list[str]]] = []
+    owners: dict[int, tuple[int, str, Tensor]] = {}  # by address, or by id for an empty tensor
+    unassigned = dict(names_by_id)
+    for stage, module in enumerate(stages):
+        saved_ids = {id(tensor) for tensor in module.state_dict(keep_vars=True).values()}
+        result.append({})
+        for local_name, tensor in chain(module.named_parameters(), module.named_buffers()):
+            if id(tensor) not in saved_ids and not isinstance(tensor, nn.Parameter):
+                continue
+            names = names_by_id.get(id(tensor))
+            if names is None:
+                raise ConfigError(f"{local_name!r} of stage {stage} is not in the state_dict of Pipeline.model")
+            owner_stage, owner_name, owner = owners.setdefault(
+                tensor.data_ptr() or id(tensor), (stage, names[0], tensor)
+            )
+            if owner_stage != stage:
+                tied = " and ".join(repr(name) for name in dict.fromkeys([owner_name, *names]))
+                raise ConfigError(
+                    f"weights cannot be tied across stages: stages {owner_stage} and {stage} share {tied}. "
+                    "Put their modules in one stage, or give each its own copy"
+                )
+            if owner is not tensor:
+                raise ConfigError(f"{owner_name!r} and {names[0]!r} share memory: tie them by assigning one Parameter")
+            result[stage][local_name] = names
+            del unassigned[id(tensor)]
+    if unassigned:
+        missing = _format_names([names[0] for names in unassigned.values()])
+        raise ConfigError(f"these tensors of Pipeline.model are in no stage: {missing}")
+    return result
+
+
+def _check_tensor(name: str, tensor: Any) -> None:
+    if not isinstance(tensor, Tensor):
+        raise ConfigError(f"state_dict entry {name!r} has type {type(tensor).__name__}; only tensors can be saved")
+    if nn.parameter.is_lazy(tensor):
+        raise ConfigError(f"{name!r} belongs to a lazy module: call the model once in the factory to initialize it")
+    is_wrong_parameter = isinstance(tensor, nn.Parameter) and tensor.dtype != torch.float32
+    if is_wrong_parameter or tensor.dtype == torch.bfloat16 or tensor.is_complex():
+        raise ConfigError(f"{name!r} has dtype {tensor.dtype}: use float32, with torch.autocast inside the stage")
+
+
+def load_initial_weights(model: nn.Module, path: str) -> None:
+    try:
+        tensors = load_file(path)
+    except (OSError, SafetensorError) as error:
+        raise ConfigError(f"model.initial_weights {path!r} is not a readable safetensors file: {error}") from error
+    load_tensors(model, tensors, f"model.initial_weights {path!r}")
+
+
+def load_tensors(model: nn.Module, tensors: Mapping[str, Tensor], source: str) -> None:
+    """Load every saved tensor of `model`. As in `safetensors.torch.save_model`, a tied one needs only one name."""
+    state = model.state_dict(keep_vars=True)
+    loaded_ids = {id(state[name]) for name in tensors if name in state}
+    problems = {
+        "missing": [name for name, tensor in state.items() if id(tensor) not in loaded_ids],
+        "unexpected": [name for name in tensors if name not in state],
+        "wrong shape": [
+            f"{name} is {tuple(tensor.shape)}, expected {tuple(state[name].shape)}"
+            for name, tensor in tensors.items()
+            if name in state and tensor.shape != state[name].shape
+        ],
+        "NaN": [name for name, tensor in tensors.items() if tensor.isnan().any()],
+    }
+    if any(problems.values()):
+        details = "; ".join(f"{kind}: {_format_names(names)}" for kind, names in problems.items() if names)
+        raise ConfigError(f"{source} does not fit the model. {details}")
+    with torch.no_grad():
+        for name, tensor in tensors.items():
+            state[name].copy_(tensor)
+
+
+def _format_names(names: list[str], limit: int = 8) -> str:
+    return ", ".join(names[:limit]) + (f" and {len(names) - limit} more" if len(names) > limit else "")

@@ -1,0 +1,198 @@
+"""The `Model` for a job with `model.factory`."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from kinetic.errors import ConfigError, DataError
+from kinetic.interfaces import Batch, Dataset, Model, Tensors
+from kinetic.learning.layout import Array
+from kinetic.learning.pytorch import losses
+from kinetic.learning.pytorch.boundary import Targets, convert_batch, convert_outputs
+from kinetic.learning.pytorch.checks import run_chain
+from kinetic.learning.pytorch.definition import StageDefinition
+from kinetic.learning.pytorch.factory import (
+    call_factory,
+    load_initial_weights,
+    load_tensors,
+    name_stage_tensors,
+    report_user_errors,
+)
+from kinetic.learning.pytorch.heads import BuiltInHead, ModuleHead, get_frame_shape
+from kinetic.learning.pytorch.optimizer import PytorchOptimizer, TorchUpdater
+from kinetic.learning.pytorch.parameters import create_layout
+from kinetic.learning.pytorch.pipeline import HeadFactory, OptimizerFactory, Pipeline, get_unsplit_model
+from kinetic.learning.pytorch.seeding import derive_seed, seed_generators
+from kinetic.learning.pytorch.stage import PytorchStage
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+
+_CPU = torch.device("cpu")
+_DRY_RUN_MICROBATCH_COUNT = 2  # two batches of clips usually differ in time, which exposes a wrong axis order
+
+
+def create_pytorch_model(
+    model: ModelSettings, training: TrainingSettings, predictor: PredictorSettings, dataset: Dataset
+) -> Model:
+    """Call and validate the factory. Raises `ConfigError` for a model that cannot be trained on `dataset`."""
+    return PytorchModel(model, training, predictor, dataset)
+
+
+class PytorchModel:
+    """Holds the whole model only until a stage is requested, and again once `evaluate` has been called."""
+
+    def __init__(
+        self, model: ModelSettings, training: TrainingSettings, predictor: PredictorSettings, dataset: Dataset
+    ) -> None:
+        self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
+        self._definitions: dict[int, tuple[StageDefinition, OptimizerFactory | None]] = {}
+        self._created_stages: set[int] = set()
+        self._evaluated: Pipeline | None = None
+        self._unused: Pipeline | None = None
+        pipeline = self._take_pipeline()
+        self.stage_count = len(pipeline.stages)
+        self._pass_lengths = pipeline.pass_lengths
+        self._devices = _select_devices(model.device, self.stage_count)
+        if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
+            raise ConfigError(f"{model.factory} returned a model without trainable parameters")
+        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+
+        batches = [
+            dataset.read_microbatches(range(index, index + 1))
+            for index in range(min(_DRY_RUN_MICROBATCH_COUNT, dataset.microbatch_count))
+        ]
+        self._loss = losses.select_loss(pipeline.loss, convert_batch(batches[0], _CPU, pass_lengths=False)[1])
+        with seed_generators(training.seed, _CPU):
+            runs = [run_chain(pipeline, self._loss, batch, self._devices, dataset.class_count) for batch in batches]
+        self._frame_shapes = [get_frame_shape(tensors[0], runs[0][1]) for tensors in runs[0][0]]
+        for stage in range(self.stage_count):
+            self._check_head(pipeline, stage, [(outputs[stage], targets) for outputs, targets in runs])
+            self._check_optimizer(pipeline, stage, names[stage])
+        self._unused = pipeline
+
+    def create_stage(self, stage: int) -> PytorchStage:
+        if stage in self._created_stages:
+            del self._definitions[stage]  # a PytorchStage modifies its module, so two cannot share one
+        self._created_stages.add(stage)
+        return PytorchStage(
+            self._get_definition(stage)[0],
+            self._training,
+            self._predictor,
+            dataset=self._dataset if stage == 0 else None,
+            loss=self._loss if stage == self.stage_count - 1 else None,
+            pass_lengths=self._pass_lengths,
+        )
+
+    def create_optimizer(self, stage: int, state: Tensors | None) -> PytorchOptimizer:
+        definition, create_optimizer = self._get_definition(stage)
+        return PytorchOptimizer(definition, self._training, self._predictor, create_optimizer, state)
+
+    def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
+        pipeline = self._evaluated = self._evaluated or self._take_pipeline()
+        tensors = {name: torch.tensor(values) for name, values in parameters.items()}
+        load_tensors(get_unsplit_model(pipeline), tensors, "the checkpoint")
+        stages = [module.to(device).eval() for module, device in zip(pipeline.stages, self._devices, strict=True)]
+        totals: dict[str, float] = {}
+        label_count = 0
+        for batch in batches:
+            values, targets = convert_batch(batch, _CPU, pass_lengths=self._pass_lengths)
+            with torch.no_grad():
+                for stage, (module, device) in enumerate(zip(stages, self._devices, strict=True)):
+                    with report_user_errors(f"stage {stage}, during evaluation,"):
+                        values = convert_outputs(module(*(tensor.to(device) for tensor in values)))
+                for name, value in self._measure_batch(values, targets).items():
+                    totals[name] = totals.get(name, 0.0) + value
+            label_count += targets.label_count
+        if not label_count:
+            raise DataError("the held-out set has no labels")
+        return {name: total if name == "unalignable_clips" else total / label_count for name, total in totals.items()}
+
+    def _measure_batch(self, outputs: list[Tensor], targets: Targets) -> dict[str, float]:
+        totals = {"loss": losses.compute_loss_sum(self._loss, outputs, targets).item()}
+        kind, frame_shape = losses.get_label_kind(targets), self._frame_shapes[-1]
+        if kind == "regression" or len(frame_shape) != 1 or frame_shape[0] < self._dataset.class_count:
+            return totals  # the outputs are not one score for each class
+        if kind == "cross_entropy":
+            return totals | {"accuracy": targets.label_count - losses.count_errors(outputs, targets)}
+        if unalignable_count := losses.count_unalignable_clips(outputs, targets):
+            totals["unalignable_clips"] = unalignable_count
+        return totals | {"error_rate": losses.count_errors(outputs, targets)}
+
+    def _take_pipeline(self) -> Pipeline:
+        """Return a model with the initial weights, which the caller may modify."""
+        pipeline, self._unused = self._unused, None
+        if pipeline is None:
+            with seed_generators(self._training.seed, _CPU):
+                pipeline = call_factory(self._model, self._dataset)
+            model = get_unsplit_model(pipeline)
+            name_stage_tensors(model, pipeline.stages)
+            model.cpu()
+            if self._model.initial_weights is not None:
+                load_initial_weights(model, self._model.initial_weights)
+        return pipeline
+
+    def _get_definition(self, stage: int) -> tuple[StageDefinition, OptimizerFactory | None]:
+        if stage not in self._definitions:
+            pipeline = self._take_pipeline()
+            names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)[stage]
+            head = self._create_head(pipeline, stage)
+            definition = StageDefinition(stage, pipeline.stages[stage], names, head, self._devices[stage])
+            self._definitions[stage] = definition, pipeline.create_optimizer
+        return self._definitions[stage]
+
+    def _create_head(self, pipeline: Pipeline, stage: int) -> BuiltInHead | ModuleHead | None:
+        if self._training.rule != "synthetic" or stage == self.stage_count - 1:
+            return None
+        if pipeline.create_head is None:
+            return BuiltInHead(self._predictor, self._loss, self._frame_shapes[stage], self._frame_shapes[-1])
+        with seed_generators(derive_seed(self._training.seed, stage), _CPU):
+            module = _call_head_factory(pipeline.create_head, stage, get_unsplit_model(pipeline))
+        return ModuleHead(module, self._loss, self._devices[stage])
+
+    def _check_head(self, pipeline: Pipeline, stage: int, samples: list[tuple[list[Tensor], Targets]]) -> None:
+        with report_user_errors(f"the predictor of stage {stage}"):
+            if (head := self._create_head(pipeline, stage)) is None:
+                return
+            predictor = head.predictor
+            weights = predictor.layout.split_buffer(predictor.create_weights(np.random.default_rng(0)))
+            for tensors, targets in samples:
+                tensors = [tensor.to(self._devices[stage]) for tensor in tensors]
+                boundary, labels = head.describe_boundary(tensors, targets, 0)
+                predictor.predict_gradient(list(weights.values()), boundary.select_rows(tensors[0]), labels, None)
+
+    def _check_optimizer(self, pipeline: Pipeline, stage: int, names: Mapping[str, list[str]]) -> None:
+        parameters = pipeline.stages[stage].named_parameters()
+        layout = create_layout({names[name][0]: value for name, value in parameters if value.requires_grad})
+        if pipeline.create_optimizer is not None and layout.size:
+            with report_user_errors(f"Pipeline.create_optimizer, for stage {stage},"):
+                weights = np.zeros(layout.size, np.float32)
+                TorchUpdater(layout, weights, pipeline.create_optimizer, self._training.learning_rate).dump_state()
+
+
+def _call_head_factory(create_head: HeadFactory, stage: int, model: nn.Module) -> nn.Module:
+    module: Any = create_head(stage)
+    if not isinstance(module, nn.Module) or not any(parameter.requires_grad for parameter in module.parameters()):
+        raise ConfigError("Pipeline.create_head must return an nn.Module with trainable parameters")
+    model_tensors = {id(tensor): name for name, tensor in model.state_dict(keep_vars=True).items()}
+    for tensor in module.state_dict(keep_vars=True).values():
+        if id(tensor) in model_tensors:
+            raise ConfigError(f"the head shares {model_tensors[id(tensor)]!r} with the model: give it its own copy")
+    return module
+
+
+def _select_devices(name: str, stage_count: int) -> list[torch.device]:
+    """Return each stage's device. Plain "cuda" assigns the stages to the visible GPUs in turn."""
+    kind, separator, index = name.partition(":")
+    if name == "cpu":
+        return [_CPU] * stage_count
+    if kind != "cuda" or (separator and not index.isdecimal()):
+        raise ConfigError(f'model.device must be "cpu", "cuda" or "cuda:N", got {name!r}')
+    device_count = torch.cuda.device_count()
+    if int(index or 0) >= device_count:
+        raise ConfigError(
+            f"model.device is {name!r}, but PyTorch {torch.__version__} finds {device_count} CUDA devices"
+        )
+    torch.cuda.init()  # type: ignore[no-untyped-call]
+    return [torch.device("cuda", int(index) if index else stage % device_count) for stage in range(stage_count)]

@@ -1,0 +1,116 @@
+"""What a model factory returns, and the `nn.Sequential` splitter."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from itertools import pairwise
+from typing import Any, Literal
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.errors import ConfigError
+
+LossName = Literal["cross_entropy", "regression", "ctc"]
+LossFunction = Callable[..., Tensor]
+OptimizerFactory = Callable[[dict[str, nn.Parameter], float], torch.optim.Optimizer]
+HeadFactory = Callable[[int], nn.Module]
+
+
+@dataclass(frozen=True)
+class Pipeline:
+    """A model as a chain of stages, with its loss and optimizer.
+
+    Attributes:
+        stages: The modules, in order. A stage that returns a tuple has it unpacked into the next stage's arguments.
+        model: The unsplit model that owns the stages' parameters. Its `state_dict` keys name the tensors in
+            checkpoints. The default is the `nn.Sequential` that was split, or else `nn.Sequential(*stages)`.
+        loss: A built-in loss, or a function that returns the mean loss per label. It is called as
+            `loss(outputs, labels)` on unpadded frames, or as `loss(outputs, labels, lengths, label_lengths)` on
+            padded clips with transcripts. The default is the built-in loss that fits the labels.
+        create_optimizer: Called for each stage as `create_optimizer(parameters_by_name, learning_rate)`.
+            The default is AdamW with the settings of the job's `[training]` table.
+        create_head: Called as `create_head(stage)` for every stage but the last. The module is a small substitute for
+            all later stages: it takes the stage's outputs and returns outputs that `loss` accepts.
+        pass_lengths: Whether the first stage gets `(features, lengths)` or only `features` when the data is clips.
+    """
+
+    stages: Sequence[nn.Module]
+    _: KW_ONLY
+    model: nn.Module | None = None
+    loss: LossName | LossFunction | None = None
+    create_optimizer: OptimizerFactory | None = None
+    create_head: HeadFactory | None = None
+    pass_lengths: bool = True
+
+
+class SequentialSlice(nn.Module):
+    """Consecutive layers of an `nn.Sequential` under their original names.
+
+    As in `nn.Sequential`, each layer gets one value, which is a tuple if there are several tensors.
+    """
+
+    def __init__(self, layers: Iterable[tuple[str, nn.Module | None]]) -> None:
+        super().__init__()
+        for name, layer in layers:
+            self.add_module(name, layer)
+
+    def forward(self, *tensors: Tensor) -> Any:
+        value: Any = tensors[0] if len(tensors) == 1 else tensors
+        for _, layer in _get_layers(self):
+            value = layer(value)
+        return value
+
+
+def split_sequential(model: nn.Sequential, stages: int | Sequence[int]) -> list[nn.Module]:
+    """Split `model` into stages that share its layers.
+
+    `stages` is a stage count, which minimizes the parameter count of the largest stage, or the indices of the layers
+    that start the second and later stages.
+    """
+    if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
+        raise ConfigError(f"split_sequential needs an nn.Sequential with its usual forward, not {type(model).__name__}")
+    layers = _get_layers(model)
+    if isinstance(stages, int):
+        if not 1 <= stages <= len(layers):
+            raise ConfigError(f"cannot split {len(layers)} layers into {stages} stages")
+        sizes = [sum(parameter.numel() for parameter in layer.parameters()) for _, layer in layers]
+        stages = _balance_sizes(sizes, stages)
+    ranges = list(pairwise([0, *stages, len(layers)]))
+    if any(start >= stop for start, stop in ranges):
+        raise ConfigError(f"split indices must increase from 1 to at most {len(layers) - 1}, got {list(stages)}")
+    return [SequentialSlice(layers[start:stop]) for start, stop in ranges]
+
+
+def get_unsplit_model(pipeline: Pipeline) -> nn.Module:
+    if pipeline.model is not None:
+        return pipeline.model
+    if all(isinstance(stage, SequentialSlice) for stage in pipeline.stages):
+        return nn.Sequential(OrderedDict(layer for stage in pipeline.stages for layer in _get_layers(stage)))
+    return nn.Sequential(*pipeline.stages)
+
+
+def _get_layers(module: nn.Module) -> list[tuple[str, nn.Module]]:
+    # named_children() would drop the second use of a layer, such as a shared activation.
+    return [(name, layer) for name, layer in module._modules.items() if layer is not None]
+
+
+def _balance_sizes(sizes: list[int], stage_count: int) -> list[int]:
+    """Return the split indices that minimize the largest sum. Layers of size 0 stay with the preceding layer."""
+
+    def split_greedily(limit: int) -> list[int]:
+        indices, total = [], 0
+        for index, size in enumerate(sizes):
+            if total + size > limit:
+                indices.append(index)
+                total = 0
+            total += size
+        return indices
+
+    low, high = max(sizes), sum(sizes)
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (low, middle) if len(split_greedily(middle)) < stage_count else (middle + 1, high)
+    indices = split_greedily(low)
+    unused = sorted(set(range(1, len(sizes))) - set(indices), key=lambda index: (-sizes[index], index))
+    return sorted(indices + unused[: stage_count - 1 - len(indices)])

@@ -1,0 +1,244 @@
+"""What a factory may return, and what is refused before any worker starts."""
+
+from collections import OrderedDict
+
+import numpy as np
+import pytest
+import torch
+from safetensors.torch import save_file, save_model
+from torch import nn
+
+from kinetic.errors import ConfigError
+from kinetic.learning.pytorch.model import create_pytorch_model
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.pytorch import Pipeline, split_sequential
+from tests.pytorch_support import Chain, SampleDataset, convert_to_tensors, create_model
+
+
+class Function(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.function = function
+
+    def forward(self, *tensors):
+        return self.function(*tensors)
+
+
+def build_stages():
+    return [nn.Linear(6, 8), nn.Linear(8, 4)]
+
+
+def build_named_model(feature_count, class_count, width=8):
+    activation = nn.ReLU()
+    return nn.Sequential(
+        OrderedDict(
+            input=nn.Linear(feature_count, width),
+            first=activation,
+            hidden=nn.Linear(width, width),
+            norm=nn.BatchNorm1d(width),
+            second=activation,
+            output=nn.Linear(width, class_count),
+        )
+    )
+
+
+@pytest.mark.parametrize("stage_count", range(1, 7))
+def test_sequential_is_split_and_keeps_its_names(stage_count):
+    chain = Chain(build_named_model, model={"stages": stage_count, "arguments": {"width": 5}}).train_steps(range(3))
+    assert chain.model.stage_count == stage_count
+    reference = build_named_model(6, 4, 5).eval()
+    reference.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    batch = chain.dataset.read_microbatches(range(4))
+    expected = nn.functional.cross_entropy(reference(torch.tensor(batch.features)), torch.tensor(batch.labels).long())
+    assert chain.model.evaluate(chain.get_parameters(), [batch])["loss"] == pytest.approx(expected.item())
+
+
+def test_splitter_minimizes_the_largest_stage_and_keeps_activations_with_their_layer():
+    sizes = [10, 0, 1, 0, 4, 0, 5, 0, 9]
+    model = nn.Sequential(*(nn.Linear(size, 1, bias=False) if size else nn.ReLU() for size in sizes))
+    stages = split_sequential(model, 3)
+    assert [list(stage._modules) for stage in stages] == [["0", "1"], ["2", "3", "4", "5", "6", "7"], ["8"]]
+
+
+@pytest.mark.parametrize("stages", [0, 7, [0], [3, 2], [2, 2], [6]])
+def test_splitter_refuses_impossible_splits(stages):
+    with pytest.raises(ConfigError, match="split"):
+        split_sequential(build_named_model(6, 4), stages)
+
+
+def test_stages_of_any_model_are_saved_under_its_names():
+    def build_pipeline(stage_count):
+        model = nn.ModuleDict({"encoder": nn.Linear(6, 8), "decoder": nn.Linear(8, 4)})
+        return Pipeline([nn.Sequential(model["encoder"], nn.ReLU()), model["decoder"]][:stage_count], model=model)
+
+    names = Chain(build_pipeline, model={"stages": 2}).get_parameters().keys()
+    assert names == {"encoder.weight", "encoder.bias", "decoder.weight", "decoder.bias"}
+
+
+def test_initial_weights_depend_only_on_the_seed():
+    first, same, other = (Chain(build_stages, seed=seed).get_parameters()["1.weight"] for seed in (1, 1, 2))
+    assert np.array_equal(first, same) and not np.array_equal(first, other)
+
+
+def build_tied(share):
+    first, second = nn.Linear(6, 6), nn.Linear(6, 6)
+    second.weight = share(first.weight)
+    return [first, second]
+
+
+def build_shared_norm():
+    norm = nn.BatchNorm1d(6, affine=False)
+    return [norm, nn.Linear(6, 6), norm]
+
+
+def build_with_foreign_optimizer():
+    stages = build_stages()
+    return Pipeline(stages, create_optimizer=lambda _, rate: torch.optim.SGD(stages[0].parameters(), rate))
+
+
+def build_with_shared_head():
+    stages = build_stages()
+    return Pipeline(stages, create_head=lambda _: stages[1])
+
+
+def build_with_unused_layer():
+    stages = build_stages()
+    return Pipeline(stages, model=nn.Sequential(*stages, nn.Linear(1, 1)))
+
+
+class ResidualSequential(nn.Sequential):
+    def forward(self, values):
+        return values + super().forward(values)
+
+
+INVALID_FRAME_MODELS = [
+    (lambda: build_tied(lambda weight: weight), r"stages 0 and 1 share '0.weight' and '1.weight'"),
+    (lambda: build_tied(lambda weight: nn.Parameter(weight.t())), r"stages 0 and 1 share '0.weight' and '1.weight'"),
+    (lambda: [nn.Sequential(*build_tied(nn.Parameter))], "'0.0.weight' and '0.1.weight' share memory"),
+    (build_shared_norm, "stages 0 and 2 share '0.running_mean' and '2.running_mean'"),
+    (lambda: 1 / 0, r"(?s)ZeroDivisionError.*test_pytorch_factory.py"),
+    (lambda: None, "must return .* got NoneType"),
+    (lambda: [], "non-empty"),
+    (lambda: nn.Linear(6, 4), "must return .* got Linear"),
+    (lambda: [nn.Linear(6, 4), torch.relu], "must return"),
+    (lambda depth: [], "model.arguments .*depth"),
+    (lambda: nn.Sequential(*build_stages()), "set model.stages"),
+    (lambda: split_sequential(ResidualSequential(*build_stages()), 2), "usual forward"),
+    (lambda: [nn.Linear(5, 4)], r"stage 0, called with float32 \(16, 6\)"),
+    (lambda: [nn.Linear(6, 8), nn.Linear(7, 4)], r"stage 1, called with float32 \(16, 8\)"),
+    (lambda: [nn.Linear(6, 3)], r"needs outputs of shape \(frames, 4\)"),
+    (lambda: [nn.Linear(6, 4), Function(lambda values: {"logits": values})], r"stage 1.*got \(dict\)"),
+    (lambda: [nn.Linear(6, 4), Function(lambda values: values.exp().add_(1))], "stage 1.*inplace operation"),
+    (lambda: [nn.Linear(6, 4).double()], "'0.weight' has dtype torch.float64"),
+    (lambda: [nn.LazyLinear(4)], "'0.weight' belongs to a lazy module"),
+    (lambda: [nn.Linear(6, 4).requires_grad_(False)], "without trainable parameters"),
+    (lambda: Pipeline(build_stages(), model=nn.Linear(1, 1)), "'weight' of stage 0 is not in the state_dict"),
+    (build_with_unused_layer, "in no stage: 2.weight, 2.bias"),
+    (lambda: Pipeline(build_stages(), loss="ctc"), "labels are for 'cross_entropy'"),
+    (lambda: Pipeline(build_stages(), loss=nn.CTCLoss()), "time-major"),
+    (lambda: Pipeline(build_stages(), loss="hinge"), "one of"),
+    (lambda: Pipeline(build_stages(), loss=nn.CrossEntropyLoss(reduction="none")), "scalar"),
+    (lambda: Pipeline(build_stages(), loss=nn.CrossEntropyLoss(reduction="sum")), "mean"),
+    (lambda: Pipeline(build_stages(), loss=lambda outputs, _: outputs.detach().mean()), "no gradient"),
+    (build_with_foreign_optimizer, "parameters that are passed in"),
+    (build_with_shared_head, "head shares '1.weight'"),
+    (lambda: Pipeline(build_stages(), create_head=lambda _: nn.Linear(3, 4)), "predictor of stage 0"),
+]
+
+
+@pytest.mark.parametrize(("factory", "message"), INVALID_FRAME_MODELS)
+def test_invalid_model_is_refused_with_its_cause(factory, message):
+    with pytest.raises(ConfigError, match=message):
+        create_model(factory)
+
+
+@pytest.mark.parametrize(
+    ("kind", "function", "message"),
+    [
+        ("transcripts", lambda values, lengths: values[:, ::2], "return the new lengths"),
+        ("transcripts", lambda values, lengths: (values[:, ::2], lengths), "lengths reach"),
+        ("transcripts", lambda values, lengths: (values[:, ::16], (lengths + 15) // 16), "fewer output frames"),
+        ("clips", lambda values, lengths: (values[:, ::2], lengths // 2), "one output for each"),
+        ("clips", lambda values: values, "pass_lengths=False"),
+    ],
+)
+def test_invalid_sequence_model_is_refused_with_its_cause(kind, function, message):
+    with pytest.raises(ConfigError, match=message):
+        create_model(lambda: [Function(function), FirstTensorLinear(6, 4)], kind)
+
+
+class FirstTensorLinear(nn.Linear):
+    def forward(self, values, *others):
+        return super().forward(values), *others
+
+
+def test_channel_first_boundary_needs_its_own_head_only_under_the_synthetic_rule():
+    def build_pipeline(create_head=None):
+        transpose = Function(lambda values, lengths: (values.transpose(1, 2), lengths))
+        return Pipeline([transpose, ChannelFirstOutput(6, 4)], create_head=create_head)
+
+    with pytest.raises(ConfigError, match="predictor of stage 0"):
+        create_model(build_pipeline, "transcripts")
+    assert create_model(build_pipeline, "transcripts", rule="backprop").stage_count == 2
+    chain = Chain(lambda: build_pipeline(lambda _: ChannelFirstOutput(6, 4)), "transcripts")
+    assert chain.evaluate_model()["loss"] > chain.train_steps(range(10)).evaluate_model()["loss"]
+
+
+class ChannelFirstOutput(nn.Linear):
+    def forward(self, values, lengths):
+        return super().forward(values.transpose(1, 2))
+
+
+def test_regression_outputs_are_never_broadcast():
+    with pytest.raises(ConfigError, match=r"needs outputs of shape \(frames, 4\)"):
+        create_model(lambda: [nn.Linear(6, 1)], "regression")
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"stages": 3}, "model.stages is 3, but .* returned 2 stages"),
+        ({"arguments": {"depth": 2}}, "depth"),
+        ({"device": "gpu"}, "model.device must be"),
+        ({"device": "cuda:999"}, "CUDA devices"),
+        ({"initial_weights": "absent.safetensors"}, "absent.safetensors"),
+    ],
+)
+def test_invalid_setting_is_refused_with_its_cause(settings, message):
+    with pytest.raises(ConfigError, match=message):
+        create_model(build_stages, model=settings)
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("models.py", "must have the form"),
+        ("./models.py:build", "must have the form"),
+        ("kinetic_absent_package:build", "No module named"),
+        ("math:absent", "no attribute 'absent'"),
+        ("math:pi", "not callable"),
+    ],
+)
+def test_invalid_factory_name_is_refused(name, message):
+    with pytest.raises(ConfigError, match=message):
+        create_pytorch_model(ModelSettings(factory=name), TrainingSettings(), PredictorSettings(), SampleDataset())
+
+
+def test_initial_weights_load_from_half_precision_and_from_one_name_of_a_tie(tmp_path):
+    def build_model():
+        return nn.Sequential(nn.Sequential(*build_tied(lambda weight: weight)), nn.BatchNorm1d(6))
+
+    source, path = build_model().to(torch.bfloat16), str(tmp_path / "model.safetensors")
+    source[1].running_mean.fill_(3)
+    save_model(source, path)
+    parameters = Chain(build_model, model={"stages": 2, "initial_weights": path}).get_parameters()
+    for name, expected in source.state_dict().items():
+        np.testing.assert_array_equal(parameters[name], expected.float())
+
+
+def test_initial_weights_of_another_model_are_refused_by_name(tmp_path):
+    path = str(tmp_path / "model.safetensors")
+    save_file({"0.weight": torch.zeros(2, 2), "0.bias": torch.full((8,), torch.nan), "extra": torch.zeros(1)}, path)
+    message = r"missing: 1.weight, 1.bias; unexpected: extra; wrong shape: 0.weight is \(2, 2\).*NaN: 0.bias"
+    with pytest.raises(ConfigError, match=message):
+        create_model(build_stages, model={"initial_weights": path})
