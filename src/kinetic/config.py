@@ -42,7 +42,7 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
-    commit_seconds: Seconds | None = None  # None: 0.05 on one machine, 0.25 with etcd
+    commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores
     store: str | None = None  # etcd://host:port,.../job, or etcds:// for TLS; None selects the embedded store
     credentials: str | None = None  # the directory that `kinetic credentials` wrote; required with `store`

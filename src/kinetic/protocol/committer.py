@@ -18,7 +18,7 @@ from kinetic.protocol.version_format import compute_checksum, encode_block
 
 _PIN_COUNT = 2
 # Commits are spaced so that version files cost each disk about this much, within the heartbeat period times two.
-_COMMIT_BYTES_PER_SECOND = 12e6
+_COMMIT_BYTES_PER_SECOND = 6e6
 
 
 @dataclass(slots=True)
