@@ -51,6 +51,11 @@ class DurabilityChecker:
         if sync.saved_step > (saved.step if saved else -1):
             raise Violation("P1", f"stage {stage} announced saved_step={sync.saved_step} before the store held it")
 
+    def check_step(self, state):
+        saved = self._histories[state.stage].newest
+        if saved and state.step - saved.step > self._plan.max_unsaved_steps:
+            raise Violation("P1", f"stage {state.stage} made step {state.step} with only step {saved.step} saved")
+
     def check_commit(self, stage, parent, commit):
         """Add the commit's new states to the history, and return them with their step records."""
         request, worker_ids = self._writes.get((stage, commit.id), (None, set()))
@@ -152,12 +157,14 @@ class PushbackChecker:
         self._plan = plan = cluster.plan
         # The constant above buffer_bytes: the batch that crosses the limit, and those of one step that cannot close.
         self._max_stash_count = plan.buffer_bytes // STASH_BYTES + 1 + plan.batches_per_step
-        self.peak_inbox_length = 0
+        # Per upstream replica: a window for each of two epochs, and as much again for its previous process.
+        self._max_inbox_length = 4 * plan.link_window * plan.replica_count + self._max_stash_count
 
     def check_process(self, process):
         if (stash_count := process.model.usage.stash_count) > self._max_stash_count:
             raise Violation("P4", f"{process.address} holds {stash_count} stashes, above {self._max_stash_count}")
-        self.peak_inbox_length = max(self.peak_inbox_length, len(process.node.replica.inbox))
+        if (inbox_length := len(process.node.replica.inbox)) > self._max_inbox_length:
+            raise Violation("P4", f"{process.address} queues {inbox_length} batches, above {self._max_inbox_length}")
 
     def check_upstream_at_limit(self, cut_off_stage):
         """Call this once the stages before `cut_off_stage` have stopped making progress."""
@@ -178,15 +185,10 @@ class PushbackChecker:
 
 
 class ConsistencyChecker:
-    """P5: every stage's pin holds exactly the batches below the cut, can be read, and follows each request."""
+    """P5: every stage's pin holds exactly the batches below the cut, and can be read."""
 
     def __init__(self, cluster, histories):
         self._cluster, self._histories = cluster, histories
-        self._requested_count = None  # the batches applied at the first stage at the newest request
-
-    def record_request(self):
-        commit = self._cluster.heads[0].commit if 0 in self._cluster.heads else None
-        self._requested_count = len(self._histories[0].applied) if commit else 0
 
     def check_pin(self, stage, head):
         cut, applied = head.pins[-1].state.pinned_cut, self._histories[stage].applied
@@ -218,6 +220,7 @@ class Checkers:
         self.consistency = ConsistencyChecker(cluster, self.histories)
         self.forward_counts = Counter()  # by stage
         self.progressed_at = 0.0
+        self.expects_exact_backprop = False
         self._complete_count = 0
 
     def count_forward(self, stage, ids):
@@ -225,12 +228,15 @@ class Checkers:
 
     def check_step(self, state):
         check_staleness(self._plan, state)
+        self.durability.check_step(state)
         if self._plan.rule == "backprop" and state.updates:
             start = (state.step - 1) * self._plan.batches_per_step
             expected = list(range(start, min(start + self._plan.batches_per_step, self._plan.batch_count)))
             if (batches := sorted(get_batch(self._plan, term.ids) for term in state.updates)) != expected:
                 raise Violation("P1", f"backprop step {state.step} applied {batches}, expected {expected}")
-            if steps := {term.state.step for term in state.updates} - {state.step - 1}:
+            # A replay passes through stages that have already stepped, so only runs without one are exact.
+            steps = {term_state.step for term in state.updates for term_state in term.lineage or [term.state]}
+            if self.expects_exact_backprop and steps != {state.step - 1}:
                 raise Violation("P1", f"backprop step {state.step} used gradients of the weights of steps {steps}")
 
     def check_head(self, stage, previous_head, head):

@@ -99,7 +99,6 @@ class Cluster:
 
     def request_checkpoint(self):
         self.checkpoint_request += 1
-        self.checkers.consistency.record_request()
         self.store.write_record(CONTROL_KEY, msgspec.msgpack.encode(Control(self.checkpoint_request)))
 
     def is_finished(self):

@@ -75,6 +75,7 @@ class Store:
         self._scheduler, self._random, self._on_write = scheduler, random, on_write
         self.records = {}
         self.outages = []  # functions of the client's address that return whether its request times out
+        self.extra_latencies = []
         self.read_count = self.read_key_count = self.swap_count = self.read_bytes = 0
         self._revision = 0
 
@@ -107,7 +108,7 @@ class Store:
             )
 
     def _draw_latency(self):
-        return 0.001 + 0.01 * self._random.random()
+        return 0.001 + (0.01 + sum(self.extra_latencies)) * self._random.random()
 
     def _draw_timeout(self):
         return STORE_TIMEOUT_SECONDS * self._random.choice([0.02, 1])

@@ -2,6 +2,20 @@
 
 from collections import Counter
 
+from kinetic.protocol import messages
+
+_MESSAGE_TYPES = [
+    messages.Forward,
+    messages.Backward,
+    messages.Acknowledge,
+    messages.ProbeReply,
+    messages.Contribution,
+    messages.Report,
+    messages.Weights,
+    messages.Sync,
+    messages.VersionWritten,
+]
+
 
 class Faults:
     def __init__(self, cluster):
@@ -33,6 +47,31 @@ class Faults:
 
         self._add_temporarily(self._cluster.network.filters, select_delays, seconds)
 
+    def inject_message_type_faults(self, seconds):
+        """Drop or delay most messages of one type, which separates messages that normally arrive together."""
+        random, message_type = self._random, self._random.choice(_MESSAGE_TYPES)
+        share, copy_count = random.choice([0.5, 1]), random.choice([0, 1])
+
+        def select_delays(sender, receiver, message):
+            if type(message) is message_type and random.random() < share:
+                return [seconds * random.random()] * copy_count
+            return None
+
+        self._add_temporarily(self._cluster.network.filters, select_delays, seconds)
+
+    def inject_batch_loss(self, seconds):
+        """Lose every message that carries one batch to one stage: the last batch below the cut, or one that is due."""
+        cluster, stage = self._cluster, self._choose_machine().stage
+        receivers = {machine.address for machine in cluster.machines if machine.stage == stage}
+        due_batch = len(cluster.checkers.histories[stage].applied) + self._random.randrange(8)
+
+        def select_delays(sender, receiver, message):
+            if type(message) is messages.Forward and receiver in receivers:
+                return [] if message.batch in (due_batch, cluster.heads[0].commit.state.cut - 1) else None
+            return None
+
+        self._add_temporarily(cluster.network.filters, select_delays, seconds)
+
     def inject_partition(self, seconds):
         """Block one or both directions between a random group and the rest."""
         inside = {machine.address for machine in self._choose_machines()}
@@ -59,6 +98,15 @@ class Faults:
         is_power_loss = self._random.random() < 0.5
         for machine in self._choose_machines():
             self.restart_machine(machine, seconds * self._random.uniform(0.5, 1), is_power_loss=is_power_loss)
+
+    def inject_crash_loop(self, seconds):
+        machine = self._choose_machine()
+
+        def crash():
+            self.restart_machine(machine, 0.05, is_power_loss=False)
+
+        for _ in range(self._random.randint(2, 6)):
+            self._call_at_end(seconds * self._random.random(), crash)
 
     def inject_empty_disk(self, seconds):
         machine = self._choose_machine()
@@ -118,6 +166,9 @@ class Faults:
             return (is_total or address in inside) and self._random.random() < share
 
         self._add_temporarily(self._cluster.store.outages, is_out, seconds)
+
+    def inject_slow_store(self, seconds):
+        self._add_temporarily(self._cluster.store.extra_latencies, 0.5 * self._random.random(), seconds)
 
     def block_links(self, is_blocked, seconds):
         """Lose the messages of the blocked links, or deliver them after the partition as TCP would."""

@@ -60,6 +60,7 @@ class Process:
     def _handle_tick(self):
         self._is_tick_queued = False
         self.node.handle_tick()
+        self._cluster.checkers.pushback.check_process(self)
 
     def _queue_event(self, function, *arguments):
         if self.is_alive:

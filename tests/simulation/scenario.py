@@ -14,6 +14,7 @@ from tests.simulation.model import STASH_BYTES, Violation
 
 # Once faults have ended, some stage must save new work within this many failure timeouts.
 STALL_TIMEOUT_COUNT = 20
+LEADER_FAULT_NAMES = ["cannot send", "cannot receive", "isolated", "cannot reach the store", "full disk"]
 
 DEFAULT_PLAN = Plan(
     stage_count=3,
@@ -57,7 +58,7 @@ def draw_scenario(random):
     buffer_batches = random.choice([1, 2, 4, 12, 30, 1000, 1000])
     # A job with tight limits makes one round trip for every few batches, so it gets fewer batches.
     in_flight_count = min(staleness_steps * batches_per_step, buffer_batches * replica_count)
-    batch_count = random.randint(1, min(100, 10 + 8 * in_flight_count))
+    batch_count = random.randint(1, min(100, 20 + 8 * in_flight_count)) * random.choice([1, 2, 3])
     first_microbatch = random.choice([0, 0, 7])
     plan = replace(
         DEFAULT_PLAN,
@@ -130,7 +131,8 @@ def run_with_faults(cluster, statistics):
     random, faults = cluster.random, Faults(cluster)
     names = random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES))) + ["crash"] * random.randint(0, 2)
     mean_gap_seconds, checkpoint_share = random.choice([0.2, 0.6, 1.5]), random.choice([0, 0.3, 0.6])
-    for _ in range(random.randint(1, 12)):
+    cluster.scheduler.run_for(random.choice([0, 1, 1.5]))
+    for _ in range(random.randint(1, 30)):
         if random.random() < checkpoint_share:
             cluster.request_checkpoint()
         cluster.scheduler.run_for(random.expovariate(1 / mean_gap_seconds))
@@ -145,11 +147,13 @@ def run_without_failures(cluster, *, has_slow_replica):
     plan = cluster.plan
     if has_slow_replica:
         Faults(cluster).set_slowdown(cluster.random.choice(cluster.machines), 10)
+    cluster.checkers.expects_exact_backprop = not has_slow_replica
     if cluster.random.random() < 0.5:
         cluster.scheduler.call_later(2 * cluster.random.random(), cluster.request_checkpoint)
     finish_job(cluster)
     # Only the synthetic rule recomputes without a failure: an update that was too old or too stale for its step.
-    max_forward_ratio = 3 if plan.rule == "synthetic" else 1
+    # A slow leader hands over once, and its unsaved steps are then redone.
+    max_forward_ratio = 3 if plan.rule == "synthetic" else 2 if has_slow_replica else 1
     cluster.checkers.check_repeated_work(max_forward_ratio, max_term=2 if has_slow_replica else 1)
 
 
@@ -169,6 +173,25 @@ def run_with_cutoff(cluster, stage):
     finish_job(cluster)
 
 
+def run_with_broken_leader(cluster, stage, fault_name):
+    """Break the leader of `stage` until the job has finished, which the other replicas must achieve without it."""
+    run_until(cluster, lambda: all(history.applied for history in cluster.checkers.histories))
+    machine, filters, outages = cluster.get_leader(stage), cluster.network.filters, cluster.store.outages
+    cluster.print_trace("fault", f"{machine.address}: {fault_name}")
+    if fault_name in ("cannot send", "isolated"):
+        filters.append(lambda sender, receiver, _: [] if sender == machine.address else None)
+    if fault_name in ("cannot receive", "isolated"):
+        filters.append(lambda sender, receiver, _: [] if receiver == machine.address else None)
+    if fault_name == "cannot reach the store":
+        outages.append(lambda address: address == machine.address)
+    machine.disk.is_full = fault_name == "full disk"
+    run_until(cluster, cluster.is_finished)
+    filters.clear()
+    outages.clear()
+    machine.disk.is_full = False
+    finish_job(cluster)
+
+
 def run_seed(seed, *, is_tracing=False):
     """Raise `Violation` if the seed breaks a promise. Return counts of what the seed exercised."""
     random, statistics = Random(seed), Counter()
@@ -184,6 +207,12 @@ def run_seed(seed, *, is_tracing=False):
         cluster = Cluster(scenario, random, is_tracing=is_tracing)
         run_with_cutoff(cluster, random.randrange(1, plan.stage_count))
         statistics["runs with one long cutoff"] += 1
+    elif 0.16 <= draw < 0.26 and plan.replica_count > 1 and plan.stage_count * plan.replica_count > 2:
+        copy_count = min(max(2, plan.durable_copies), plan.stage_count * plan.replica_count - 1)
+        scenario = dataclasses.replace(scenario, plan=replace(plan, durable_copies=copy_count), host_count=1000)
+        cluster = Cluster(scenario, random, is_tracing=is_tracing)
+        run_with_broken_leader(cluster, random.randrange(plan.stage_count), random.choice(LEADER_FAULT_NAMES))
+        statistics["runs with a broken leader"] += 1
     else:
         cluster = Cluster(scenario, random, is_tracing=is_tracing)
         run_with_faults(cluster, statistics)
