@@ -36,7 +36,7 @@ master that lag injection can stop.
   power loss then undoes. An fsync on every read would be costly with 960 readers. The file's link count marks the
   window, and readers sync only inside it.
 
-**Test.** `tests/unit/test_store_embedded.py` interrupts a swap before every executed line and runs rival swaps there.
+**Test.** `tests/unit/test_store_embedded.py` interrupts a swap before every executed line and runs concurrent swaps there.
 It fails when the verification before the link is removed (2 cases) and when other writers' pending files are not
 deleted (6 cases). A real power loss was not tested here.
 

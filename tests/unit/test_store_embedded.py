@@ -42,8 +42,10 @@ def append_values(store, values):
 
 
 @pytest.mark.parametrize("initial_count", [0, 1, 3])
-@pytest.mark.parametrize("rival_count", [1, 3])
-def test_writer_stopped_at_any_line_blocks_nobody_and_reports_the_true_outcome(tmp_path, initial_count, rival_count):
+@pytest.mark.parametrize("concurrent_count", [1, 3])
+def test_writer_stopped_at_any_line_blocks_nobody_and_reports_the_true_outcome(
+    tmp_path, initial_count, concurrent_count
+):
     outcomes = set()
     for line_index in itertools.count():
         store = open_embedded_store(tmp_path / str(line_index))
@@ -51,11 +53,11 @@ def test_writer_stopped_at_any_line_blocks_nobody_and_reports_the_true_outcome(t
         revision, was_interrupted = run_interrupted(
             lambda store=store: store.swap_record("head", initial_count, b"i" * initial_count + b"W"),
             line_index,
-            lambda store=store: append_values(store, [b"r"] * rival_count),
+            lambda store=store: append_values(store, [b"r"] * concurrent_count),
         )
         if not was_interrupted:
             break
-        expected_value = b"i" * initial_count + (b"" if revision is None else b"W") + b"r" * rival_count
+        expected_value = b"i" * initial_count + (b"" if revision is None else b"W") + b"r" * concurrent_count
         assert store.list_records("") == {"head": Record(expected_value, len(expected_value))}
         assert len([path for path in (tmp_path / str(line_index)).rglob("*") if path.is_file()]) == 1
         outcomes.add(revision)
@@ -84,7 +86,7 @@ def test_reader_syncs_a_revision_that_its_writer_did_not_sync(tmp_path, monkeypa
         with pytest.raises(SystemExit):
             store.swap_record("head", initial_count, b"new")
     synced_directories = []
-    monkeypatch.setattr(embedded_store, "_sync_directory", synced_directories.append)
+    monkeypatch.setattr(embedded_store, "sync_directory", synced_directories.append)
     assert store.get_records(["head"])["head"].value == b"new"
     assert [directory.name for directory in synced_directories] == ["key-head" if initial_count else "v1"]
 

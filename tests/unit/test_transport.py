@@ -256,14 +256,14 @@ def test_peer_from_another_run_exchanges_nothing(network, tmp_path, mismatch):
         options["tls"] = contexts
     elif mismatch == "credentials":
         options["secret"] = b"other"
-    member, outsider = network.add_endpoint(), network.add_endpoint(**options)
+    member, nonmember = network.add_endpoint(), network.add_endpoint(**options)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(connection, "HANDSHAKE_TIMEOUT_SECONDS", 0.5)  # A plain dialer and a TLS acceptor both wait.
-        for sender, receiver in [(member, outsider), (outsider, member)]:
+        for sender, receiver in [(member, nonmember), (nonmember, member)]:
             network.send_packets(sender, receiver, [Packet(0)])
             network.wait_until(lambda sender=sender: sender.disconnects)
-    assert member.messages == outsider.messages == []
-    assert member.transport.messages_sent == outsider.transport.messages_sent == 0
+    assert member.messages == nonmember.messages == []
+    assert member.transport.messages_sent == nonmember.transport.messages_sent == 0
 
 
 def test_silent_unauthenticated_connection_is_closed(network, monkeypatch):

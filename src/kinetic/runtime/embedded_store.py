@@ -25,6 +25,7 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from kinetic.errors import StoreUnavailableError
+from kinetic.runtime.files import create_directory, sync_directory
 from kinetic.runtime.store import Record, Store
 
 _FORMAT_DIRECTORY = "v1"
@@ -41,10 +42,7 @@ class RevisionFileStore:
     def __init__(self, path: Path) -> None:
         self._root = path.absolute() / _FORMAT_DIRECTORY
         with self._translate_errors():
-            missing_directories = [entry for entry in (self._root, *self._root.parents) if not entry.exists()]
-            self._root.mkdir(parents=True, exist_ok=True)
-            for directory in missing_directories:
-                _sync_directory(directory.parent)
+            create_directory(self._root)
 
     def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
         with self._translate_errors():
@@ -98,7 +96,7 @@ class RevisionFileStore:
         try:
             _write_synced_file(staging_directory / "1.pending", value)
             os.link(staging_directory / "1.pending", staging_directory / "1")
-            _sync_directory(staging_directory)
+            sync_directory(staging_directory)
             staging_directory.rename(directory)
         except OSError as error:
             shutil.rmtree(staging_directory, ignore_errors=True)
@@ -162,12 +160,4 @@ def _write_synced_file(path: Path, value: bytes) -> None:
 
 def _sync_publication(key_directory: Path, revision: int) -> None:
     """Sync the directory entry that published `revision`: the key's directory itself for revision 1."""
-    _sync_directory(key_directory.parent if revision == 1 else key_directory)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    sync_directory(key_directory.parent if revision == 1 else key_directory)
