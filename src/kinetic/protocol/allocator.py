@@ -1,10 +1,9 @@
-"""The first stage's leader issues batches, paces them, and places checkpoint cuts.
+"""The first stage's leader issues batches and places checkpoint cuts.
 
 It issues only below a limit that is already saved. A cut at the current limit is therefore above every batch that
 any leader has issued, and no batch above the cut is issued before the cut is saved.
 """
 
-import statistics
 from collections import deque
 from collections.abc import Mapping
 
@@ -13,12 +12,12 @@ from msgspec.structs import replace
 from kinetic.protocol.context import Context
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Acknowledge, ProbeReply
+from kinetic.protocol.pacer import Pacer
 from kinetic.protocol.records import Head, StageState
 from kinetic.protocol.router import Router, Transfer
 
 # Every allocator uses this session and the batch index as the ticket, so that a new one recognizes held batches.
 ALLOCATOR_SESSION = 0
-_CAPACITY_SAMPLE_COUNT = 120
 
 
 class Allocator:
@@ -35,9 +34,7 @@ class Allocator:
         # Until then, replicas tell a new leader what they already hold.
         self._starts_at = context.now + (3 * plan.heartbeat_seconds if state.issue_limit else 0)
         self._is_chain_ready = state.step > 0
-        self._capacities: list[deque[float]] = [deque(maxlen=_CAPACITY_SAMPLE_COUNT) for _ in range(plan.stage_count)]
-        self._issue_interval = 0.0
-        self._next_issue_at = context.now
+        self._pacer = Pacer(context)
 
     def handle_acknowledge(self, sender: str, message: Acknowledge) -> None:
         self.router.handle_acknowledge(sender, message)
@@ -61,7 +58,7 @@ class Allocator:
         if checkpoint_request > self._checkpoint_request and is_previous_cut_pinned and is_placeable:
             self._cut, self._checkpoint_request = self._issue_limit, checkpoint_request
             self._context.log_event(f"checkpoint cut before {self._plan.describe_batches([self._cut])}")
-        self._update_pace(heads)
+        self._pacer.update_rate(heads, len(self._complete))
 
     def issue_batches(self, applied_count: int) -> None:
         plan, now = self._plan, self._context.now
@@ -72,13 +69,12 @@ class Allocator:
             limit = min(limit, (applied_count // plan.batches_per_step + 1) * plan.batches_per_step)
         elif plan.rule == "delayed":
             limit = min(limit, applied_count + plan.max_staleness_steps * plan.batches_per_step)
-        self._next_issue_at = max(self._next_issue_at, now - 4 * plan.tick_seconds)
-        while self._next_batch < limit and not self.router.queue_length and self._next_issue_at <= now:
+        while self._next_batch < limit and not self.router.queue_length and self._pacer.is_issue_due():
             batch = self._next_batch
             self._next_batch += 1
             if batch not in self._complete and batch not in self.router.transfers:
                 self.router.submit(self._create_transfer(batch))
-                self._next_issue_at += self._issue_interval
+                self._pacer.record_issue()
                 self._issue_times.append(now)
 
     def update_state(self, state: StageState) -> StageState:
@@ -100,18 +96,3 @@ class Allocator:
 
     def _create_transfer(self, batch: int) -> Transfer:
         return Transfer(batch, self._saved.cut if batch >= self._saved.cut else 0, ticket=batch)
-
-    def _update_pace(self, heads: Mapping[int, Head]) -> None:
-        """Issue just below the usual capacity of the slowest stage, so that only lag fills the buffers.
-
-        Capacity is measured in processor time and is a median over about two minutes. A stage that is stalled, cut
-        off or briefly slow does not lower it, so the stages before it keep their rate.
-        """
-        if self._plan.rule != "synthetic":
-            return
-        for stage, head in heads.items():
-            if known := [replica.load.capacity for replica in head.replicas if replica.load.capacity]:
-                self._capacities[stage].append(statistics.fmean(known) * self._plan.replica_count)
-        if all(self._capacities):
-            capacity = min(statistics.median(samples) for samples in self._capacities)
-            self._issue_interval = 1 / (self._plan.target_utilization * capacity)

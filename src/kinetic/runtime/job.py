@@ -176,6 +176,7 @@ def _create_plan(config: JobConfig, microbatch_count: int, previous: Plan | None
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
         target_utilization=limits.target_utilization,
+        backlog_seconds=limits.backlog_seconds,
         commit_seconds=cluster.commit_seconds or (0.1 * time_scale if is_local else 0.25),
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
     )

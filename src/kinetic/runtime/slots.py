@@ -30,6 +30,7 @@ class SlotFinder:
         self._worker_id = worker_id.encode()
         stages = range(plan.stage_count) if stage is None else [stage]
         self._slots = [Slot(stage, number) for number in range(plan.replica_count) for stage in stages]
+        self._prefix = _SLOT_PREFIX if stage is None else f"{_SLOT_PREFIX}{stage:04d}/"
         self._absent_since: dict[tuple[Slot, int], float] = {}  # by slot and the revision of its record
         self._head_revisions: dict[str, int] = {}
 
@@ -42,7 +43,7 @@ class SlotFinder:
         # Every stage gets a first replica before any gets a second, unless many workers are competing.
         choice_count = self._plan.stage_count
         while True:
-            records = self._store.list_records(_SLOT_PREFIX)
+            records = self._store.list_records(self._prefix)
             for slot in self._slots:
                 if slot.key in records and records[slot.key].value == self._worker_id:
                     return slot
