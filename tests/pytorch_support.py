@@ -13,6 +13,7 @@ from kinetic.learning.settings import ModelSettings, PredictorSettings, Training
 FEATURE_COUNT, CLASS_COUNT = 6, 4
 _PROTOTYPES = 2 * np.random.default_rng(0).standard_normal((CLASS_COUNT, FEATURE_COUNT)).astype(np.float32)
 _factory_indices = itertools.count()
+torch.set_num_threads(1)  # as in a worker; threads that wait for a busy core slow these tiny models down
 
 
 class SampleDataset:

@@ -24,7 +24,7 @@ from kinetic.learning.pytorch.factory import (
 from kinetic.learning.pytorch.heads import BuiltInHead, ModuleHead, get_frame_shape
 from kinetic.learning.pytorch.optimizer import PytorchOptimizer, TorchUpdater
 from kinetic.learning.pytorch.parameters import create_layout
-from kinetic.learning.pytorch.pipeline import HeadFactory, OptimizerFactory, Pipeline, get_unsplit_model
+from kinetic.learning.pytorch.pipeline import HeadFactory, Pipeline, get_unsplit_model
 from kinetic.learning.pytorch.seeding import derive_seed, seed_generators
 from kinetic.learning.pytorch.stage import PytorchStage
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
@@ -47,13 +47,12 @@ class PytorchModel:
         self, model: ModelSettings, training: TrainingSettings, predictor: PredictorSettings, dataset: Dataset
     ) -> None:
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
-        self._definitions: dict[int, tuple[StageDefinition, OptimizerFactory | None]] = {}
-        self._created_stages: set[int] = set()
+        self._definitions: dict[int, StageDefinition] = {}
         self._evaluated: Pipeline | None = None
         self._unused: Pipeline | None = None
         pipeline = self._take_pipeline()
         self.stage_count = len(pipeline.stages)
-        self._pass_lengths = pipeline.pass_lengths
+        self._pass_lengths, self._create_optimizer = pipeline.pass_lengths, pipeline.create_optimizer
         self._devices = _select_devices(model.device, self.stage_count)
         if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
             raise ConfigError(f"{model.factory} returned a model without trainable parameters")
@@ -73,11 +72,9 @@ class PytorchModel:
         self._unused = pipeline
 
     def create_stage(self, stage: int) -> PytorchStage:
-        if stage in self._created_stages:
-            del self._definitions[stage]  # a PytorchStage modifies its module, so two cannot share one
-        self._created_stages.add(stage)
+        self._definitions[stage] = self._create_definition(self._take_pipeline(), stage)
         return PytorchStage(
-            self._get_definition(stage)[0],
+            self._definitions[stage],
             self._training,
             self._predictor,
             dataset=self._dataset if stage == 0 else None,
@@ -86,8 +83,11 @@ class PytorchModel:
         )
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> PytorchOptimizer:
-        definition, create_optimizer = self._get_definition(stage)
-        return PytorchOptimizer(definition, self._training, self._predictor, create_optimizer, state)
+        definition = self._definitions.get(stage)
+        if definition is None:
+            self._unused = self._take_pipeline()  # a leader only copies the module's values
+            definition = self._create_definition(self._unused, stage)
+        return PytorchOptimizer(definition, self._training, self._predictor, self._create_optimizer, state)
 
     def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
         pipeline = self._evaluated = self._evaluated or self._take_pipeline()
@@ -133,14 +133,10 @@ class PytorchModel:
                 load_initial_weights(model, self._model.initial_weights)
         return pipeline
 
-    def _get_definition(self, stage: int) -> tuple[StageDefinition, OptimizerFactory | None]:
-        if stage not in self._definitions:
-            pipeline = self._take_pipeline()
-            names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)[stage]
-            head = self._create_head(pipeline, stage)
-            definition = StageDefinition(stage, pipeline.stages[stage], names, head, self._devices[stage])
-            self._definitions[stage] = definition, pipeline.create_optimizer
-        return self._definitions[stage]
+    def _create_definition(self, pipeline: Pipeline, stage: int) -> StageDefinition:
+        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)[stage]
+        head = self._create_head(pipeline, stage)
+        return StageDefinition(stage, pipeline.stages[stage], names, head, self._devices[stage])
 
     def _create_head(self, pipeline: Pipeline, stage: int) -> BuiltInHead | ModuleHead | None:
         if self._training.rule != "synthetic" or stage == self.stage_count - 1:
