@@ -57,7 +57,9 @@ def test_features_are_normalized_with_the_training_statistics(corpus):
     train, extraction = load_array(corpus, "features"), summary.metadata.extraction
     assert summary.metadata.frame_counts == {"train": 2 * CLIP_FRAMES, "validation": CLIP_FRAMES}
     assert np.allclose(train.mean(axis=0), 0, atol=1e-3)
-    assert np.allclose(train.std(axis=0), 1, atol=1e-3)
+    is_varying = np.array(extraction.deviation) > 0.11
+    assert is_varying.sum() > 20
+    assert np.allclose(train.std(axis=0)[is_varying], 1, atol=1e-3)
     assert load_array(corpus, "labels").tolist() == [0] * CLIP_FRAMES + [1] * CLIP_FRAMES
     log_mel = load_array(corpus, "features", "validation") * extraction.deviation + extraction.mean
     low_mel, tone_mel, high_mel = 2595 * np.log10(1 + np.array([20, 2500, 3800]) / 700)
@@ -296,6 +298,16 @@ def test_truncated_compressed_audio_is_named(corpus, name):
     (corpus / name).write_bytes(data[: len(data) // 2])
     with pytest.raises(DataError, match=f":5: .*{name} (is truncated|cannot be decoded)"):
         prepare_text(corpus, CLEAN_CSV + f"{name},x,train\n")
+
+
+def test_mp3_segments_equal_those_of_the_decoded_file(corpus):
+    envelope = np.abs(create_tone(1.5, 6, 44100))
+    soundfile.write(corpus / "long.mp3", create_tone(700, 6, 44100) * envelope, 44100)
+    soundfile.write(corpus / "long.wav", *soundfile.read(corpus / "long.mp3"), "FLOAT")
+    for suffix in ("mp3", "wav"):
+        rows = "".join(f"long.{suffix},x,{index * 0.27},0.2\n" for index in range(20))
+        prepare_text(corpus, "audio,label,offset,duration\n" + rows, output=suffix)
+    assert np.allclose(*(load_array(corpus, "features", output=suffix) for suffix in ("mp3", "wav")), atol=0.05)
 
 
 def test_nan_sample_is_named(corpus):

@@ -20,6 +20,7 @@ LOW_FREQUENCY_HZ = 20.0
 HIGH_FREQUENCY_RATIO = 0.95  # of the Nyquist frequency; resamplers and codecs attenuate the band above
 POWER_FLOOR = 1e-8  # about the quantization noise of 16-bit audio, so that digital silence is no outlier
 CLIP_SECONDS_MAX = 3600
+MP3_PREROLL_SECONDS = 1  # an MP3 frame uses bits of earlier frames, so the first samples after a seek are wrong
 FFT_BATCH_FRAMES = 2048  # bounds the temporary arrays of a long clip
 # Manifests round their times: an end in this interval around the end of the file means the end of the file.
 END_UNDERSHOOT_SECONDS, END_OVERSHOOT_SECONDS = 0.01, 0.5
@@ -76,9 +77,10 @@ def read_samples(clip: Clip, sample_rate: int) -> Samples:
     """Return the mean of the clip's channels at `sample_rate`."""
     with _open_audio(clip) as file:
         start, stop = _get_sample_range(clip, file)
-        if start:
-            file.seek(start)
-        samples: Samples = file.read(stop - start, dtype="float32", always_2d=True).mean(axis=1)
+        preroll = min(start, MP3_PREROLL_SECONDS * file.samplerate) if file.format == "MP3" else 0
+        if start > preroll:
+            file.seek(start - preroll)
+        samples: Samples = file.read(preroll + stop - start, dtype="float32", always_2d=True)[preroll:].mean(axis=1)
         file_rate = file.samplerate
     # The length of an MP3 file without a length header is an estimate.
     if len(samples) < max(1, stop - start - END_OVERSHOOT_SECONDS * file_rate):

@@ -1,5 +1,6 @@
 """Apply a function to clips in a process pool, in order, with bounded memory and a progress bar."""
 
+import importlib
 import itertools
 import multiprocessing
 import os
@@ -91,6 +92,7 @@ def open_executor(process_count: int | None, clip_count: int, show_progress: boo
 
 def _initialize_process() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent process shuts the pool down
+    importlib.import_module("numpy")  # the limit applies only to a BLAS library that is already loaded
     threadpool_limits(1)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
 

@@ -18,7 +18,7 @@ from kinetic.data.shards import get_array_path
 from kinetic.data.writer import ArrayWriter
 
 SHARD_NAME = "0000"  # one shard for each split: a random read then needs a single gather
-DEVIATION_MIN = 1e-3  # of a mel band; keeps a constant band finite
+DEVIATION_MIN = 0.1  # of a log-mel band; a nearly constant band would otherwise amplify rounding errors
 
 
 @dataclass(frozen=True, slots=True)

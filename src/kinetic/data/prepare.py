@@ -35,8 +35,9 @@ class PrepareSettings(Struct, frozen=True, forbid_unknown_fields=True):
     sample_rate: Annotated[int, Meta(ge=4000, le=96000)] | None = None
     mel_count: Annotated[int, Meta(ge=1, le=512)] = 40
     context_frames: Annotated[int, Meta(ge=0, le=100)] | None = None
-    # Off by default: each copy adds the size of the training split. Turn it on for a corpus of a few hours or less,
-    # where it lowers the held-out loss (journal/data-preparation.md).
+    # Prevents overfitting: held-out loss 0.92 against 1.15 after 140 epochs of spoken digits. Off by default because
+    # it raised the loss of a short run and multiplies the size. Turn it on for many passes over a small corpus
+    # (journal/data-preparation.md).
     augmented_copies: Annotated[int, Meta(ge=0, le=1000)] = 0
     seed: Annotated[int, Meta(ge=0)] = 0
     process_count: Annotated[int, Meta(ge=1, le=1024)] | None = None

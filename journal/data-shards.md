@@ -1,0 +1,41 @@
+# Shard layout and shuffling
+
+**Problem.** The first stage costs about 3 µs a frame without its input, so a shuffled read should stay under 0.5 µs. With
+40 mels and 5 context frames on each side, a frame is 1,760 bytes from a random address.
+
+## Context frames
+
+2.8 million augmented digit frames, in the page cache; µs a frame. The machine was shared, so the ranges span several runs.
+
+| Layout | Size | 64 frames | 256 | 1,024 |
+|---|---|---|---|---|
+| Stacked context stored (not built) | 5.0 GB | | | |
+| Plain frames; find the clip, clamp 11 indices, gather 11 rows | 446 MB | 0.95–1.45 | 0.75–1.09 | 0.67–0.97 |
+| **Edge frames repeated, one window, stored window starts** | 572 MB | 0.46–0.54 | 0.36–0.42 | 0.35–0.38 |
+
+The parts, timed alone at 256 frames: the permutation 0.03, `searchsorted` over 67,500 clips 0.13, a gather of 11 rows
+0.50, a gather of one contiguous window 0.29 (0.27 through a void dtype), one stored index 0.01. So the window gains 0.2
+and the stored starts 0.12. The window gather moves 6 GB/s from random addresses and is most of what remains.
+
+The plain layout came first, on the wrong guess that 11 adjacent rows would cost the same as one window. It stays for
+shards written with NumPy. The two layouts give identical batches. Padding costs 28% on these 0.4 s clips, and about 3% on
+5 s clips. float16 would halve the traffic but add a conversion of 440 values a frame; it was not tried.
+
+`prepare` writes one shard for each split, because reads that span shards sort and scatter: eight shards cost 0.66–0.75 µs
+at 64 frames, against 0.23–0.24 for one.
+
+## The permutation
+
+A stored permutation needs 8 bytes a frame in every first-stage worker. A Feistel network on a power-of-two domain repeats
+for up to half of its indices, and each repeat is a dozen NumPy calls. Chosen: three rounds on a grid of about
+sqrt(size) x sqrt(size), with lookup tables as round functions. It exceeds the size by less than one row, so a repeat is
+rare. It costs 0.11 µs a frame at 64 frames and 0.014 at 1,024.
+
+## Job length and clips
+
+`total_frames` is rounded up to whole microbatches, and no microbatch spans two epochs. Cutting the last microbatch to fit
+would change the rows of an id when a finished job is extended.
+
+A microbatch of clips has a fixed number of clips, `microbatch_frames` over the mean length. Packing to a frame budget
+would make the microbatch count depend on each epoch's permutation. Length buckets were not built: a batch joins several
+microbatches and is padded to its longest clip, so heavy-tailed lengths waste computation.
