@@ -9,8 +9,8 @@ lock. That was wrong for short clips. Wall seconds for 3,000 spoken digits on fo
 |---|---|---|
 | One thread | 7.4 (one run, idle machine) | |
 | Four threads | 17.3 (one run, idle machine) | 68 (one run) |
-| One process, alternating with the next row on a loaded machine | 9.3, 10.7, 7.3 | |
-| **Four processes** | 12.2, 5.6, 6.3 | 14.8–16.8 (three runs) |
+| One process, alternating with the next row on a loaded machine | 9.3, 10.7, 7.3, 9.8, 6.6, 5.8 | |
+| **Four processes** | 12.2, 5.6, 6.3, 4.8, 3.4, 3.5 | 14.8–16.8 (three runs) |
 
 Parsing, writing, normalising and fsync stay in the parent process. Pool processes are spawned, not forked, so that they
 do not inherit the output directory's lock, and they exit when the parent does.
