@@ -1,0 +1,285 @@
+"""Check an observer's record against the promises, and measure gaps in saved progress and resource use.
+
+python -m benchmarks.promises.check DIR
+"""
+
+import argparse
+import itertools
+import json
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+from pyroaring import BitMap
+
+from benchmarks.promises import events
+from benchmarks.promises.lineage import Violation, build_lineages, check_tags, replay_lineage
+from kinetic.protocol.records import Commit, CommitId
+
+MIB = 2**20
+REPORTED_GAP_SECONDS = 0.75
+USAGE_INTERVAL_COUNT = 10
+LEVEL_RATIO_MAX = 1.1
+
+E = TypeVar("E", bound=events.Event)
+
+
+@dataclass(frozen=True)
+class Limits:
+    rss_overhead_mib: float | None = None  # allowed in addition to buffer_bytes
+    gap_s: float | None = None
+    requires_level_usage: bool = False
+
+
+class Checker:
+    def __init__(self, record: list[events.Event], limits: Limits) -> None:
+        self._record, self._limits = record, limits
+        (start,) = self._select_events(events.Start)
+        if start.record_version != events.RECORD_VERSION:
+            raise ValueError(f"the record has version {start.record_version}; expected {events.RECORD_VERSION}")
+        self._plan, self._started_at = start.plan, start.time
+        self._stages = range(start.plan.stage_count)
+        self._seen: dict[int, dict[CommitId, Commit]] = defaultdict(dict)
+        self.figures: dict[str, Any] = {"start_time": start.time}
+        self.unchecked: list[str] = []
+
+    def find_violations(self) -> Iterator[Violation]:
+        yield from self._check_heads()
+        yield from self._check_status()
+        yield from self._check_end()
+        yield from self._check_bounds()
+        yield from self._check_checkpoints()
+        yield from self._check_gaps()
+        yield from self._check_usage()
+        failures = self._select_events(events.Failure)
+        self.figures["failed_request_counts"] = Counter(failure.sampler for failure in failures)
+        for failure in failures:
+            if not failure.is_expected:
+                yield "client", f"{failure.sampler}: {failure.message}"
+
+    def _select_events(self, event_type: type[E]) -> list[E]:
+        return [event for event in self._record if isinstance(event, event_type)]
+
+    def _check_heads(self) -> Iterator[Violation]:
+        """Each read is linearizable and starts after the previous one has ended, so nothing may decrease."""
+        heads: dict[int, events.HeadChange] = {}
+        ledgers = {stage: (BitMap(), BitMap(), BitMap()) for stage in self._stages}
+        for poll in self._select_events(events.Poll):
+            complete = ledgers[0][2]  # of the previous poll, because one poll is not a snapshot
+            for head in poll.changes:
+                stage, commit, previous = head.stage, head.commit, heads.get(head.stage, head)
+                name = f"stage {stage} at {poll.time:.2f}"
+                heads[stage] = head
+                if head.term < previous.term or (previous.commit and not commit):
+                    yield "P1", f"{name}: the head regressed from {previous} to {head}"
+                if not commit:
+                    continue
+                old, new = (previous.commit or commit), commit
+                if new.id < old.id or new.state.step < old.state.step or new.state.sequence < old.state.sequence:
+                    yield "P1", f"{name}: saved step {old.state.step} of {old.id} became {new.state.step} of {new.id}"
+                sets = tuple(map(BitMap.deserialize, (new.state.applied, new.state.fed_back, new.state.complete)))
+                for promise, before, after in zip(("P1", "P2", "P1"), ledgers[stage], sets, strict=True):
+                    if not before <= after:
+                        yield promise, f"{name}: the saved batches {list(before - after)[:8]} were lost"
+                ledgers[stage] = sets
+                for saved in (commit, *(head.pins or ())):
+                    if self._seen[stage].setdefault(saved.id, saved) != saved:
+                        yield "P1", f"{name}: {saved.id} names two different versions"
+                    if len(set(saved.locations)) < self._plan.durable_copies:
+                        yield "P1", f"{name}: {saved.id} was acknowledged with the copies {saved.locations}"
+            for stage, (applied, fed_back, _) in ledgers.items():
+                if not complete <= (applied & fed_back if self._plan.has_predictor(stage) else applied):
+                    yield "P4", f"stage {stage} at {poll.time:.2f}: a batch is complete but not saved at this stage"
+        self.figures["seen_commit_count"] = sum(map(len, self._seen.values()))
+        self.figures["final_terms"] = [heads[stage].term if stage in heads else 0 for stage in self._stages]
+        self.figures["complete_batch_count"] = len(ledgers[0][2])
+
+    def _check_status(self) -> Iterator[Violation]:
+        def list_counters(status: dict[str, Any]) -> dict[str, int]:
+            counters = {name: status[name] for name in ("completed_microbatches", "saved_microbatches")}
+            for index, stage in enumerate(status["stages"]):
+                counters |= {f"stages[{index}].{name}": stage[name] or 0 for name in ("term", "saved_step")}
+            return counters
+
+        samples = self._select_events(events.StatusSample)
+        self.figures["status_count"] = len(samples)
+        if not samples:
+            self.unchecked.append("status: the record has no sample")
+        for before, after in itertools.pairwise(samples):
+            counters = list_counters(after.status)
+            for name, value in list_counters(before.status).items():
+                if counters[name] < value:
+                    yield "P1", f"status at {after.time:.2f}: {name} regressed from {value} to {counters[name]}"
+        for sample, end in itertools.product(samples[-1:], self._select_events(events.End)):
+            for stage, commit in end.commits.items():
+                if (saved_step := sample.status["stages"][stage]["saved_step"] or 0) > commit.state.step:
+                    yield "P1", f"stage {stage}: status showed saved_step {saved_step}, above {commit.state.step}"
+
+    def _check_end(self) -> Iterator[Violation]:
+        for sample in self._select_events(events.VersionSample):
+            self._seen[sample.stage].setdefault(sample.commit.id, sample.commit)
+            if not sample.is_finite:
+                yield "finite", f"stage {sample.stage}: {sample.commit.id} holds a NaN or infinity"
+        ends = self._select_events(events.End)
+        if not ends:
+            yield "client", "the record has no final state: the observer was killed, or the store did not answer"
+            return
+        end = ends[-1]
+        self.figures |= {"duration_s": round(end.time - self._started_at, 1), "is_complete": end.is_complete}
+        if end.job_failure:
+            yield "progress", f"the job failed at {end.job_failure}"
+        encoded_blocks = (block for event in self._select_events(events.Blocks) for block in event.blocks)
+        lineages = build_lineages(encoded_blocks, end.commits)
+        for stage, commit in end.commits.items():
+            if stage not in end.readable_stages:
+                yield "P1", f"stage {stage}: no valid copy of the final head {commit.id} could be read"
+            self._seen[stage].setdefault(commit.id, commit)
+            lineage = lineages[stage]
+            yield from replay_lineage(self._plan, stage, lineage, self._seen[stage])
+            if not lineage.is_whole:
+                step = lineage.blocks[0].before.step if lineage.blocks else commit.state.step
+                self.unchecked.append(f"stage {stage}: the step records before step {step} were not available")
+            is_fed_back = len(BitMap.deserialize(commit.state.fed_back)) == self._plan.batch_count
+            is_applied = len(BitMap.deserialize(commit.state.applied)) == self._plan.batch_count
+            if end.is_complete and not (is_applied and (is_fed_back or not self._plan.has_predictor(stage))):
+                yield "P4", f"stage {stage}: the job is complete, but a batch was dropped"
+        yield from check_tags(self._plan, lineages)
+        self.figures["replayed_commit_count"] = sum(len(lineage.blocks) for lineage in lineages.values())
+        self.figures["staleness_steps_max"] = max((item.staleness_steps_max for item in lineages.values()), default=0)
+
+    def _check_bounds(self) -> Iterator[Violation]:
+        plan, samples = self._plan, self._select_events(events.StageSample)
+        for sample in samples:
+            if plan.has_predictor(sample.stage) and sample.step - sample.feedback_step > plan.max_staleness_steps:
+                yield "P3", f"stage {sample.stage}: step {sample.step} has feedback of step {sample.feedback_step}"
+        replicas = [replica for sample in samples for replica in sample.replicas]
+        buffer_bytes = max((replica.buffer_bytes for replica in replicas), default=0)
+        measured_rss = [usage.rss_bytes or 0 for usage in self._select_events(events.Usage)]
+        rss_bytes = max([0, *measured_rss, *(replica.peak_rss_bytes for replica in replicas)])
+        if buffer_bytes > plan.buffer_bytes:
+            yield "P4", f"a buffer held {buffer_bytes} bytes; buffer_bytes is {plan.buffer_bytes}"
+        overhead_mib = self._limits.rss_overhead_mib
+        if overhead_mib is not None and rss_bytes > plan.buffer_bytes + overhead_mib * MIB:
+            yield "P4", f"a worker's RSS was {rss_bytes / MIB:.0f} MiB, above buffer_bytes + {overhead_mib} MiB"
+        self.figures |= {"buffer_mib_max": round(buffer_bytes / MIB, 1), "rss_mib_max": round(rss_bytes / MIB, 1)}
+        for name in ("forward_count", "recompute_count", "replay_count"):
+            totals: Counter[str] = Counter()
+            latest: Counter[str] = Counter()
+            for replica in replicas:  # a counter restarts from 0 with its process
+                value, previous = getattr(replica, name), latest[replica.worker_id]
+                totals[replica.worker_id] += value - previous if value >= previous else value
+                latest[replica.worker_id] = value
+            self.figures[name] = totals.total()
+
+    def _check_checkpoints(self) -> Iterator[Violation]:
+        samples = self._select_events(events.CheckpointSample)
+        self.figures["checkpoint_count"] = len(samples)
+        self.figures["checkpoint_wait_s_max"] = round(max((sample.wait_seconds for sample in samples), default=0), 1)
+        if not samples:
+            self.unchecked.append("checkpoints: the record has no sample")
+        for sample in samples:
+            name = f"checkpoint {sample.name}"
+            batch_count = -((self._plan.first_microbatch - sample.microbatch_count) // self._plan.batch_microbatches)
+            for stage in self._stages:
+                if BitMap.deserialize(sample.applied[stage]) != BitMap(range(batch_count)):
+                    yield "P5", f"{name}: stage {stage} has not applied exactly the ids below {sample.microbatch_count}"
+                if sample.reloaded_digests[stage] != sample.exported_digests[stage]:
+                    yield "P5", f"{name}: stage {stage} reloads to other tensors"
+                if sample.pinned_digests[stage] not in (None, sample.exported_digests[stage]):
+                    yield "P5", f"{name}: stage {stage} differs from its pinned version file"
+            if missing_count := sample.pinned_digests.count(None):
+                self.unchecked.append(f"{name}: {missing_count} pinned version files were unreachable for comparison")
+            if sample.exported_metrics != sample.reloaded_metrics:
+                yield "P5", f"{name}: held-out {sample.exported_metrics} became {sample.reloaded_metrics} on reload"
+            if not sample.is_finite:
+                yield "finite", f"{name} holds a NaN or infinity"
+
+    def _check_gaps(self) -> Iterator[Violation]:
+        """A gap is the time between two polls that saw a stage's saved step rise, until it has applied every batch."""
+        progress: dict[int, tuple[int, float]] = {}  # each unfinished stage's saved step, and when it was first seen
+        gaps: list[tuple[float, int, float]] = []
+        polls = self._select_events(events.Poll)
+        for poll in polls:
+            for head in poll.changes:
+                step, changed_at = progress.get(head.stage, (0, poll.time))
+                if head.commit and head.commit.state.step > step:
+                    gaps.append((changed_at, head.stage, poll.time - changed_at))
+                    progress[head.stage] = head.commit.state.step, poll.time
+                    if len(BitMap.deserialize(head.commit.state.applied)) == self._plan.batch_count:
+                        del progress[head.stage]
+        open_gaps = [(changed_at, stage, polls[-1].time - changed_at) for stage, (_, changed_at) in progress.items()]
+        gaps += open_gaps
+        self.figures["gap_s_max"] = [
+            round(max((seconds for _, other, seconds in gaps if other == stage), default=0), 2)
+            for stage in self._stages
+        ]
+        self.figures["gap_s_at_end"] = round(max((seconds for _, _, seconds in open_gaps), default=0), 2)
+        intervals = (after.time - before.time for before, after in itertools.pairwise(polls))
+        self.figures["poll_interval_s_max"] = round(max(intervals, default=0), 2)
+        self.figures["gaps"] = [
+            {"start_time": round(start_time, 2), "stage": stage, "seconds": round(seconds, 2)}
+            for start_time, stage, seconds in sorted(gaps)
+            if seconds >= REPORTED_GAP_SECONDS
+        ]
+        for stage, seconds in enumerate(self.figures["gap_s_max"]):
+            if self._limits.gap_s is not None and seconds > self._limits.gap_s:
+                yield "progress", f"stage {stage} saved no step for {seconds} s; the limit is {self._limits.gap_s} s"
+
+    def _check_usage(self) -> Iterator[Violation]:
+        samples = sorted(self._select_events(events.Usage), key=lambda sample: sample.time)
+        if not samples:
+            self.unchecked.append("disk use: no worker was on the observer's machine")
+            return
+        interval_s = (samples[-1].time - samples[0].time + 1e-3) / USAGE_INTERVAL_COUNT
+        for name in ("disk", "rss"):
+            peaks = [0.0] * USAGE_INTERVAL_COUNT
+            for sample in samples:
+                index = int((sample.time - samples[0].time) / interval_s)
+                peaks[index] = max(peaks[index], round((getattr(sample, f"{name}_bytes") or 0) / MIB, 1))
+            self.figures[f"{name}_mib_over_time"] = peaks
+            early, late = max(peaks[: USAGE_INTERVAL_COUNT // 2]), max(peaks[USAGE_INTERVAL_COUNT // 2 :])
+            if self._limits.requires_level_usage and late > LEVEL_RATIO_MAX * early:
+                yield "resources", f"peak {name} use grew from {early} MiB to {late} MiB in the second half"
+
+
+def create_report(directory: Path, limits: Limits) -> dict[str, Any]:
+    checker = Checker(events.read_events(directory), limits)
+    violations = [f"{promise}: {text}" for promise, text in checker.find_violations()]
+    return {"violations": violations, "unchecked": checker.unchecked, **checker.figures}
+
+
+def write_report(directory: Path, limits: Limits) -> int:
+    """Write report.json, print a summary, and return the exit code."""
+    report = create_report(directory, limits)
+    (directory / "report.json").write_text(json.dumps(report, indent=1) + "\n")
+    for name, value in report.items():
+        if name in ("violations", "unchecked", "gaps"):
+            print(f"{name}: {len(value)}", *(value[:10] if name != "gaps" else ()), sep="\n  ")
+        else:
+            print(f"{name}: {json.dumps(value)}")
+    return 1 if report["violations"] else 0
+
+
+def add_limit_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--rss-overhead-mib", type=float, default=96.0, help="allowed RSS above buffer_bytes")
+    parser.add_argument("--gap-s", type=float, help="fail if a stage saves no step for longer than this")
+    parser.add_argument("--require-level-usage", action="store_true", help="fail if disk or memory use keeps growing")
+
+
+def parse_limits(options: argparse.Namespace) -> Limits:
+    return Limits(options.rss_overhead_mib, options.gap_s, options.require_level_usage)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path, metavar="DIR")
+    add_limit_arguments(parser)
+    options = parser.parse_args()
+    sys.exit(write_report(options.directory, parse_limits(options)))
+
+
+if __name__ == "__main__":
+    main()
