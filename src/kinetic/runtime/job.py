@@ -155,13 +155,13 @@ def _create_plan(config: JobConfig, microbatch_count: int, previous: Plan | None
         raise ConfigError(f"cluster.durable_copies={durable_copies} exceeds the job's {worker_count} workers")
     if config.training.rule == "synthetic" and limits.max_staleness_steps < 2:
         raise ConfigError("limits.max_staleness_steps=1 is too small to make progress; the minimum is 2")
-    memory_share = psutil.virtual_memory().total // (2 * worker_count) if is_local else 1 << 30
+    # Processes that share a core wait for it, so their timers are longer and their buffers fill more slowly.
+    time_scale = max(1.0, worker_count / _count_cores() / 4) if is_local else 1.0
+    memory_share = int(psutil.virtual_memory().total / (2 * worker_count * time_scale)) if is_local else 1 << 30
     buffer_bytes = parse_size("limits.buffer_bytes", limits.buffer_bytes or min(1 << 30, memory_share))
     if buffer_bytes < _BUFFER_BYTES_MIN:
         raise ConfigError(f"limits.buffer_bytes={buffer_bytes} is too small to make progress; the minimum is 1MiB")
     parse_size("limits.record_bytes", limits.record_bytes)
-    # Processes that share a core wait for it, so their timers stretch with them.
-    time_scale = max(1.0, worker_count / _count_cores() / 4) if is_local else 1.0
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
