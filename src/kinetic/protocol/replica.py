@@ -135,18 +135,22 @@ class Replica:
             return "checkpoint"
         limit: float = self._plan.buffer_bytes
         if self._plan.rule == "backprop":
-            epoch = self._plan.get_epoch(attempt.batch, attempt.cut)
-            if epoch > self.leader.get_barrier_epoch():
+            if self._plan.get_epoch(attempt.batch, attempt.cut) > self.leader.get_barrier_epoch():
                 return "barrier"
-            if epoch <= self._newest_epoch:  # a step that has begun frees nothing until it is whole
-                return None
         elif attempt.cut >= self._newest_epoch:
             limit *= 1 - _RESERVED_BUFFER_SHARE
-        if self._buffer_bytes < limit:
-            return None
+        return None if self._buffer_bytes < limit or self._may_exceed_buffer(attempt) else "buffer"
+
+    def _may_exceed_buffer(self, attempt: Attempt) -> bool:
+        """Return whether the attempts that fill the buffer may be waiting for this one."""
+        held = self._attempts.values()
+        if self._plan.rule == "backprop":  # the oldest step frees nothing until it is whole
+            step_start = attempt.batch - attempt.batch % self._plan.batches_per_step
+            return all(step_start <= other.batch != attempt.batch for other in held)
         # The leader may be keeping its step, and with it this buffer, open for a batch that is fed back but unapplied.
         is_awaited = attempt.batch in self._feedback.accepted and self._updates.needs_batch(attempt.batch)
-        return None if is_awaited else "buffer"
+        # A batch that is larger than the reserved share can fill it, and then waits downstream for those below its cut.
+        return is_awaited or all(other.cut > attempt.cut for other in held)
 
     def _is_eligible(self, attempt: Attempt) -> bool:
         if self._get_hold_reason(attempt):

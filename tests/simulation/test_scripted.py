@@ -1,0 +1,36 @@
+"""Rare cases, scripted on the simulator. All times are simulated."""
+
+import pytest
+
+from kinetic.protocol.messages import Forward
+from tests.simulation.faults import Faults
+from tests.simulation.model import STASH_BYTES
+from tests.simulation.scenario import create_cluster, finish_job, run_until
+
+
+def start_training(cluster):
+    run_until(cluster, lambda: all(history.applied for history in cluster.checkers.histories))
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_replay_below_the_cut_passes_a_buffer_that_is_full_of_later_batches(seed):
+    cluster = start_training(create_cluster(seed, stage_count=2, buffer_bytes=2 * STASH_BYTES))
+    holders = set()
+
+    def drop_last_batch_below_cut(sender, receiver, message):
+        is_forward_to_last_stage = type(message) is Forward and receiver.startswith("s1")
+        if is_forward_to_last_stage and message.batch == cluster.heads[0].commit.state.cut - 1:
+            holders.add(sender)
+            return []
+        return None
+
+    cluster.network.filters.append(drop_last_batch_below_cut)
+    cluster.request_checkpoint()
+    run_until(cluster, lambda: cluster.heads[0].pins)
+    cluster.scheduler.run_for(2)
+    (holder,) = (machine for machine in cluster.machines if machine.address in holders)
+    cluster.stop_process(holder, is_power_loss=False)
+    cluster.network.filters.clear()
+    finish_job(cluster)
+    assert len(cluster.checkpoints) == 1
