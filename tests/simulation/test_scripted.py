@@ -34,3 +34,16 @@ def test_replay_below_the_cut_passes_a_buffer_that_is_full_of_later_batches(seed
     cluster.network.filters.clear()
     finish_job(cluster)
     assert len(cluster.checkpoints) == 1
+
+
+@pytest.mark.parametrize("rule", ["synthetic", "backprop"])
+def test_upstream_crash_loop_does_not_grow_the_memory_of_a_blocked_stage(rule):
+    cluster = create_cluster(
+        rule=rule, replica_count=1, microbatch_count=400, batches_per_step=8, buffer_bytes=40 * STASH_BYTES
+    )
+    faults = Faults(start_training(cluster))
+    faults.block_links(lambda sender, receiver: "s2r0" in (sender, receiver), 45)
+    for _ in range(15):
+        cluster.scheduler.run_for(3)
+        faults.restart_machine(cluster.machines[0], 0.1, is_power_loss=False)
+    finish_job(cluster, faults)

@@ -88,8 +88,10 @@ class Inbox:
         for upstream in list(self._upstreams.values()):
             if now - upstream.acknowledged_at > plan.commit_seconds / 3:
                 self._acknowledge(upstream)
-            if not upstream.held and now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
-                del self._upstreams[upstream.session]
+            if now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
+                self._discard_queued(upstream)
+                if not upstream.held:
+                    del self._upstreams[upstream.session]
 
     def push(self, attempt: Attempt) -> None:
         heapq.heappush(self._queue, (attempt.batch, next(self._arrival_numbers), attempt))
@@ -128,9 +130,24 @@ class Inbox:
     def _get_upstream(self, address: str, session: int) -> Upstream:
         upstream = self._upstreams.get(session)
         if not upstream:
+            for previous in self._upstreams.values():
+                if previous.address == address:
+                    self._discard_queued(previous)
             upstream = self._upstreams[session] = Upstream(session, address, self._context.now)
         upstream.address, upstream.heard_at = address, self._context.now
         return upstream
+
+    def _discard_queued(self, upstream: Upstream) -> None:
+        """Discard the waiting attempts of a sender that is gone. If it returns, its probe finds them missing."""
+        if upstream.queued:
+            self._queue = [
+                item
+                for item in self._queue
+                if item[2].upstream is not upstream or item[2].upstream_ticket not in upstream.queued
+            ]
+            heapq.heapify(self._queue)
+            upstream.held -= upstream.queued
+            upstream.queued.clear()
 
     def _acknowledge(self, upstream: Upstream) -> None:
         if upstream.accepted or upstream.complete:
