@@ -260,7 +260,8 @@ class Replica:
                 is_stale = self.leader.step + 1 - attempt.version.message.step > self._plan.pause_staleness_steps
                 if pause != "staleness" or not is_stale or attempt.batch in self._feedback.accepted:
                     continue
-                self._restart([attempt])
+                # Duplicates too: the leader refuses their feedback, whose retries would keep this batch in the inbox.
+                self._restart([other for other in self._attempts.values() if other.batch == attempt.batch])
             elif self._plan.rule == "backprop" and self._get_hold_reason(attempt) == "barrier":
                 continue
             elif self._updates_on_forward:
