@@ -1,8 +1,11 @@
 """Rare cases, scripted on the simulator. All times are simulated."""
 
+from random import Random
+
 import pytest
 
 from kinetic.protocol.messages import Forward
+from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
 from tests.simulation.model import STASH_BYTES
 from tests.simulation.scenario import create_cluster, finish_job, run_until
@@ -47,3 +50,16 @@ def test_upstream_crash_loop_does_not_grow_the_memory_of_a_blocked_stage(rule):
         cluster.scheduler.run_for(3)
         faults.restart_machine(cluster.machines[0], 0.1, is_power_loss=False)
     finish_job(cluster, faults)
+
+
+def test_unsaved_steps_are_bounded_before_the_first_commit_of_a_restore():
+    cluster = start_training(create_cluster(max_unsaved_steps=2, durable_copies=6, microbatch_count=400))
+    cluster.request_checkpoint()
+    run_until(cluster, lambda: cluster.checkpoints)
+    restored = Cluster(cluster.scenario, Random(1), cluster.checkpoints[0])
+    restored.machines[-1].disk.is_full = True
+    restored.scheduler.run_for(5)
+    assert not restored.heads[0].commit
+    assert restored.heads[0].step == cluster.heads[0].pins[0].state.step + 2
+    restored.machines[-1].disk.is_full = False
+    finish_job(restored)

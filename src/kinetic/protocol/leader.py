@@ -45,6 +45,7 @@ class Leader:
         self._heads: dict[int, Head] = {}
         self._is_polling = self._is_exiting = False
         self._polled_at = self._polled_all_at = float("-inf")
+        self._start_step = 0
         self._sync_number = 0
         self._cut = 0
         self._pause_reason: str | None = None
@@ -136,7 +137,7 @@ class Leader:
         return list(self._followers.by_address)
 
     def _start_stepping(self, state: StageState, tensors: Tensors | None) -> None:
-        self._snapshot = state
+        self._snapshot, self._start_step = state, state.step
         self._stepper = Stepper(self._context, self.term, state, self._create_optimizer(tensors))
         if self._context.stage == 0:
             self.allocator = Allocator(self._context, state)
@@ -156,7 +157,7 @@ class Leader:
 
     def _update_pause(self, stepper: Stepper) -> None:
         reason = stepper.optimizer.get_pause_reason()
-        if not reason and self.committer.head.commit and stepper.step - self.saved_step >= self._plan.max_unsaved_steps:
+        if not reason and stepper.step - max(self.saved_step, self._start_step) >= self._plan.max_unsaved_steps:
             reason = f"max_unsaved_steps={self._plan.max_unsaved_steps} steps are not yet saved"
         has_changed = (reason is None) != (self._pause_reason is None)
         self._pause_reason = reason
