@@ -8,7 +8,7 @@ from kinetic.protocol.messages import Forward
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
 from tests.simulation.model import STASH_BYTES
-from tests.simulation.scenario import create_cluster, finish_job, run_until
+from tests.simulation.scenario import LEADER_FAULT_NAMES, create_cluster, finish_job, run_until, run_with_broken_leader
 
 
 def start_training(cluster):
@@ -63,3 +63,12 @@ def test_unsaved_steps_are_bounded_before_the_first_commit_of_a_restore():
     assert restored.heads[0].step == cluster.heads[0].pins[0].state.step + 2
     restored.machines[-1].disk.is_full = False
     finish_job(restored)
+
+
+@pytest.mark.parametrize("durable_copies", [2, 3])
+@pytest.mark.parametrize("stage", [0, 1])
+@pytest.mark.parametrize("fault_name", LEADER_FAULT_NAMES)
+def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_copies):
+    cluster = create_cluster(durable_copies=durable_copies)
+    run_with_broken_leader(cluster, stage, fault_name)
+    assert cluster.heads[stage].term == (1 if fault_name == "full disk" else 2)

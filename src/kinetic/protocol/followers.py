@@ -39,6 +39,13 @@ class Followers:
         follower.contribution_number = max(follower.contribution_number, message.contribution_number)
         return follower
 
+    def is_leader_alone(self) -> bool:
+        """Return whether the stage has other slots, and no other replica both reports and hears this leader."""
+        return self._context.plan.replica_count > 1 and all(
+            address == self._context.member.address or follower.report.pause == "leader"
+            for address, follower in self.by_address.items()
+        )
+
     def remove_silent(self) -> None:
         now, plan = self._context.now, self._context.plan
         stall_seconds = max(0.0, now - self._ticked_at - plan.heartbeat_seconds)

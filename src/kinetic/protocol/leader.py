@@ -74,7 +74,7 @@ class Leader:
         stall_seconds = (
             self._context.now - self._loader.started_at if self._loader else self.committer.get_stall_seconds()
         )
-        is_alone = len(self._followers.by_address) <= 1 or self._loader is not None
+        is_alone = self._loader is not None or self._followers.is_leader_alone()
         return self._plan.replica_count > 1 and is_alone and stall_seconds > 4 * self._plan.failure_timeout_seconds
 
     def handle_version_read(self, sender: str, message: VersionRead) -> None:
@@ -172,7 +172,9 @@ class Leader:
         # Replicas hold back every batch from the cut on until this pin is saved, so `applied` is exactly the prefix.
         if self._cut > state.pinned_cut and contains_prefix(stepper.applied, self._cut):
             state = replace(state, pinned_cut=self._cut)
-        if state != self._snapshot or not self.committer.head.commit or self.committer.has_lost_copy():
+        # A leader that is alone commits even without a change, so that `should_resign` notices if it is cut off.
+        needs_copies = not self.committer.head.commit or self.committer.has_lost_copy()
+        if state != self._snapshot or needs_copies or self._followers.is_leader_alone():
             data = encode_version(state, stepper.optimizer.dump_state())
             self.committer.start_commit(self._snapshot, state, data, stepper.records)
             self._snapshot, stepper.records = state, []
