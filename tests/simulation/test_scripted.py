@@ -72,3 +72,12 @@ def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_cop
     cluster = create_cluster(durable_copies=durable_copies)
     run_with_broken_leader(cluster, stage, fault_name)
     assert cluster.heads[stage].term == (1 if fault_name == "full disk" else 2)
+
+
+def test_store_outage_causes_no_failover():
+    cluster = start_training(create_cluster())
+    cluster.store.outages.append(lambda address: True)
+    cluster.scheduler.run_for(10)
+    cluster.store.outages.clear()
+    finish_job(cluster)
+    assert [head.term for head in cluster.heads.values()] == [1, 1, 1]

@@ -53,6 +53,7 @@ class Committer:
         self._is_store_busy = False
         self._is_revision_known = True
         self._swapped_at = float("-inf")
+        self._confirmed_at = context.now  # of the last successful swap
         self._next_commit_at = float("-inf")
         self._copy_seconds = 0.0
         self._failed_at: dict[str, float] = {}  # by address
@@ -72,6 +73,9 @@ class Committer:
     def get_stall_seconds(self) -> float:
         """Return how long the version in progress has lacked copies."""
         return self._context.now - self._replication.started_at if self._replication else 0.0
+
+    def get_store_silence_seconds(self) -> float:
+        return self._context.now - self._confirmed_at
 
     def describe_stall(self) -> str | None:
         if self._replication and self.get_stall_seconds() > self._plan.failure_timeout_seconds:
@@ -169,6 +173,7 @@ class Committer:
             if revision is None:
                 self._swap_head()
                 return
+            self._confirmed_at = self._context.now
             previous_commit, self.head, self._revision = self.head.commit, head, revision
             if head.commit is not previous_commit:
                 self._proposed = None

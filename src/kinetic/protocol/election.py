@@ -34,12 +34,14 @@ class Election:
     def accept_handover(self, term: int) -> None:
         self._offered_term = term
 
-    def handle_tick(self, term: int, silence_seconds: float) -> None:
-        """Poll the store only while the leader is silent, so that store traffic does not grow with replicas."""
+    def handle_tick(self, term: int, silence_seconds: float, is_store_silent: bool) -> None:
+        """Poll the store only while the leader is in doubt, so that store traffic does not grow with replicas."""
         heartbeat_seconds = self._context.plan.heartbeat_seconds
-        if silence_seconds < 2 * heartbeat_seconds and self._offered_term != term:
+        is_urgent = silence_seconds >= 2 * heartbeat_seconds or self._offered_term == term
+        if not is_urgent and not is_store_silent:
             return
-        if not self._is_busy and self._context.now - self._polled_at >= heartbeat_seconds / 2:
+        # In an outage of the store every replica of the job polls, so those whose leader answers do it slowly.
+        if not self._is_busy and self._context.now - self._polled_at >= heartbeat_seconds * (0.5 if is_urgent else 3):
             self._is_busy, self._polled_at = True, self._context.now
             self._context.actions.append(ReadRecords([self._key, CONTROL_KEY], self._handle_records))
 

@@ -70,9 +70,10 @@ class Leader:
         return True
 
     def should_resign(self) -> bool:
-        """Return whether another replica might reach the disks that this one cannot."""
-        stall_seconds = (
-            self._context.now - self._loader.started_at if self._loader else self.committer.get_stall_seconds()
+        """Return whether another replica might reach the disks or the store that this one cannot."""
+        stall_seconds = max(
+            self._context.now - self._loader.started_at if self._loader else self.committer.get_stall_seconds(),
+            self.committer.get_store_silence_seconds(),
         )
         is_alone = self._loader is not None or self._followers.is_leader_alone()
         return self._plan.replica_count > 1 and is_alone and stall_seconds > 4 * self._plan.failure_timeout_seconds
@@ -213,6 +214,7 @@ class Leader:
             saved_updates=commit.state.applied if commit else EMPTY_IDS,
             saved_feedback=commit.state.fed_back if commit else EMPTY_IDS,
             pause_reason=self._pause_reason,
+            is_store_silent=self.committer.get_store_silence_seconds() > self._plan.failure_timeout_seconds,
             downstream=[(member.slot, member.address) for member in next_head.get_members()] if next_head else [],
         )
         for address in addresses:

@@ -23,6 +23,7 @@ class LeaderView:
         self.synced_term = 0  # the term of the fields below
         self.saved_step = -1
         self.pinned_cut = 0
+        self.is_store_silent = False
         self._pause_reason: str | None = None
         self._sync_number = 0
         self._weights: Weights | None = None
@@ -61,7 +62,7 @@ class LeaderView:
             self._weights = None
         self.synced_term, self._sync_number, self.heard_at = message.term, message.number, self._context.now
         self.saved_step, self.pinned_cut = message.saved_step, message.pinned_cut
-        self._pause_reason = message.pause_reason
+        self._pause_reason, self.is_store_silent = message.pause_reason, message.is_store_silent
         self.updates.settle(message.accepted_updates, message.saved_updates, message.contribution_number)
         self.feedback.settle(message.accepted_feedback, message.saved_feedback, message.contribution_number)
         return True

@@ -104,6 +104,7 @@ class Sync(_Message):
     saved_updates: bytes
     saved_feedback: bytes
     pause_reason: str | None
+    is_store_silent: bool  # the leader's heartbeats do not reach the store
     downstream: list[tuple[int, str]]  # the slot and address of each replica of the next stage
 
 

@@ -82,13 +82,15 @@ class Node:
             context.log_event(f"term {leader.term} has ended", "warning")
             self.leader = None
         elif leader and leader.should_resign():
-            context.log_event(f"resigning from term {leader.term}: too few disks answer", "warning")
+            context.log_event(
+                f"resigning from term {leader.term}: it cannot reach the store or enough disks", "warning"
+            )
             self.leader = None
             self._election.abstain()
         if self.leader:
             self.leader.handle_tick()
         else:
-            self._election.handle_tick(self._view.term, context.now - self._view.heard_at)
+            self._election.handle_tick(self._view.term, context.now - self._view.heard_at, self._view.is_store_silent)
         self.replica.handle_tick()
         has_new_cut = self.replica.inbox.newest_cut > self._reported_cut
         if has_new_cut or context.now - self._reported_at >= context.plan.heartbeat_seconds:
