@@ -5,7 +5,6 @@ Imports, compilation, warm-up steps and all reading of the training data happen 
 
 import gc
 import multiprocessing
-import os
 import sys
 import time
 from collections.abc import Callable
@@ -25,10 +24,9 @@ from torch.distributed.pipelining.schedules import PipelineScheduleMulti, get_sc
 from torch.nn.functional import cross_entropy
 
 from benchmarks.torch_model import Block, FlatAdamW
-from benchmarks.trial import Result, Trial, evaluate_snapshots, open_job, run_injector, split_cores
+from benchmarks.trial import SNAPSHOT_COUNT, Result, Trial, evaluate_snapshots, open_job, run_injector, set_affinity
 from kinetic.interfaces import Tensors
 
-SNAPSHOT_COUNT = 40
 WARMUP_STEP_COUNT = 2
 START_DELAY_S = 0.3  # lets the injector start before time 0
 
@@ -83,7 +81,6 @@ def create_local_step(trial: Trial, module: nn.Module, rank: int) -> tuple[StepF
 
 
 def train_rank(trial: Trial, rank: int, steps: list[tuple[Tensor, Tensor]], directory: Path, pipe: Connection) -> None:
-    os.sched_setaffinity(0, split_cores(trial)[0])
     dist.init_process_group("gloo", (directory / "rendezvous").as_uri(), rank=rank, world_size=trial.process_count)
     model, _, training = open_job(trial)
     is_pipeline = trial.system == "pipeline"
@@ -141,6 +138,7 @@ def run_trial(trial: Trial, directory: Path) -> Result:
         receive_messages(pipes, processes)
         start_time = time.time() + START_DELAY_S
         pids = {divmod(rank, trial.replicas): process.pid for rank, process in enumerate(processes)}
+        set_affinity(trial, pids)
         with run_injector(trial, pids, start_time):
             for pipe in pipes:
                 pipe.send(start_time)
