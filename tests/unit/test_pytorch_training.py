@@ -140,9 +140,10 @@ class RandomScale(nn.Dropout):
 
 @pytest.mark.parametrize("rule", ["synthetic", "delayed"])
 def test_late_recomputation_equals_retained_graph_with_dropout_and_batch_norm(rule):
-    factory = split_mlp(lambda: nn.Sequential(nn.BatchNorm1d(12), RandomScale()))
-    retained = Chain(factory, rule=rule).train_steps(range(12), delay=5)
-    recomputed = Chain(factory, rule=rule).train_steps(range(12), delay=5, is_backlogged=True)
+    # The bias before BatchNorm has a zero gradient, whose rounding error Adam would scale up to a full step.
+    factory = split_mlp(lambda: nn.Sequential(nn.BatchNorm1d(12), RandomScale()), create_optimizer=create_sgd)
+    retained = Chain(factory, rule=rule, learning_rate=0.05).train_steps(range(12), delay=5)
+    recomputed = Chain(factory, rule=rule, learning_rate=0.05).train_steps(range(12), delay=5, is_backlogged=True)
     for actual, expected in zip(recomputed.dump_states(), retained.dump_states(), strict=True):
         assert_same_arrays(actual, expected, 1e-5)
 
@@ -296,11 +297,12 @@ def test_synthetic_gradient_is_the_same_through_a_custom_and_the_built_in_loss(k
     np.testing.assert_allclose(actual, expected, atol=1e-5)
 
 
+@pytest.mark.parametrize("is_backlogged", [False, True])
 @pytest.mark.parametrize("kind", ["classes", "regression", "clips", "transcripts"])
-def test_update_and_feedback_terms_sum_to_the_true_gradient(kind):
+def test_update_and_feedback_terms_sum_to_the_true_gradient(kind, is_backlogged):
     synthetic, backprop = (Chain(lambda: build_task(kind), kind, rule=rule) for rule in ("synthetic", "backprop"))
     backprop.run_backward(*backprop.run_forward(1))
-    result = synthetic.run_forward(1)
+    result = synthetic.run_forward(1, is_backlogged=is_backlogged)
     updates = [stage._terms.stage_gradient.copy() for stage in synthetic.stages[:-1]]
     synthetic.run_backward(*result)
     for update, stage, reference in zip(updates, synthetic.stages, backprop.stages, strict=False):

@@ -42,6 +42,7 @@ class ForwardPass:
     seed: int
     buffer_terms: BufferTerms
     synthetic: Array | None = None
+    synthetic_weight_gradient: Array | None = None
 
 
 @dataclass(slots=True)
@@ -109,13 +110,16 @@ class PytorchStage:
             self._write_weight_gradient(outputs[:1], [rows.restore_tensor(synthetic)])
             self._terms.add_update(targets.label_count)
             add_buffer_terms(self._buffer_terms, forward_pass.buffer_terms)
-            forward_pass.synthetic = synthetic
+            if not is_backlogged:
+                forward_pass.synthetic = synthetic
+                forward_pass.synthetic_weight_gradient = self._terms.stage_gradient.copy()
         if saved_sizes is None:
             return result, PytorchStash(weights, ids, payload, None, 0)
         for tensor in (*forward_pass.inputs, *outputs, targets.labels):
             _record_size(saved_sizes, tensor)
         nbytes = sum(size for address, size in saved_sizes.items() if address not in self._weight_addresses)
-        nbytes += 0 if forward_pass.synthetic is None else forward_pass.synthetic.nbytes
+        if forward_pass.synthetic is not None:
+            nbytes += forward_pass.synthetic.nbytes + self._terms.stage_gradient.nbytes
         return result, PytorchStash(weights, ids, payload, forward_pass, nbytes)
 
     def backward(self, stash: PytorchStash, gradient: bytes, *, accumulate: bool) -> bytes:
@@ -128,18 +132,23 @@ class PytorchStage:
         if self._head is None or not accumulate:
             return self._apply_true_gradient(forward_pass, gradients, loss, accumulate)
 
-        outputs = get_differentiable(forward_pass.outputs)
-        result = self._encode_input_gradients(loss, compute_gradients(outputs, gradients, forward_pass.inputs))
+        # The feedback term is the weight gradient of (true - synthetic). With the synthetic part stashed, the pass
+        # that yields the input gradient also yields the rest. Otherwise it takes a second pass.
+        has_synthetic_part = forward_pass.synthetic_weight_gradient is not None
+        result = self._backpropagate(forward_pass, gradients, loss, has_synthetic_part)
         rows, labels = self._describe_boundary(forward_pass)
         activations, true_rows = rows.select_rows(rows.tensors[0]), rows.select_rows(gradients[0])
         error = self._terms.compare_gradients(
             stash.weights.trainable, activations, labels, true_rows, loss, forward_pass.synthetic
         )
-        # The synthetic gradient of padding and of all further tensors is zero, so their error is the true gradient.
-        first_error = rows.restore_tensor(error)
-        if rows.is_valid is not None:
-            first_error[~rows.is_valid] = gradients[0][~rows.is_valid]
-        self._write_weight_gradient(outputs, [first_error, *gradients[1:]])
+        if forward_pass.synthetic_weight_gradient is not None:
+            self._terms.stage_gradient -= forward_pass.synthetic_weight_gradient
+        else:
+            # The synthetic gradient of padding and of all further tensors is zero.
+            first_error = rows.restore_tensor(error)
+            if rows.is_valid is not None:
+                first_error[~rows.is_valid] = gradients[0][~rows.is_valid]
+            self._write_weight_gradient(get_differentiable(forward_pass.outputs), [first_error, *gradients[1:]])
         self._terms.add_feedback(forward_pass.targets.label_count)
         return result
 
@@ -181,19 +190,22 @@ class PytorchStage:
         self, forward_pass: ForwardPass, gradients: list[Tensor], loss: float, accumulate: bool
     ) -> bytes:
         """Return the encoded input gradients, and if `accumulate`, add the weight gradient as an update term."""
-        input_count = len(forward_pass.inputs)
-        sources = [*forward_pass.inputs, *(self._weights.parameters if accumulate else [])]
-        results = compute_gradients(get_differentiable(forward_pass.outputs), gradients, sources)
-        encoded = self._encode_input_gradients(loss, results[:input_count])
+        encoded = self._backpropagate(forward_pass, gradients, loss, accumulate)
         if accumulate:
-            write_flat(results[input_count:], self._terms.stage_gradient)
             self._terms.add_update(forward_pass.targets.label_count, loss)
             add_buffer_terms(self._buffer_terms, forward_pass.buffer_terms)
         return encoded
 
-    def _encode_input_gradients(self, loss: float, gradients: Any) -> bytes:
-        check_finite(gradients, "true gradient")
-        return boundary.encode_gradients(loss, gradients, self._wire_dtype) if gradients else b""
+    def _backpropagate(
+        self, forward_pass: ForwardPass, gradients: list[Tensor], loss: float, include_weights: bool
+    ) -> bytes:
+        """Return the encoded input gradients, and if `include_weights`, write the weight gradient."""
+        input_count = len(forward_pass.inputs)
+        sources = [*forward_pass.inputs, *(self._weights.parameters if include_weights else [])]
+        results = compute_gradients(get_differentiable(forward_pass.outputs), gradients, sources)
+        write_flat(results[input_count:], self._terms.stage_gradient)
+        check_finite(results[:input_count], "true gradient")
+        return boundary.encode_gradients(loss, results[:input_count], self._wire_dtype) if input_count else b""
 
 
 def _record_size(sizes: dict[int, int], tensor: Tensor) -> Tensor:
