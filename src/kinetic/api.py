@@ -9,6 +9,10 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Tensors
+from kinetic.monitor import audit
+from kinetic.monitor.audit_report import AuditReport
+from kinetic.monitor.observer import Observer
+from kinetic.monitor.status import RunStatus
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
 from kinetic.runtime.checkpoint_format import Checkpoint
@@ -20,10 +24,14 @@ from kinetic.runtime.registration import resolve_job, resume_job
 from kinetic.runtime.run import Run
 
 __all__ = [
+    "AuditReport",
     "JobConfig",
+    "RunStatus",
+    "audit_run",
     "create_credentials",
     "evaluate_checkpoint",
     "export_checkpoint",
+    "get_status",
     "load_config",
     "read_saved_parameters",
     "resume_run",
@@ -138,3 +146,15 @@ def read_saved_parameters(location: Path | str) -> Tensors:
     """Return every stage's newest saved parameters without stopping training. They are not a consistent checkpoint."""
     with Run(location) as run:
         return run.fetch_saved_parameters()
+
+
+def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
+    """Return the status after each stage's next heartbeat, or after about a second. Rates need a little longer."""
+    with Run(location) as run:
+        return Observer(run).observe_status(with_rates=with_rates)
+
+
+def audit_run(location: Path | str, records_file: Path | str | None = None) -> AuditReport:
+    """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
+    with Run(location) as run:
+        return audit.audit_run(run, Path(records_file) if records_file else None)

@@ -6,7 +6,7 @@ import sys
 
 import typer
 
-from kinetic.commands import cluster, prepare, training
+from kinetic.commands import cluster, monitoring, prepare, training
 from kinetic.errors import KineticError
 
 app = typer.Typer(
@@ -16,6 +16,8 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.command("train")(training.train_command)
+app.command("status")(monitoring.status_command)
+app.command("audit")(monitoring.audit_command)
 app.command("checkpoint")(training.checkpoint_command)
 app.command("evaluate")(training.evaluate_command)
 app.command("prepare")(prepare.prepare_command)

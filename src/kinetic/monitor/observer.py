@@ -1,0 +1,220 @@
+"""Derives a run's status from successive reads of the store.
+
+Rates and heartbeat ages use only this process's monotonic clock: a head is stale when its revision stops rising.
+"""
+
+import fcntl
+import math
+import time
+from collections import Counter, deque
+from collections.abc import Mapping
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from kinetic.monitor.diagnosis import diagnose_stages, find_bottleneck
+from kinetic.monitor.status import ReplicaStatus, RunState, RunStatus, Spare, StageStatus
+from kinetic.protocol.ledger import count_microbatches, decode_ids
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import Control, Head, ReplicaReport, StageState, WorkerRecord
+from kinetic.runtime.run import Run
+
+_POLL_SECONDS = 0.1
+_OBSERVATION_SECONDS_MAX = 1.1
+_RATE_SECONDS_MIN = 0.5
+_RATE_WINDOW_SECONDS = 5.0
+_WORKER_REFRESH_SECONDS = 10.0
+
+
+class Observer:
+    def __init__(self, run: Run) -> None:
+        self._run, self._plan = run, run.plan
+        self._revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first read
+        self._advanced_stages: set[int] = set()
+        self._samples: deque[tuple[float, list[int]]] = deque()  # saved microbatches by stage, then of the chain
+        self._workers: dict[str, WorkerRecord] = {}
+        self._workers_read_at = float("-inf")
+
+    def observe_status(self, *, with_rates: bool = False) -> RunStatus:
+        """Read until every stage has sent a heartbeat, for about a second at most."""
+        deadline = time.monotonic() + _OBSERVATION_SECONDS_MAX
+        while True:
+            status = self.read_status()
+            has_heartbeats = len(self._advanced_stages) == self._plan.stage_count
+            is_settled = has_heartbeats and (status.microbatches_per_second is not None or not with_rates)
+            if is_settled or status.state not in ("starting", "running") or time.monotonic() > deadline:
+                return status
+            time.sleep(_POLL_SECONDS)
+
+    def read_status(self) -> RunStatus:
+        plan, started_at = self._plan, time.monotonic()
+        records, control = self._run.read_head_records(), self._run.read_control()
+        heads = {stage: head for stage, (head, _) in records.items()}
+        stale_heads = self._find_stale_heads({stage: revision for stage, (_, revision) in records.items()}, started_at)
+        self._refresh_workers(heads)
+        stages = [_create_stage_status(plan, stage, heads, self._workers) for stage in range(plan.stage_count)]
+        states = [_get_saved_state(heads.get(stage)) for stage in range(plan.stage_count)]
+        saved_count = count_microbatches(plan, BitMap.intersection(*(decode_ids(state.applied) for state in states)))
+        state, reason = self._classify_run(heads, control, stale_heads)
+        is_live = state in ("starting", "running")
+        *rates, goodput = self._compute_rates([*(stage.saved_microbatches for stage in stages), saved_count])
+        for stage, rate in zip(stages, rates, strict=True):
+            stage.state, stage.microbatches_per_second = state, rate
+        if is_live:
+            diagnose_stages(plan, stages, heads, stale_heads)
+        bottleneck_stage, bottleneck_reason = find_bottleneck(plan, stages) if is_live else (None, None)
+        round_trips: Counter[int] = Counter()
+        for report in heads[0].replicas if 0 in heads else ():
+            round_trips.update(report.round_trips)
+        return RunStatus(
+            run_id=self._run.job.run_id,
+            state=state,
+            reason=reason,
+            is_complete=state == "complete",
+            rule=plan.rule,
+            replica_count=plan.replica_count,
+            total_microbatches=plan.microbatch_count,
+            completed_microbatches=count_microbatches(plan, decode_ids(states[0].complete)),
+            saved_microbatches=saved_count,
+            microbatches_per_second=goodput,
+            loss=stages[-1].metrics.get("loss") if stages[-1].step else None,
+            max_staleness_steps=plan.max_staleness_steps,
+            buffer_bytes_max=plan.buffer_bytes,
+            bottleneck_stage=bottleneck_stage,
+            bottleneck_reason=bottleneck_reason,
+            round_trip_p50_ms=compute_percentile(round_trips, 0.5),
+            round_trip_p99_ms=compute_percentile(round_trips, 0.99),
+            stages=stages,
+            spares=[
+                Spare(worker.pid, worker.member.address, worker.data_dir)
+                for worker in self._workers.values()
+                if worker.stage is None
+            ],
+        )
+
+    def _find_stale_heads(self, revisions: Mapping[int, int], read_started_at: float) -> dict[int, float]:
+        """Measure from the end of one read to the start of another, so that a slow store makes no head stale."""
+        stale_heads = {}
+        for stage, revision in revisions.items():
+            previous_revision, since = self._revisions.get(stage, (0, 0.0))
+            # A leader writes every 1.5 heartbeat periods. The shorter timeout lets a single observation conclude.
+            timeout = self._plan.heartbeat_seconds * (6 if stage in self._advanced_stages else 4)
+            if revision != previous_revision:
+                self._revisions[stage] = revision, time.monotonic()
+                if previous_revision:
+                    self._advanced_stages.add(stage)
+            elif read_started_at - since > timeout:
+                stale_heads[stage] = read_started_at - since
+        return stale_heads
+
+    def _refresh_workers(self, heads: Mapping[int, Head]) -> None:
+        """Read the worker records rarely, since there is one for each replica."""
+        is_known = all(member.worker_id in self._workers for head in heads.values() for member in head.get_members())
+        if not is_known or time.monotonic() - self._workers_read_at > _WORKER_REFRESH_SECONDS:
+            self._workers, self._workers_read_at = self._run.read_workers(), time.monotonic()
+
+    def _classify_run(
+        self, heads: Mapping[int, Head], control: Control, stale_heads: Mapping[int, float]
+    ) -> tuple[RunState, str | None]:
+        run_directory = self._run.access.run_directory
+        if self._run.is_complete(heads):
+            return "complete", None
+        if control.failure:
+            return "failed", control.failure
+        if control.is_stopped:
+            return "stopped", f"`kinetic {'train' if run_directory else 'resume'}` continues the run"
+        if run_directory and not _is_locked(Path(run_directory)):
+            return "dead", "the launcher has exited without stopping the run; `kinetic train` continues it"
+        if not run_directory and heads and len(stale_heads) == len(heads):
+            return "dead", "no stage sends heartbeats"
+        has_started = sum(head.commit is not None for head in heads.values()) == self._plan.stage_count
+        return "running" if has_started else "starting", None
+
+    def _compute_rates(self, counts: list[int]) -> list[float | None]:
+        now, samples = time.monotonic(), self._samples
+        samples.append((now, counts))
+        window_seconds = max(_RATE_WINDOW_SECONDS, 20 * self._plan.commit_seconds)
+        while len(samples) > 2 and now - samples[1][0] >= window_seconds:
+            samples.popleft()
+        sampled_at, previous_counts = samples[0]
+        if now - sampled_at < max(_RATE_SECONDS_MIN, 3 * self._plan.commit_seconds):
+            return [None] * len(counts)
+        return [round((new - old) / (now - sampled_at), 1) for new, old in zip(counts, previous_counts, strict=True)]
+
+
+def compute_percentile(histogram: Mapping[int, int], fraction: float) -> float | None:
+    """Return the center, in milliseconds, of the `ReplicaReport.round_trips` bucket that holds the percentile."""
+    remaining_count = math.ceil(fraction * sum(histogram.values()))
+    for bucket in sorted(histogram):
+        remaining_count -= histogram[bucket]
+        if remaining_count <= 0:
+            return round(math.pow(2, (bucket + 0.5) / 8), 1)
+    return None
+
+
+def _is_locked(run_directory: Path) -> bool:
+    """Return whether a launcher holds the lock of `files.lock_directory`."""
+    try:
+        with (run_directory / "lock").open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    except FileNotFoundError:
+        pass
+    return False
+
+
+def _get_saved_state(head: Head | None) -> StageState:
+    return head.commit.state if head and head.commit else StageState()
+
+
+def _create_stage_status(
+    plan: Plan, stage: int, heads: Mapping[int, Head], workers: Mapping[str, WorkerRecord]
+) -> StageStatus:
+    if stage not in heads:
+        return StageStatus(stage=stage)
+    head = heads[stage]
+    saved, reports = _get_saved_state(head), head.replicas
+    upstream_reports = heads[stage - 1].replicas if stage - 1 in heads else ()
+    step = max(head.step, saved.step)
+    return StageStatus(
+        stage=stage,
+        term=head.term,
+        step=step,
+        saved_step=saved.step,
+        staleness_steps=step - max(head.feedback_step, saved.feedback_step) if plan.has_predictor(stage) else 0,
+        saved_microbatches=count_microbatches(plan, decode_ids(saved.applied)),
+        fed_back_microbatches=count_microbatches(plan, decode_ids(saved.fed_back)) if plan.has_predictor(stage) else 0,
+        capacity_microbatches_per_second=round(plan.batch_microbatches * sum(r.load.capacity for r in reports), 1),
+        waiting_batches=sum(r.inbox_batches for r in reports) + sum(r.outbox_batches for r in upstream_reports),
+        buffer_bytes=max((report.buffer_bytes for report in reports), default=0),
+        utilization=round(sum(report.load.utilization for report in reports) / max(1, len(reports)), 3),
+        oldest_feedback_steps=max((report.oldest_feedback_steps for report in reports), default=0),
+        metrics=head.metrics,
+        replicas=[_create_replica_status(head, report, workers.get(report.member.worker_id)) for report in reports],
+    )
+
+
+def _create_replica_status(head: Head, report: ReplicaReport, worker: WorkerRecord | None) -> ReplicaStatus:
+    return ReplicaStatus(
+        pid=worker.pid if worker else None,
+        address=report.member.address,
+        data_dir=worker.data_dir if worker else None,
+        is_leader=report.member.worker_id == head.leader.worker_id,
+        buffer_bytes=report.buffer_bytes,
+        worker_id=report.member.worker_id,
+        host=report.member.host,
+        pause=report.pause,
+        inbox_batches=report.inbox_batches,
+        outbox_batches=report.outbox_batches,
+        oldest_feedback_steps=report.oldest_feedback_steps,
+        downstream_silence_seconds=report.downstream_silence_seconds,
+        forward_count=report.forward_count,
+        recompute_count=report.recompute_count,
+        replay_count=report.replay_count,
+        utilization=report.load.utilization,
+        rss_bytes=report.load.rss_bytes,
+        peak_rss_bytes=report.load.peak_rss_bytes,
+        messages_sent=report.load.messages_sent,
+        bytes_sent=report.load.bytes_sent,
+    )

@@ -1,0 +1,83 @@
+"""The status of a run. Field names are the keys of `kinetic status --json`."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+RunState = Literal["starting", "running", "complete", "stopped", "failed", "dead"]
+StageActivity = Literal["starting", "running", "paused", "unresponsive", "complete", "stopped", "failed", "dead"]
+
+
+class ReplicaStatus(Struct, kw_only=True):
+    """Counts start at zero with the process."""
+
+    pid: int | None
+    address: str
+    data_dir: str | None
+    is_leader: bool
+    buffer_bytes: int
+    worker_id: str
+    host: str
+    pause: str | None
+    inbox_batches: int
+    outbox_batches: int
+    oldest_feedback_steps: int
+    downstream_silence_seconds: float
+    forward_count: int
+    recompute_count: int
+    replay_count: int
+    utilization: float
+    rss_bytes: int
+    peak_rss_bytes: int
+    messages_sent: int
+    bytes_sent: int
+
+
+class StageStatus(Struct, kw_only=True):
+    stage: int
+    term: int = 0
+    step: int = 0
+    saved_step: int = 0
+    staleness_steps: int = 0  # 0 for a stage without a predictor
+    state: StageActivity = "starting"
+    reason: str | None = None
+    limit: str | None = None  # the setting that pauses the stage
+    stage_at_fault: int | None = None
+    saved_microbatches: int = 0
+    fed_back_microbatches: int = 0
+    microbatches_per_second: float | None = None  # None until the observation is long enough
+    capacity_microbatches_per_second: float = 0.0  # 0 when unknown
+    waiting_batches: int = 0  # in this stage's inboxes and in the previous stage's outboxes
+    buffer_bytes: int = 0  # of the fullest replica
+    utilization: float = 0.0  # the mean over the replicas
+    oldest_feedback_steps: int = 0
+    metrics: dict[str, float] = {}
+    replicas: list[ReplicaStatus] = []
+
+
+class Spare(Struct):
+    pid: int
+    address: str
+    data_dir: str
+
+
+class RunStatus(Struct, kw_only=True):
+    run_id: str
+    state: RunState
+    reason: str | None
+    is_complete: bool
+    rule: str
+    replica_count: int
+    total_microbatches: int
+    completed_microbatches: int  # applied and fed back at every stage
+    saved_microbatches: int  # applied at every stage
+    microbatches_per_second: float | None  # goodput: the rate of `saved_microbatches`
+    loss: float | None  # the last stage's moving average on training data
+    max_staleness_steps: int
+    buffer_bytes_max: int
+    bottleneck_stage: int | None
+    bottleneck_reason: str | None
+    round_trip_p50_ms: float | None  # from the first stage's forward pass to the return of its true gradient
+    round_trip_p99_ms: float | None
+    stages: list[StageStatus]
+    spares: list[Spare]  # workers whose latest registration has no stage
