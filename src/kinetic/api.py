@@ -1,23 +1,28 @@
 """The typed Python API. Each command of the command line calls one function of this module."""
 
+import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.monitor import audit
 from kinetic.monitor.audit_report import AuditReport
-from kinetic.monitor.observer import Observer
+from kinetic.monitor.log import Entry
+from kinetic.monitor.observer import Observer, is_job_complete
+from kinetic.monitor.service import CHECKPOINTS_NAME, MonitorService, UpdateHandler
 from kinetic.monitor.status import RunStatus
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
 from kinetic.runtime.checkpoint_format import Checkpoint
 from kinetic.runtime.credentials import create_credentials
 from kinetic.runtime.evaluation import create_evaluator
+from kinetic.runtime.files import create_directory, lock_directory
 from kinetic.runtime.job import list_import_paths, read_job
 from kinetic.runtime.launcher import launch_local_run, read_stored_job, run_cluster_workers
 from kinetic.runtime.registration import resolve_job, resume_job
@@ -25,6 +30,7 @@ from kinetic.runtime.run import Run
 
 __all__ = [
     "AuditReport",
+    "Entry",
     "JobConfig",
     "RunStatus",
     "audit_run",
@@ -33,14 +39,18 @@ __all__ = [
     "export_checkpoint",
     "get_status",
     "load_config",
+    "monitor_run",
     "read_saved_parameters",
     "resume_run",
     "run_workers",
+    "serve_dashboard",
     "stop_run",
     "train_model",
 ]
 
 _POLL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
 
 
 def train_model(
@@ -49,11 +59,14 @@ def train_model(
     *,
     overrides: Iterable[str] = (),
     from_checkpoint: Path | str | None = None,
+    on_start: Callable[[Run], None] = lambda _: None,
+    on_update: UpdateHandler = lambda *_: None,
     on_poll: Callable[[Run], None] = lambda _: None,
 ) -> Path:
     """Train on this machine until all frames are complete, and return the final checkpoint's directory.
 
     An existing run is resumed. Without `job`, the settings are the run's, the checkpoint's or the defaults.
+    `on_update` gets the status and the new log entries about once a second, and `on_poll` is called more often.
     """
     run_directory = Path(run_directory)
     checkpoint = Checkpoint(Path(from_checkpoint)) if from_checkpoint else None
@@ -62,12 +75,16 @@ def train_model(
     base = job if isinstance(job, JobConfig) else previous.config if previous else None
     config = load_config(job_file, overrides, base=base)
     import_paths = previous.import_paths if previous else list_import_paths(job_file)
-    final_directory = run_directory / "checkpoints" / "final"
+    final_directory = run_directory / CHECKPOINTS_NAME / "final"
     with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
-        while not run.is_complete(run.read_heads()):
-            check_health()
-            on_poll(run)
-            time.sleep(_POLL_SECONDS)
+        on_start(run)
+        with MonitorService(run, run_directory, on_update) as service:
+            while not is_job_complete(run):
+                check_health()
+                service.poll_run()
+                on_poll(run)
+                time.sleep(_POLL_SECONDS)
+            service.poll_run(is_final=True)
         on_poll(run)
         if not final_directory.exists():
             checkpoints.export_checkpoint(run, final_directory, is_final=True, timeout_seconds=60)
@@ -158,3 +175,58 @@ def audit_run(location: Path | str, records_file: Path | str | None = None) -> A
     """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
     with Run(location) as run:
         return audit.audit_run(run, Path(records_file) if records_file else None)
+
+
+def monitor_run(
+    job_file: Path | str,
+    output_directory: Path | str,
+    *,
+    on_start: Callable[[Run], None] = lambda _: None,
+    on_update: UpdateHandler = lambda *_: None,
+) -> Path:
+    """Give a cluster's job the logs, evaluations and checkpoints of `train_model`, and return the final checkpoint."""
+    output_directory = Path(output_directory)
+    final_directory = output_directory / CHECKPOINTS_NAME / "final"
+    with Run(job_file) as run:
+        if run.access.run_directory:
+            raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
+        if final_directory.exists() and Checkpoint(final_directory).manifest.job.run_id != run.job.run_id:
+            raise ConfigError(f"{final_directory} belongs to another run; choose another output directory")
+        create_directory(output_directory)
+        with lock_directory(output_directory, timeout_seconds=1):
+            on_start(run)
+            with MonitorService(run, output_directory, on_update) as service:
+                while not service.status.is_complete:
+                    if service.status.state in ("failed", "stopped"):
+                        raise KineticError(f"the job is {service.status.state}: {service.status.reason}")
+                    try:
+                        service.poll_run()
+                    except StoreUnavailableError as error:
+                        logger.warning("%s", error)
+                    time.sleep(_POLL_SECONDS)
+            if not final_directory.exists():
+                checkpoints.export_checkpoint(run, final_directory, is_final=True, timeout_seconds=60)
+    return final_directory
+
+
+@contextmanager
+def serve_dashboard(
+    location: Path | str,
+    *,
+    host: str = "127.0.0.1",
+    port: int = 0,
+    allowed_hosts: Collection[str] = (),
+    log_directory: Path | str | None = None,
+) -> Iterator[str]:
+    """Serve the page and `/metrics` while the context is open, and yield the URL.
+
+    `log_directory` holds the log with the held-out results; it defaults to the run directory.
+    """
+    from kinetic.monitor.dashboard import start_server  # no other function needs HTTP or Prometheus
+
+    if log_directory and not Path(log_directory).is_dir():
+        raise ConfigError(f"the log directory {log_directory} does not exist")
+    with Run(location) as run:
+        directory = log_directory or run.access.run_directory
+        with start_server(run, host, port, allowed_hosts, Path(directory) if directory else None) as url:
+            yield url

@@ -18,11 +18,13 @@ app = typer.Typer(
 app.command("train")(training.train_command)
 app.command("status")(monitoring.status_command)
 app.command("audit")(monitoring.audit_command)
+app.command("dashboard")(monitoring.dashboard_command)
 app.command("checkpoint")(training.checkpoint_command)
 app.command("evaluate")(training.evaluate_command)
 app.command("prepare")(prepare.prepare_command)
 app.command("credentials")(cluster.credentials_command)
 app.command("worker")(cluster.worker_command)
+app.command("monitor")(monitoring.monitor_command)
 app.command("stop")(cluster.stop_command)
 app.command("resume")(cluster.resume_command)
 

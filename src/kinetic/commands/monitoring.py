@@ -8,7 +8,8 @@ from typing import Annotated
 import typer
 from typer import Option
 
-from kinetic.commands.training import JsonOption, RunArgument
+from kinetic.commands.cluster import JobArgument
+from kinetic.commands.training import JsonOption, RunArgument, print_result
 from kinetic.errors import StoreUnavailableError
 
 _VIOLATION_EXIT_CODE = 1
@@ -54,6 +55,50 @@ def audit_command(
         typer.echo(describe_audit(report))
     if not report.is_verified:
         raise typer.Exit(_VIOLATION_EXIT_CODE if report.violation_count else _UNVERIFIED_EXIT_CODE)
+
+
+def monitor_command(
+    job_file: JobArgument,
+    output_directory: Annotated[Path, Option("--output", "-o", help="For logs, TensorBoard events and checkpoints.")],
+) -> None:
+    """Follow a cluster's job to its end: progress, held-out loss, periodic checkpoints and the final one."""
+    from kinetic import api
+    from kinetic.monitor.progress import ProgressDisplay
+
+    try:
+        with ProgressDisplay() as display:
+            checkpoint = api.monitor_run(
+                job_file, output_directory, on_start=display.print_summary, on_update=display.show_update
+            )
+    except KeyboardInterrupt:
+        typer.echo("The monitor has stopped. Training continues, without periodic checkpoints.", err=True)
+        raise
+    print_result(checkpoint)
+
+
+def dashboard_command(
+    run: RunArgument,
+    host: Annotated[str, Option(help="The address to listen on. The page has no authentication.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="0 selects a free port.")] = 8470,
+    allowed_hosts: Annotated[
+        list[str] | None, Option("--allow-host", help="A host name that clients may use, besides localhost.")
+    ] = None,
+    log_directory: Annotated[
+        Path | None, Option("--log-dir", help="The output of `kinetic monitor`.", show_default="the run directory")
+    ] = None,
+) -> None:
+    """Serve a read-only web page, and Prometheus metrics at /metrics."""
+    from kinetic import api
+
+    with (
+        suppress(KeyboardInterrupt),
+        api.serve_dashboard(
+            run, host=host, port=port, allowed_hosts=allowed_hosts or (), log_directory=log_directory
+        ) as url,
+    ):
+        typer.echo(f"Dashboard: {url}\nPrometheus: {url}metrics")
+        while True:
+            time.sleep(_WATCH_SECONDS)
 
 
 def _print_json(value: object) -> None:

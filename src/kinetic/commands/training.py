@@ -7,6 +7,8 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from kinetic.monitor.units import format_metrics
+
 RunArgument = Annotated[Path, Argument(metavar="RUN", help="A run directory, or the job file of a cluster.")]
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 FromOption = Annotated[Path | None, Option("--from", help="A checkpoint from which a new run continues.")]
@@ -24,8 +26,25 @@ def train_command(
 ) -> None:
     """Start and supervise every process of a job on this machine."""
     from kinetic import api
+    from kinetic.monitor.progress import ProgressDisplay
 
-    checkpoint = api.train_model(job_file, run_directory, overrides=overrides or (), from_checkpoint=from_checkpoint)
+    try:
+        with ProgressDisplay() as display:
+            checkpoint = api.train_model(
+                job_file,
+                run_directory,
+                overrides=overrides or (),
+                from_checkpoint=from_checkpoint,
+                on_start=display.print_summary,
+                on_update=display.show_update,
+            )
+    except KeyboardInterrupt:
+        typer.echo(f"Stopped. The saved steps are in {run_directory}; run the same command to resume.", err=True)
+        raise
+    print_result(checkpoint)
+
+
+def print_result(checkpoint: Path) -> None:
     typer.echo(f"Final checkpoint: {checkpoint}")
     evaluate_command(checkpoint)
 
@@ -62,5 +81,4 @@ def evaluate_command(
     from kinetic import api
 
     metrics = api.evaluate_checkpoint(checkpoint, data_directory)
-    text = ", ".join(f"{name.replace('_', ' ')} {value:.4f}" for name, value in metrics.items())
-    typer.echo(json.dumps(metrics) if is_json else f"Held-out {text}")
+    typer.echo(json.dumps(metrics) if is_json else f"Held-out {format_metrics(metrics)}")

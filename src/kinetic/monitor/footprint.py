@@ -6,8 +6,9 @@ from threadpoolctl import threadpool_limits
 
 from kinetic.config import JobConfig
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.replica import _ATTEMPT_OVERHEAD_BYTES
 from kinetic.runtime.job import create_job_model, open_job_dataset
+
+_ATTEMPT_OVERHEAD_BYTES = 1024  # what a replica charges for its own objects
 
 
 class Footprint(NamedTuple):

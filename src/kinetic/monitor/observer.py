@@ -10,13 +10,16 @@ from collections import Counter, deque
 from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
 from pyroaring import BitMap
 
+from kinetic.errors import ConfigError
 from kinetic.monitor.diagnosis import diagnose_stages, find_bottleneck
 from kinetic.monitor.status import ReplicaStatus, RunState, RunStatus, Spare, StageStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Control, Head, ReplicaReport, StageState, WorkerRecord
+from kinetic.protocol.records import Control, Head, ReplicaReport, StageState, WorkerRecord, get_head_key
+from kinetic.runtime.job import read_job
 from kinetic.runtime.run import Run
 
 _POLL_SECONDS = 0.1
@@ -47,11 +50,12 @@ class Observer:
             time.sleep(_POLL_SECONDS)
 
     def read_status(self) -> RunStatus:
-        plan, started_at = self._plan, time.monotonic()
+        started_at = time.monotonic()
         records, control = self._run.read_head_records(), self._run.read_control()
         heads = {stage: head for stage, (head, _) in records.items()}
         stale_heads = self._find_stale_heads({stage: revision for stage, (_, revision) in records.items()}, started_at)
         self._refresh_workers(heads)
+        plan = self._plan
         stages = [_create_stage_status(plan, stage, heads, self._workers) for stage in range(plan.stage_count)]
         states = [_get_saved_state(heads.get(stage)) for stage in range(plan.stage_count)]
         saved_count = count_microbatches(plan, BitMap.intersection(*(decode_ids(state.applied) for state in states)))
@@ -108,9 +112,13 @@ class Observer:
         return stale_heads
 
     def _refresh_workers(self, heads: Mapping[int, Head]) -> None:
-        """Read the worker records rarely, since there is one for each replica."""
+        """Read the worker records rarely, since there is one for each replica. A resume may also change the limits."""
         is_known = all(member.worker_id in self._workers for head in heads.values() for member in head.get_members())
         if not is_known or time.monotonic() - self._workers_read_at > _WORKER_REFRESH_SECONDS:
+            job = read_job(self._run.store)[0]
+            if job is None or job.run_id != self._run.job.run_id:
+                raise ConfigError(f"{self._run.location} no longer holds run {self._run.job.run_id}")
+            self._plan = job.plan
             self._workers, self._workers_read_at = self._run.read_workers(), time.monotonic()
 
     def _classify_run(
@@ -140,6 +148,12 @@ class Observer:
         if now - sampled_at < max(_RATE_SECONDS_MIN, 3 * self._plan.commit_seconds):
             return [None] * len(counts)
         return [round((new - old) / (now - sampled_at), 1) for new, old in zip(counts, previous_counts, strict=True)]
+
+
+def is_job_complete(run: Run) -> bool:
+    """Read only the first stage's head, which is cheap enough to poll often."""
+    record = run.store.get_records([get_head_key(0)]).get(get_head_key(0))
+    return record is not None and run.is_complete({0: msgspec.msgpack.decode(record.value, type=Head)})
 
 
 def compute_percentile(histogram: Mapping[int, int], fraction: float) -> float | None:

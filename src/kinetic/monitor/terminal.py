@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from itertools import groupby
 
 from rich.console import Group, RenderableType
 from rich.table import Table
@@ -10,6 +9,7 @@ from rich.text import Text
 
 from kinetic.monitor.audit_report import AuditReport
 from kinetic.monitor.status import RunStatus, StageStatus
+from kinetic.monitor.transitions import describe_stages, describe_state
 from kinetic.monitor.units import format_bytes
 
 _STATE_STYLES = {"running": "green", "complete": "green", "starting": "cyan", "paused": "yellow", "stopped": "yellow"}
@@ -104,15 +104,11 @@ def _summarize_run(status: RunStatus) -> list[Text]:
 
 
 def _list_reasons(stages: Sequence[StageStatus]) -> list[Text]:
-    """Return one line for each range of neighbouring stages with the same cause, with the last one's figures."""
-    lines = []
-    for _, members in groupby(stages, lambda stage: (stage.state, stage.limit or stage.reason, stage.stage_at_fault)):
-        group = list(members)
-        last = group[-1]
-        if last.reason:
-            name = f"Stages {group[0].stage}-{last.stage}" if len(group) > 1 else f"Stage {last.stage}"
-            lines.append(Text(f"{name} {last.state}: {last.reason}", _get_style(last.state)))
-    return lines
+    return [
+        Text(describe_state(name, stage), _get_style(stage.state))
+        for name, stage in describe_stages(stages)
+        if stage.reason
+    ]
 
 
 def _draw_heat_map(status: RunStatus, width: int) -> list[Text]:

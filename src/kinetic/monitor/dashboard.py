@@ -1,0 +1,177 @@
+"""A read-only web page and a Prometheus endpoint. One thread reads the store; requests see only its snapshots."""
+
+import ipaddress
+import socket
+import threading
+from collections import deque
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from importlib.resources import files
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from kinetic.errors import ConfigError, KineticError
+from kinetic.monitor.log import LOG_NAME, Entry, LogReader, create_training_entry
+from kinetic.monitor.observer import Observer
+from kinetic.monitor.prometheus import encode_metrics
+from kinetic.monitor.status import RunStatus
+from kinetic.monitor.transitions import TransitionDetector, describe_stages, describe_state
+from kinetic.runtime.run import Run
+
+_SAMPLE_SECONDS = 1.0
+_CURVE_POINTS_MAX = 1000
+_EVENT_COUNT_MAX = 100
+_ASSETS = {
+    "/": ("index.html", "text/html; charset=utf-8"),
+    "/dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
+    "/dashboard.js": ("dashboard.js", "text/javascript; charset=utf-8"),
+}
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-store",
+}
+
+
+class Snapshot(Struct, frozen=True):
+    name: str
+    status: RunStatus
+    error: str | None  # why `status` is out of date
+    reasons: list[tuple[str, str]]  # the state and description of each range of stages that is not running
+    training: list[Entry]
+    held_out: list[Entry]
+    events: list[Entry]
+
+
+class Curve:
+    """Keeps evenly spaced points and the newest one, halving their density whenever there are too many."""
+
+    def __init__(self) -> None:
+        self.points: list[Entry] = []
+        self._stride = 1
+        self._count = 0
+
+    def add_point(self, entry: Entry) -> None:
+        if self.points and (self._count - 1) % self._stride:
+            self.points.pop()
+        if len(self.points) >= _CURVE_POINTS_MAX:
+            self.points, self._stride = self.points[::2], 2 * self._stride
+        self.points.append(entry)
+        self._count += 1
+
+
+class Sampler:
+    def __init__(self, run: Run, log_directory: Path | None) -> None:
+        self._name = run.location.name
+        self._observer, self._detector = Observer(run), TransitionDetector()
+        self._reader = LogReader(log_directory / LOG_NAME, run.job.run_id) if log_directory else None
+        self._curves = {"training": Curve(), "held_out": Curve()}
+        self._events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)
+        self._add_entries(self._reader.read_new_entries() if self._reader else [])
+        self.snapshot = self._create_snapshot()
+
+    def sample_until(self, stopped: threading.Event) -> None:
+        while not stopped.wait(_SAMPLE_SECONDS):
+            try:
+                self.snapshot = self._create_snapshot()
+            except (KineticError, OSError) as error:
+                self.snapshot = replace(self.snapshot, error=str(error))
+
+    def _create_snapshot(self) -> Snapshot:
+        status = self._observer.read_status()
+        # The log supplies the past and what only its writer knows. The rest is sampled here, with or without a log.
+        logged = self._reader.read_new_entries() if self._reader else []
+        self._add_entries([entry for entry in logged if entry.type not in ("training", "transition")])
+        self._add_entries(self._detector.detect_transitions(status))
+        if status.state == "running":
+            self._add_entries([create_training_entry(status)])
+        reasons = [
+            (str(stage.state), describe_state(name, stage))
+            for name, stage in describe_stages(status.stages)
+            if stage.reason
+        ]
+        training, held_out = (list(curve.points) for curve in self._curves.values())
+        return Snapshot(self._name, status, None, reasons, training, held_out, list(self._events))
+
+    def _add_entries(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            if entry.type in self._curves:
+                self._curves[entry.type].add_point(entry)
+            if entry.message:
+                self._events.append(entry)
+
+
+def is_allowed_host(header: str, names: Collection[str]) -> bool:
+    """Accept IP addresses and declared names. Any other name may be a web page's, rebound to this address by DNS."""
+    try:
+        host = urlsplit(f"//{header}").hostname or ""
+        return host in ("localhost", *(name.lower() for name in names)) or bool(ipaddress.ip_address(host))
+    except ValueError:
+        return False
+
+
+class _Server(ThreadingHTTPServer):
+    def __init__(self, host: str, port: int, sampler: Sampler, allowed_hosts: Collection[str]) -> None:
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self.sampler, self.allowed_hosts = sampler, allowed_hosts
+        super().__init__((host, port), _Handler)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: _Server
+    timeout = 10
+
+    def handle(self) -> None:
+        with suppress(ConnectionError):
+            super().handle()
+
+    def do_GET(self) -> None:
+        path, snapshot = self.path.partition("?")[0], self.server.sampler.snapshot
+        if not is_allowed_host(self.headers.get("Host", ""), self.server.allowed_hosts):
+            self.send_error(HTTPStatus.FORBIDDEN, explain="The Host header is not allowed; add it with --allow-host")
+        elif path in _ASSETS:
+            name, content_type = _ASSETS[path]
+            self._send_body(files(__package__).joinpath("static", name).read_bytes(), content_type)
+        elif path == "/snapshot.json":
+            self._send_body(msgspec.json.encode(snapshot), "application/json")
+        elif path == "/metrics":
+            self._send_body(encode_metrics(None if snapshot.error else snapshot.status), CONTENT_TYPE_LATEST)
+        else:
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def log_message(self, *_: object) -> None:
+        """Do not print a line for each poll."""
+
+    def _send_body(self, body: bytes, content_type: str) -> None:
+        self.send_response(HTTPStatus.OK)
+        for name, value in {**_HEADERS, "Content-Type": content_type, "Content-Length": str(len(body))}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@contextmanager
+def start_server(
+    run: Run, host: str, port: int, allowed_hosts: Collection[str], log_directory: Path | None
+) -> Iterator[str]:
+    """Serve while the context is open, and yield the URL."""
+    sampler, stopped = Sampler(run, log_directory), threading.Event()
+    try:
+        server = _Server(host, port, sampler, [host, *allowed_hosts])
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {host}, port {port}: {error.strerror}") from error
+    with server:
+        threading.Thread(target=sampler.sample_until, args=[stopped], daemon=True).start()
+        threading.Thread(target=server.serve_forever, args=[0.1], daemon=True).start()
+        try:
+            yield f"http://{f'[{host}]' if ':' in host else host}:{server.server_port}/"
+        finally:
+            stopped.set()
+            server.shutdown()

@@ -1,0 +1,104 @@
+"""The status in Prometheus's text format."""
+
+from collections.abc import Iterator
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from kinetic.monitor.status import RunStatus
+
+# The fields of `RunStatus`, `StageStatus` and `ReplicaStatus` that are exported under their own names.
+_RUN_GAUGES = {
+    "saved_microbatches": "Microbatches whose update is saved at every stage.",
+    "completed_microbatches": "Microbatches that are applied and fed back at every stage.",
+    "total_microbatches": "Microbatches in the job.",
+    "loss": "Moving average of the training loss.",
+    "max_staleness_steps": "The staleness limit K.",
+    "buffer_bytes_max": "The buffer limit of each replica.",
+    "bottleneck_stage": "The stage that limits the chain.",
+}
+_STAGE_GAUGES = {
+    "term": "The leader's term.",
+    "step": "Optimizer steps.",
+    "saved_step": "Optimizer steps that are acknowledged as durable.",
+    "saved_microbatches": "Microbatches whose update is saved at this stage.",
+    "staleness_steps": "Age of the newest true gradient in the predictor.",
+    "oldest_feedback_steps": "Age of the oldest forward pass that awaits its true gradient.",
+    "waiting_batches": "Batches queued for this stage.",
+    "buffer_bytes": "Buffer use of the fullest replica.",
+}
+_REPLICA_GAUGES = {
+    "buffer_bytes": "Buffer use.",
+    "rss_bytes": "Resident memory.",
+    "utilization": "Fraction of the time running or runnable.",
+}
+_REPLICA_COUNTERS = {
+    "forward_count": ("forwards", "Forward passes."),
+    "recompute_count": ("recomputes", "Passes that were repeated for a refused or lost contribution."),
+    "replay_count": ("replays", "Forward passes of batches that were already applied."),
+    "messages_sent": ("sent_messages", "Messages sent."),
+    "bytes_sent": ("sent_bytes", "Bytes sent."),
+}
+
+
+def encode_metrics(status: RunStatus | None) -> bytes:
+    """`status` is None while the store does not answer."""
+    return generate_latest(_StatusCollector(status))
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: RunStatus | None) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        yield GaugeMetricFamily("kinetic_store_up", "Whether the store answers.", self._status is not None)
+        if self._status:
+            yield from _collect_run(self._status)
+            yield from _collect_stages(self._status)
+            yield from _collect_replicas(self._status)
+
+
+def _collect_run(status: RunStatus) -> Iterator[Metric]:
+    state = GaugeMetricFamily("kinetic_state", "1 for the run's current state.", labels=["state"])
+    state.add_metric([status.state], 1)
+    round_trip = GaugeMetricFamily("kinetic_round_trip_seconds", "Time to a true gradient.", labels=["percentile"])
+    for percentile, milliseconds in (("50", status.round_trip_p50_ms), ("99", status.round_trip_p99_ms)):
+        if milliseconds is not None:
+            round_trip.add_metric([percentile], milliseconds / 1000)
+    yield from (state, round_trip)
+    for field, description in _RUN_GAUGES.items():
+        if (value := getattr(status, field)) is not None:
+            yield GaugeMetricFamily(f"kinetic_{field}", description, value)
+
+
+def _collect_stages(status: RunStatus) -> Iterator[Metric]:
+    state = GaugeMetricFamily("kinetic_stage_state", "1 for the current state.", labels=["stage", "state", "limit"])
+    replicas = GaugeMetricFamily("kinetic_stage_replicas", "Replicas that the leader hears.", labels=["stage"])
+    metrics = GaugeMetricFamily("kinetic_stage_metric", "The optimizer's moving averages.", labels=["stage", "name"])
+    for stage in status.stages:
+        state.add_metric([str(stage.stage), stage.state, stage.limit or ""], 1)
+        replicas.add_metric([str(stage.stage)], len(stage.replicas))
+        for name, value in stage.metrics.items():
+            metrics.add_metric([str(stage.stage), name], value)
+    yield from (state, replicas, metrics)
+    for field, description in _STAGE_GAUGES.items():
+        family = GaugeMetricFamily(f"kinetic_stage_{field}", description, labels=["stage"])
+        for stage in status.stages:
+            family.add_metric([str(stage.stage)], getattr(stage, field))
+        yield family
+
+
+def _collect_replicas(status: RunStatus) -> Iterator[Metric]:
+    labels = ["stage", "worker"]
+    families: dict[str, GaugeMetricFamily | CounterMetricFamily] = {
+        field: GaugeMetricFamily(f"kinetic_replica_{field}", description, labels=labels)
+        for field, description in _REPLICA_GAUGES.items()
+    }
+    for field, (name, description) in _REPLICA_COUNTERS.items():
+        families[field] = CounterMetricFamily(f"kinetic_replica_{name}", description, labels=labels)
+    for field, family in families.items():
+        for stage in status.stages:
+            for replica in stage.replicas:
+                family.add_metric([str(stage.stage), replica.worker_id], getattr(replica, field))
+        yield family

@@ -1,0 +1,63 @@
+"""Names periodic checkpoints and deletes old ones.
+
+A checkpoint may be deleted only if it holds a marker with this run's id and its own name, and only the files that the
+marker lists are removed. A renamed, copied or unmarked checkpoint is therefore never touched.
+"""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from kinetic.runtime.checkpoint_format import MANIFEST_NAME
+from kinetic.runtime.files import write_file
+
+MARKER_NAME = "periodic.json"
+_NAME_PATTERN = re.compile(r"periodic-([0-9]{6,})")
+_FORMAT_VERSION = 1
+
+
+class _Marker(Struct):
+    format_version: int
+    run_id: str
+    name: str
+    files: list[str]
+
+
+def choose_checkpoint_path(directory: Path) -> Path:
+    return directory / f"periodic-{max((number for number, _ in _list_numbered(directory)), default=0) + 1:06d}"
+
+
+def mark_checkpoint(path: Path, run_id: str) -> None:
+    marker = _Marker(_FORMAT_VERSION, run_id, path.name, sorted(file.name for file in path.iterdir()))
+    write_file(path / MARKER_NAME, msgspec.json.encode(marker))
+
+
+def delete_old_checkpoints(directory: Path, run_id: str, keep_count: int) -> None:
+    markers = [(path, marker) for _, path in _list_numbered(directory) if (marker := _read_marker(path, run_id))]
+    for path, marker in markers[:-keep_count]:
+        # Without its manifest, a partly deleted directory is no longer a checkpoint.
+        (path / MANIFEST_NAME).unlink(missing_ok=True)
+        for file in path.iterdir():
+            if file.name in marker.files:
+                file.unlink()
+        (path / MARKER_NAME).unlink()
+        if not any(path.iterdir()):
+            path.rmdir()
+
+
+def _list_numbered(directory: Path) -> list[tuple[int, Path]]:
+    return sorted(
+        (int(match[1]), path) for path in directory.glob("*") if (match := _NAME_PATTERN.fullmatch(path.name))
+    )
+
+
+def _read_marker(path: Path, run_id: str) -> _Marker | None:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        marker = msgspec.json.decode((path / MARKER_NAME).read_bytes(), type=_Marker)
+        is_own = (marker.format_version, marker.run_id, marker.name) == (_FORMAT_VERSION, run_id, path.name)
+        if is_own and not path.is_symlink():
+            return marker
+    return None

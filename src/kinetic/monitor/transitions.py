@@ -1,0 +1,53 @@
+"""Turns successive statuses into events: changes of state, of leader, and of the number of replicas."""
+
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+
+from kinetic.monitor.log import Entry, create_entry
+from kinetic.monitor.status import RunStatus, StageStatus
+
+
+def describe_stages(stages: Iterable[StageStatus]) -> Iterator[tuple[str, StageStatus]]:
+    """Yield a name such as "Stages 0-4" and the last stage, for each range of consecutive stages with one cause."""
+    for _, members in groupby(
+        enumerate(stages), lambda item: (item[1].stage - item[0], item[1].state, item[1].limit, item[1].stage_at_fault)
+    ):
+        group = [stage for _, stage in members]
+        yield f"Stages {group[0].stage}-{group[-1].stage}" if len(group) > 1 else f"Stage {group[0].stage}", group[-1]
+
+
+def describe_state(name: str, stage: StageStatus) -> str:
+    return f"{name} {stage.state}" + (f": {stage.reason}" if stage.reason else "")
+
+
+class TransitionDetector:
+    def __init__(self) -> None:
+        self._previous: RunStatus | None = None
+        self._reported_states: dict[int, str] = {}
+
+    def detect_transitions(self, status: RunStatus) -> list[Entry]:
+        previous, self._previous = self._previous, status
+        if previous is None:
+            return []
+        messages = []
+        if status.state != previous.state:
+            messages.append(f"Run {status.state}" + (f": {status.reason}" if status.reason else ""))
+        if status.state == previous.state == "running":
+            messages += self._describe_changes(previous, status)
+        return [create_entry(status, "transition", message=message) for message in messages]
+
+    def _describe_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[str]:
+        # A state counts once two successive reads agree, because pushback pauses and resumes a stage many times.
+        changed = [
+            stage
+            for stage, old in zip(status.stages, previous.stages, strict=True)
+            if stage.state == old.state != self._reported_states.get(stage.stage, "running")
+        ]
+        self._reported_states |= {stage.stage: stage.state for stage in changed}
+        for name, stage in describe_stages(changed):
+            yield describe_state(name, stage)
+        for stage, old in zip(status.stages, previous.stages, strict=True):
+            if stage.term != old.term:
+                yield f"Stage {stage.stage} has a new leader in term {stage.term}"
+            elif len(stage.replicas) < len(old.replicas):
+                yield f"Stage {stage.stage} has {len(stage.replicas)} of {status.replica_count} replicas"
