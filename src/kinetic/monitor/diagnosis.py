@@ -54,14 +54,14 @@ def _classify_stage(
     plan: Plan, stage: StageStatus, upstream: StageStatus | None, head: Head | None, stale_seconds: float | None
 ) -> None:
     # A stage that is cut off also reports silence from the next stage, which is no evidence against that stage.
-    witnesses = upstream.replicas if upstream and upstream.state != "unresponsive" else []
+    witnesses = upstream.replicas if upstream and upstream.stage_at_fault != upstream.stage else []
     silence_seconds = min((replica.downstream_silence_seconds for replica in witnesses), default=0.0)
     pauses = Counter(replica.pause for replica in stage.replicas if replica.pause)
     pause = pauses.most_common(1)[0][0] if 2 * pauses.total() >= max(1, len(stage.replicas)) else None
     stage.stage_at_fault = stage.stage
     if head is None:
         stage.state, stage.reason = "starting", "no replica has become the leader"
-    elif silence_seconds > plan.failure_timeout_seconds:
+    elif silence_seconds > plan.failure_timeout_seconds and (stale_seconds is not None or not head.pause_reason):
         stage.state, stage.reason = "unresponsive", f"no answer to stage {stage.stage - 1} for {silence_seconds:.0f} s"
     elif stale_seconds is not None:
         stage.state, stage.reason = "unresponsive", f"no heartbeat in the store for at least {stale_seconds:.1f} s"
