@@ -2,7 +2,7 @@
 
 The rate is just below the usual capacity of the slowest stage. Capacity is measured in processor time, and is a median
 over about two minutes. A stage that is stalled, cut off or briefly slow does not lower it, so the stages before it keep
-their rate (P4). Once the whole chain is back at full speed, the rate drops until a large backlog has drained, because
+their rate (P4). Once the whole chain is back at full speed, the rate drops until the backlog has drained, because
 every queued batch makes feedback staler.
 """
 
@@ -12,18 +12,23 @@ from collections import deque
 from collections.abc import Mapping
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.records import Head
+from kinetic.protocol.records import Head, ProcessLoad
 
-_CAPACITY_SAMPLE_COUNT = 150
+_SAMPLE_COUNT = 150
 _FULL_SPEED_SHARE = 0.75  # of the paced rate; at or above this completion rate, no stage counts as slow
-_DRAIN_SHARE = 0.5  # of the paced rate
+_DRAIN_SHARE_MIN = 0.5  # of the paced rate
+_DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
+_LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time
+_LAG_MEMORY_SECONDS = 3.0
 
 
 class Pacer:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._plan = context.plan
-        self._capacities = [deque[float](maxlen=_CAPACITY_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
+        self._capacities = [deque[float](maxlen=_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
+        self._work_seconds = [deque[float](maxlen=_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
+        self._lagged_at = float("-inf")
         self._interval_seconds = 0.0
         self._next_issue_at = self._sampled_at = context.now
         self._complete_count: int | None = None
@@ -47,15 +52,33 @@ class Pacer:
             )
         self._sampled_at, self._complete_count = self._context.now, complete_count
         for stage, head in heads.items():
-            if known := [replica.load.capacity for replica in head.replicas if replica.load.capacity]:
-                self._capacities[stage].append(statistics.fmean(known) * plan.replica_count)
+            self._sample_stage(stage, [replica.load for replica in head.replicas if replica.load.capacity])
         if not all(self._capacities):
             return
         capacity = min(statistics.median(samples) for samples in self._capacities)
         rate = plan.target_utilization * capacity
-        backlog = sum(
-            replica.inbox_batches + replica.outbox_batches for head in heads.values() for replica in head.replicas
-        )
-        if backlog > plan.backlog_seconds * capacity and self._completion_rate > _FULL_SPEED_SHARE * rate:
-            rate *= _DRAIN_SHARE
+        if self._completion_rate > _FULL_SPEED_SHARE * rate:
+            # Moving lag needs a backlog, for the other stages to work on. Without lag, a backlog only adds staleness.
+            has_lag = self._context.now - self._lagged_at < _LAG_MEMORY_SECONDS
+            limit_seconds = plan.backlog_seconds if has_lag else min(plan.backlog_seconds, plan.commit_seconds)
+            excess_seconds = _count_backlog(heads) / capacity - limit_seconds
+            rate *= min(1.0, max(_DRAIN_SHARE_MIN, 1 - excess_seconds / _DRAIN_SECONDS))
         self._interval_seconds = 1 / rate
+
+    def _sample_stage(self, stage: int, loads: list[ProcessLoad]) -> None:
+        if not loads:
+            return
+        self._capacities[stage].append(statistics.fmean(load.capacity for load in loads) * self._plan.replica_count)
+        work_seconds = self._work_seconds[stage]
+        work_seconds.append(statistics.fmean(load.work_seconds for load in loads))
+        if work_seconds[-1] > _LAG_RATIO * statistics.median(work_seconds):
+            self._lagged_at = self._context.now
+
+
+def _count_backlog(heads: Mapping[int, Head]) -> int:
+    """Return the number of batches that have passed the first stage and wait for a later one."""
+    return sum(
+        replica.outbox_batches + (replica.inbox_batches if stage else 0)
+        for stage, head in heads.items()
+        for replica in head.replicas
+    )
