@@ -3,6 +3,7 @@
 from collections import Counter
 
 from kinetic.protocol import messages
+from tests.simulation.cluster import Machine
 
 _MESSAGE_TYPES = [
     messages.Forward,
@@ -127,9 +128,38 @@ class Faults:
 
         self._call_at_end(seconds, restore_copy)
 
-    def inject_machine_loss(self, seconds):
-        """Remove a replica for good, if its stage has another and enough hosts remain."""
+    def inject_graceful_exit(self, seconds):
+        machine = self._choose_machine()
+        process, deadline = machine.process, self._scheduler.now + 2 * self._cluster.plan.failure_timeout_seconds
+
+        def poll_exit():
+            if machine.process is not process:
+                return
+            if process.prepare_exit() or self._scheduler.now > deadline:
+                self.restart_machine(machine, seconds, is_power_loss=False)
+            else:
+                self._call_at_end(0.05, poll_exit)
+
+        if process:
+            poll_exit()
+
+    def inject_replacement(self, seconds):
+        """Start a spare in the slot of a replica that is still running, and remove that replica later."""
         cluster, machine = self._cluster, self._choose_machine()
+        name = f"spare{len(cluster.disks)}"
+        spare = Machine(machine.stage, machine.slot, name, cluster.create_disk(name))
+        cluster.machines.append(spare)
+        cluster.start_process(spare)
+        self._call_at_end(seconds, self._remove_machine, machine)
+
+    def inject_machine_loss(self, seconds):
+        self._remove_machine(self._choose_machine())
+
+    def _remove_machine(self, machine):
+        """Remove a replica for good, if its stage has another and enough hosts remain."""
+        cluster = self._cluster
+        if machine not in cluster.machines:
+            return
         others = [other for other in cluster.machines if other is not machine]
         is_spare = len({other.disk.host for other in others}) >= cluster.plan.durable_copies
         if is_spare and any(o.stage == machine.stage for o in others) and self._reserve_damage(machine.disk.files):

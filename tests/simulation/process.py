@@ -19,7 +19,7 @@ class Process:
     def __init__(self, cluster, machine):
         self._cluster, self._scheduler, self.machine = cluster, cluster.scheduler, machine
         self.address, self.disk = machine.address, machine.disk
-        self.is_alive = True
+        self.is_alive = self._is_working = True
         self.sent_count = 0
         self.paused_until = 0.0
         self._is_busy = self._is_tick_queued = False
@@ -46,6 +46,17 @@ class Process:
 
     def receive_disconnect(self, address):
         self._queue_event(self.node.handle_disconnect, address)
+
+    def prepare_exit(self):
+        """Stop running the model, and return whether the process has saved its steps and may exit."""
+        self._is_working = False
+        if not self.node.leader:
+            return True
+        if self._is_busy:
+            return False
+        is_ready = self.node.leader.prepare_exit()
+        self._run()
+        return is_ready
 
     def _get_time(self):
         return self._clock_offset + self._clock_rate * self._scheduler.now
@@ -84,7 +95,7 @@ class Process:
                 if context.outgoing or context.actions:
                     self._perform_actions(0.0)
             pass_count = usage.pass_count
-            has_more_work = self.node.run_work()
+            has_more_work = self._is_working and self.node.run_work()
             work_seconds = (usage.pass_count - pass_count) * self.pass_seconds
             if context.outgoing or context.actions:
                 self._perform_actions(work_seconds)

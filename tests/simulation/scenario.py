@@ -45,8 +45,8 @@ class Scenario:
     clock_drift: float = 0.0
 
 
-def create_cluster(seed=0, **plan_changes):
-    return Cluster(Scenario(replace(DEFAULT_PLAN, **plan_changes)), Random(seed))
+def create_cluster(seed=0, *, pass_seconds=0.02, **plan_changes):
+    return Cluster(Scenario(replace(DEFAULT_PLAN, **plan_changes), pass_seconds=pass_seconds), Random(seed))
 
 
 def draw_scenario(random):

@@ -1,8 +1,10 @@
 """Rare cases, scripted on the simulator. All times are simulated."""
 
+import dataclasses
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from kinetic.protocol.messages import Forward
 from tests.simulation.cluster import Cluster
@@ -81,3 +83,79 @@ def test_store_outage_causes_no_failover():
     cluster.store.outages.clear()
     finish_job(cluster)
     assert [head.term for head in cluster.heads.values()] == [1, 1, 1]
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_pause"),
+    [({}, None), ({"buffer_bytes": 20 * STASH_BYTES}, "buffer"), ({"max_staleness_steps": 20}, "staleness")],
+)
+def test_stage_that_is_cut_off_for_90_seconds(limits, expected_pause):
+    plan_changes = {"microbatch_count": 3000, "buffer_bytes": 2000 * STASH_BYTES, **limits}
+    cluster = start_training(create_cluster(pass_seconds=0.08, **plan_changes))
+    faults = Faults(cluster)
+    faults.inject_stage_cutoff(90, stage=2)
+    cluster.scheduler.run_for(80)
+    applied_counts = [len(history.applied) for history in cluster.checkers.histories]
+    cluster.scheduler.run_for(9)
+    for stage in (0, 1):
+        has_advanced = len(cluster.checkers.histories[stage].applied) > applied_counts[stage]
+        assert has_advanced == (expected_pause is None)
+    assert {report.pause for report in cluster.heads[0].replicas} == {expected_pause}
+    assert all(report.downstream_silence_seconds > 80 for report in cluster.heads[1].replicas)
+    finish_job(cluster, faults)
+
+
+def measure_saved_progress_gap(seed, stage, *, is_leader, is_power_loss):
+    """Stop one replica for good, and return the longest time in which its stage saves no update."""
+    cluster = create_cluster(
+        seed, replica_count=3, durable_copies=3, microbatch_count=100_000, failure_timeout_seconds=1.5
+    )
+    start_training(cluster).scheduler.run_for(1 + cluster.random.random())
+    leader = cluster.get_leader(stage)
+    machine = next(other for other in cluster.machines if other.stage == stage and (other is leader) == is_leader)
+    history, gap_seconds, saved_at = cluster.checkers.histories[stage], 0, cluster.scheduler.now
+    cluster.stop_process(machine, is_power_loss=is_power_loss)
+    for _ in range(600):
+        applied_count = len(history.applied)
+        cluster.scheduler.run_for(0.01)
+        gap_seconds = max(gap_seconds, cluster.scheduler.now - saved_at)
+        if len(history.applied) > applied_count:
+            saved_at = cluster.scheduler.now
+    return gap_seconds
+
+
+@pytest.mark.parametrize("is_power_loss", [False, True])
+@pytest.mark.parametrize("stage", [0, 1])
+@pytest.mark.parametrize(("is_leader", "max_gap_seconds"), [(False, 1), (True, 3)])
+def test_saved_progress_resumes_after_a_replica_dies(is_leader, max_gap_seconds, stage, is_power_loss):
+    assert measure_saved_progress_gap(0, stage, is_leader=is_leader, is_power_loss=is_power_loss) <= max_gap_seconds
+
+
+def test_checkpoint_waits_for_a_stage_that_is_cut_off_and_restores_twice():
+    cluster, expected_cut = start_training(create_cluster(microbatch_count=801)), 0
+    for replica_count in (1, 3):
+        faults = Faults(cluster)
+        faults.inject_stage_cutoff(5, stage=1)
+        cluster.request_checkpoint()
+        run_until(cluster, lambda cluster=cluster: cluster.checkpoints, faults)
+        (checkpoint,) = cluster.checkpoints
+        assert cluster.scheduler.now > faults.ends_at and checkpoint.cut > expected_cut
+        scenario = dataclasses.replace(cluster.scenario, plan=replace(cluster.plan, replica_count=replica_count))
+        cluster, expected_cut = start_training(Cluster(scenario, Random(replica_count), checkpoint)), checkpoint.cut
+    finish_job(cluster)
+
+
+def test_stage_without_a_valid_copy_waits_and_says_so():
+    cluster = start_training(create_cluster(replica_count=1))
+    machine = cluster.machines[1]
+    cluster.stop_process(machine, is_power_loss=True)
+    cluster.scheduler.run_for(0.1)
+    key = (1, cluster.heads[1].commit.id)
+    copies = {disk: disk.files.pop(key) for disk in cluster.disks.values() if key in disk.files}
+    cluster.start_process(machine)
+    cluster.scheduler.run_for(10)
+    assert cluster.heads[1].commit.id == key[1]
+    assert "waiting for a valid copy" in cluster.heads[1].pause_reason
+    disk, data = copies.popitem()
+    disk.files[key] = data
+    finish_job(cluster)

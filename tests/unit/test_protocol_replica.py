@@ -1,0 +1,61 @@
+"""A replica on its own, driven by scripted messages."""
+
+from msgspec.structs import replace
+
+from kinetic.protocol.context import Context
+from kinetic.protocol.ledger import EMPTY_IDS
+from kinetic.protocol.messages import Backward, Contribution, Forward, Sync, Weights
+from kinetic.protocol.records import TAG, Member
+from kinetic.protocol.replica import Replica
+from tests.simulation.model import FakeStageModel, Registry, State
+from tests.simulation.scenario import DEFAULT_PLAN
+
+SESSION = 7
+FIRST_SYNC = Sync(
+    term=1,
+    number=1,
+    session=SESSION,
+    contribution_number=0,
+    base_term=0,
+    base_step=-1,
+    saved_step=0,
+    pinned_cut=0,
+    accepted_updates=EMPTY_IDS,
+    accepted_feedback=EMPTY_IDS,
+    saved_updates=EMPTY_IDS,
+    saved_feedback=EMPTY_IDS,
+    pause_reason=None,
+    is_store_silent=False,
+    downstream=[(0, "downstream")],
+)
+
+
+def run_replica(replica, context, message_type):
+    """Run all pending work, and return the messages of `message_type` that it sends."""
+    while replica.run_work():
+        pass
+    sent = [message for _, message in context.outgoing if type(message) is message_type]
+    context.outgoing.clear()
+    return sent
+
+
+def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedback():
+    plan, registry = replace(DEFAULT_PLAN, max_staleness_steps=2), Registry()
+    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0)
+    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
+    weights = Weights(1, 0, 1, 0, 0, 0, registry.encode_value(State(1)))
+    ids = plan.get_microbatch_ids(0)
+    replica.handle_sync("leader", FIRST_SYNC)
+    replica.leader.handle_weights(weights)
+    for session in (1, 2):
+        replica.inbox.handle_forward(f"upstream{session}", Forward(session, 0, 0, 0, registry.encode_value((0, ids))))
+    _, duplicate = run_replica(replica, context, Forward)
+
+    # Other replicas use up K, so the leader refuses the update and the duplicate's feedback.
+    replica.leader.handle_weights(replace(weights, sequence=2, step=2))
+    gradient = registry.encode_value((ids, (State(2),)))
+    replica.handle_backward(Backward(SESSION, duplicate.ticket, gradient, TAG.pack(1, 0)))
+    (feedback,) = run_replica(replica, context, Contribution)
+    replica.handle_sync("leader", replace(FIRST_SYNC, number=2, contribution_number=feedback.number, saved_step=2))
+
+    assert [forward.batch for forward in run_replica(replica, context, Forward)] == [0]
