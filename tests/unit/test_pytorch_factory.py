@@ -111,7 +111,14 @@ class ResidualSequential(nn.Sequential):
         return values + super().forward(values)
 
 
+class SelfModifyingLinear(nn.Linear):
+    def forward(self, values):
+        self.bias.data.fill_(1)
+        return super().forward(values)
+
+
 INVALID_FRAME_MODELS = [
+    (lambda: [SelfModifyingLinear(6, 4)], "stage 0.*modified parameter 'bias'"),
     (lambda: build_tied(lambda weight: weight), r"stages 0 and 1 share '0.weight' and '1.weight'"),
     (lambda: build_tied(lambda weight: nn.Parameter(weight.t())), r"stages 0 and 1 share '0.weight' and '1.weight'"),
     (lambda: [nn.Sequential(*build_tied(nn.Parameter))], "'0.0.weight' and '0.1.weight' share memory"),

@@ -12,11 +12,12 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 from kinetic.errors import ConfigError, DataError, NonFiniteError
+from kinetic.interfaces import Batch
 from kinetic.learning.pytorch.boundary import Targets
 from kinetic.learning.pytorch.heads import ModuleHead
 from kinetic.learning.pytorch.losses import compute_edit_distance
 from kinetic.pytorch import Pipeline, compute_ctc_loss, split_sequential
-from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, convert_to_tensors, create_model
 
 RULES = ["synthetic", "backprop", "delayed"]
 
@@ -188,6 +189,49 @@ def test_batch_norm_counts_each_accepted_batch_once(rule, momentum):
     assert parameters["0.num_batches_tracked"] == 10
     for name, expected in reference.named_buffers():
         np.testing.assert_allclose(parameters[f"0.{name}"], expected, rtol=1e-5, atol=1e-6)
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_batch_norm_accepts_a_microbatch_of_one_frame(rule, monkeypatch):
+    chain = Chain(split_mlp(lambda: nn.BatchNorm1d(12)), rule=rule)
+    initial, batch = chain.get_parameters(), chain.dataset.read_microbatches(range(1))
+    with monkeypatch.context() as patch:
+        patch.setattr(SampleDataset, "read_microbatches", lambda *_: Batch(batch.features[:1], batch.labels[:1]))
+        chain.train_steps([0], is_backlogged=True)
+    assert not np.array_equal(chain.get_parameters()["0.weight"], initial["0.weight"])
+    assert chain.train_steps([1]).get_parameters()["1.num_batches_tracked"] == 1
+
+
+def test_batch_of_empty_transcripts_trains(monkeypatch):
+    chain = Chain(lambda: build_task("transcripts"), "transcripts")
+    batch = chain.dataset.read_microbatches(range(1))
+    silence = Batch(batch.features, batch.labels[:, :0], batch.lengths, 0 * batch.label_lengths)
+    monkeypatch.setattr(SampleDataset, "read_microbatches", lambda *_: silence)
+    assert 0.5 * chain.evaluate_model()["loss"] > chain.train_steps(range(20)).evaluate_model()["loss"]
+
+
+def test_evaluation_counts_clips_that_are_too_short_for_their_transcript():
+    chain = Chain(lambda: build_task("transcripts"), "transcripts")
+    labels = np.array([[1, 2], [1, 1]], np.int32)  # after subsampling, 2 frames fit only the first
+    batch = Batch(np.ones((2, 4, FEATURE_COUNT), np.float32), labels, np.array([4, 4]), np.array([2, 2]))
+    assert chain.model.evaluate(chain.get_parameters(), [batch])["unalignable_clips"] == 1
+
+
+@pytest.mark.parametrize("is_backlogged", [False, True])
+def test_stage_may_use_autocast_parametrizations_and_rebind_parameter_data(is_backlogged):
+    class MixedPrecision(nn.Linear):
+        def forward(self, values):
+            self.weight.data = self.weight.data.clamp(-100, 100)
+            with torch.autocast("cpu", torch.bfloat16):
+                return super().forward(values)
+
+    def build_stages():
+        return [nn.utils.parametrizations.spectral_norm(nn.Linear(6, 8)), MixedPrecision(8, 8), MixedPrecision(8, 4)]
+
+    chain = Chain(build_stages).train_steps(range(60), delay=2, is_backlogged=is_backlogged)
+    assert chain.evaluate_model()["accuracy"] > 0.9
+    chain.run_forward(0)
+    np.testing.assert_array_equal(chain.stages[2]._module.weight.detach(), chain.get_parameters()["2.weight"])
 
 
 def test_other_buffers_follow_accepted_passes_and_reach_the_replicas():

@@ -68,6 +68,28 @@ class FixedState:
         self.digest = digest.digest()[:16]
 
 
+def allow_single_frame_batches(module: nn.Module) -> None:
+    """Make BatchNorm use its running statistics for one value per channel, on which it raises in training mode.
+
+    No frame is dropped, so the last microbatch of an epoch may hold a single one.
+    """
+    switched: list[nn.Module] = []
+
+    def switch_mode(layer: nn.Module, inputs: tuple[Tensor, ...]) -> None:
+        if layer.training and inputs and inputs[0].numel() == layer.num_features:
+            layer.training = False
+            switched.append(layer)
+
+    def restore_mode(*_: object) -> None:
+        if switched:
+            switched.pop().training = True
+
+    for layer in module.modules():
+        if isinstance(layer, _BATCH_NORM_TYPES):
+            layer.register_forward_pre_hook(switch_mode)
+            layer.register_forward_hook(restore_mode, always_call=True)
+
+
 def add_buffer_terms(total: BufferTerms, terms: BufferTerms) -> None:
     for name, (count, values) in terms.items():
         total[name] = (total[name][0] + count, total[name][1] + values) if name in total else (count, values)

@@ -79,14 +79,21 @@ def _check_mean_reduction(loss: LossFunction, tensors: Sequence[Tensor], targets
 
 @contextmanager
 def _borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
-    """Move `module` to `device`, and afterwards restore its buffers and move it back to the CPU."""
+    """Move `module` to `device`. Afterwards check its parameters, restore its buffers and move it back to the CPU."""
     buffers = [
         (owner, name, buffer, buffer.clone())
         for owner in module.modules()
         for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
     ]
     module.to(device)
+    parameters = {name: (parameter, parameter.detach().clone()) for name, parameter in module.named_parameters()}
     yield
+    for name, parameter in module.named_parameters():
+        if name not in parameters or parameter is not parameters[name][0] or not parameter.equal(parameters[name][1]):
+            raise ConfigError(
+                f"forward modified parameter {name!r}, which only the optimizer may do: "
+                "use torch.nn.utils.parametrize for a constraint, or a buffer for statistics"
+            )
     module.cpu()
     for owner, name, buffer, values in buffers:
         buffer.data = values

@@ -15,6 +15,7 @@ from kinetic.learning.layout import Array
 from kinetic.learning.losses import compute_loss
 from kinetic.learning.predictors import MATCH_STEP, create_predictor
 from kinetic.learning.pytorch.boundary import Targets, convert_outputs
+from kinetic.learning.pytorch.buffers import allow_single_frame_batches
 from kinetic.learning.pytorch.losses import compute_loss_sum, create_frame_mask, find_lengths
 from kinetic.learning.pytorch.parameters import FlatParameters, compute_gradients, create_layout
 from kinetic.learning.pytorch.pipeline import LossFunction
@@ -100,7 +101,7 @@ class ModuleHead:
         parameters = {name: parameter for name, parameter in module.named_parameters() if parameter.requires_grad}
         self.layout = create_layout(parameters)
         self._initial = self.layout.join_tensors({name: value.numpy(force=True) for name, value in parameters.items()})
-        module.to(device)
+        allow_single_frame_batches(module.to(device))
         self._parameters = FlatParameters(parameters, device)
 
     def describe_boundary(self, tensors: list[Tensor], targets: Targets, seed: int) -> tuple[Boundary, Any]:

@@ -49,13 +49,13 @@ class FlatParameters:
         self._flat = torch.empty(layout.size, device=device)
         self._host = self._flat.numpy() if device.type == "cpu" else None
         self._views = [self._flat[layout.slices[name]].view(shape) for name, shape in layout.shapes.items()]
-        if self._host is not None:
-            for parameter, view in zip(self.parameters, self._views, strict=True):
-                parameter.data = view
 
     def load_values(self, values: Array) -> None:
         if self._host is not None:
             np.copyto(self._host, values)
+            for parameter, view in zip(self.parameters, self._views, strict=True):
+                if parameter.data_ptr() != view.data_ptr():  # the first call, or user code assigned to `data`
+                    parameter.data = view
             return
         # CUDA kernels and cuDNN's recurrent layers need the alignment and layout of the original allocations.
         self._flat.copy_(torch.tensor(values))

@@ -15,7 +15,13 @@ from kinetic.interfaces import Dataset
 from kinetic.learning.layout import Array
 from kinetic.learning.pytorch import boundary
 from kinetic.learning.pytorch.boundary import Targets, check_finite, get_differentiable
-from kinetic.learning.pytorch.buffers import BufferTerms, ReplicaBuffers, add_buffer_terms, encode_buffer_terms
+from kinetic.learning.pytorch.buffers import (
+    BufferTerms,
+    ReplicaBuffers,
+    add_buffer_terms,
+    allow_single_frame_batches,
+    encode_buffer_terms,
+)
 from kinetic.learning.pytorch.definition import StageDefinition, append_trailer, split_trailer
 from kinetic.learning.pytorch.heads import Boundary
 from kinetic.learning.pytorch.losses import compute_loss_sum
@@ -72,7 +78,9 @@ class PytorchStage:
         self._wire_dtype: torch.dtype = getattr(torch, training.wire_dtype)
         self._module = definition.module.to(self._device)
         self._weights = FlatParameters(definition.trainable, self._device)
+        self._weights.load_values(definition.initial_weights)
         self._weight_addresses = {parameter.untyped_storage().data_ptr() for parameter in self._module.parameters()}
+        allow_single_frame_batches(self._module)
         self._buffers = ReplicaBuffers(definition.fixed_state, self._device)
         self._terms = TermAccumulator(definition.layout, definition.predictor, training, predictor)
         self._buffer_terms: BufferTerms = {}
