@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.ledger import EMPTY_IDS
-from kinetic.protocol.messages import Backward, Contribution, Forward, Sync, Weights
+from kinetic.protocol.messages import Backward, Forward, Sync, Weights
 from kinetic.protocol.records import TAG, Member
 from kinetic.protocol.replica import Replica
 from tests.simulation.model import FakeStageModel, Registry, State
@@ -55,7 +55,9 @@ def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedbac
     replica.leader.handle_weights(replace(weights, sequence=2, step=2))
     gradient = registry.encode_value((ids, (State(2),)))
     replica.handle_backward(Backward(SESSION, duplicate.ticket, gradient, TAG.pack(1, 0)))
-    (feedback,) = run_replica(replica, context, Contribution)
-    replica.handle_sync("leader", replace(FIRST_SYNC, number=2, contribution_number=feedback.number, saved_step=2))
+    forwards = []
+    for number in range(2, 6):
+        forwards += run_replica(replica, context, Forward)
+        replica.handle_sync("leader", replace(FIRST_SYNC, number=number, contribution_number=100, saved_step=2))
 
-    assert [forward.batch for forward in run_replica(replica, context, Forward)] == [0]
+    assert [forward.batch for forward in forwards] == [0]
