@@ -81,7 +81,7 @@ def _classify_stage(
     elif pause == "checkpoint":
         stage.state, stage.stage_at_fault = "paused", None
         stage.reason = "waiting for the microbatches before a checkpoint cut"
-    elif pause == "leader":
-        stage.state, stage.reason = "paused", "the replicas have no weights from the current leader"
+    elif pauses["leader"] == len(stage.replicas):
+        stage.state, stage.reason = "starting", "the replicas have no weights from the current leader"
     else:
         stage.state, stage.stage_at_fault = "running", None

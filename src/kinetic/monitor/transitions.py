@@ -1,5 +1,6 @@
 """Turns successive statuses into events: changes of state, of leader, and of the number of replicas."""
 
+import re
 from collections.abc import Iterable, Iterator
 from itertools import groupby
 
@@ -7,11 +8,15 @@ from kinetic.monitor.log import Entry, create_entry
 from kinetic.monitor.status import RunStatus, StageStatus
 
 
+def _get_cause(stage: StageStatus) -> tuple[str, int | None, str]:
+    """Return a value that is equal for stages whose reasons differ only in their figures."""
+    stage_at_fault = None if stage.stage_at_fault == stage.stage else stage.stage_at_fault
+    return stage.state, stage_at_fault, stage.limit or re.sub(r"[0-9]+", "", stage.reason or "")
+
+
 def describe_stages(stages: Iterable[StageStatus]) -> Iterator[tuple[str, StageStatus]]:
     """Yield a name such as "Stages 0-4" and the last stage, for each range of consecutive stages with one cause."""
-    for _, members in groupby(
-        enumerate(stages), lambda item: (item[1].stage - item[0], item[1].state, item[1].limit, item[1].stage_at_fault)
-    ):
+    for _, members in groupby(enumerate(stages), lambda item: (item[1].stage - item[0], _get_cause(item[1]))):
         group = [stage for _, stage in members]
         yield f"Stages {group[0].stage}-{group[-1].stage}" if len(group) > 1 else f"Stage {group[0].stage}", group[-1]
 
@@ -41,7 +46,7 @@ class TransitionDetector:
         changed = [
             stage
             for stage, old in zip(status.stages, previous.stages, strict=True)
-            if stage.state == old.state != self._reported_states.get(stage.stage, "running")
+            if "starting" != stage.state == old.state != self._reported_states.get(stage.stage, "running")
         ]
         self._reported_states |= {stage.stage: stage.state for stage in changed}
         for name, stage in describe_stages(changed):

@@ -1,0 +1,235 @@
+"""Each check of the audit catches a planted violation, and missing records are never a silent pass."""
+
+import copy
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from kinetic.errors import DataError
+from kinetic.monitor.audit_report import UnverifiedRange
+from kinetic.monitor.terminal import describe_audit
+from kinetic.protocol.ledger import encode_ids
+from kinetic.protocol.records import TAG, CommitId
+from kinetic.protocol.version_format import encode_block
+from tests.monitor_support import BUFFER_BYTES, History, encode_segment
+
+
+@pytest.fixture
+def history():
+    return History()
+
+
+def assert_violation(history, promise, stage, expected_text):
+    report = history.run_audit()
+    messages = [item.message for item in report.violations if (item.promise, item.stage) == (promise, stage)]
+    assert any(expected_text in message for message in messages), report.violations
+    assert not report.is_verified
+    assert f"{promise} VIOLATED" in describe_audit(report)
+
+
+def test_correct_history_is_verified_and_counted_in_microbatches(history):
+    report = history.run_audit()
+    assert report.violations == []
+    assert report.is_verified and report.is_complete
+    assert [stage.applied_microbatches for stage in report.stages] == [119, 119, 119]
+    assert [stage.fed_back_microbatches for stage in report.stages] == [119, 119, 0]
+    assert [stage.peak_staleness_steps for stage in report.stages] == [3, 3, 0]
+
+
+def test_unacknowledged_blocks_are_ignored(history):
+    rolled_back = copy.deepcopy(history.blocks[1][4])
+    rolled_back.id = CommitId(1, 5)
+    newer_than_head = copy.deepcopy(history.blocks[1][2])
+    newer_than_head.id, newer_than_head.parent = CommitId(2, 5), CommitId(2, 4)
+    history.blocks[1] += [rolled_back, newer_than_head]
+    assert history.run_audit().is_verified
+
+
+def test_damaged_copy_is_skipped(history):
+    data = bytearray(encode_block(history.blocks[0][2]))
+    data[len(data) // 2] ^= 0xFF
+    history.extra_segments = [encode_segment([bytes(data)])]
+    report = history.run_audit()
+    assert report.is_verified and report.damaged_block_count == 1
+
+
+def test_copies_that_differ(history):
+    history.extra_segments = [encode_segment([encode_block(history.blocks[0][2])])]
+    history.get_record(0, 2).buffer_bytes += 1
+    assert_violation(history, "P1", 0, "copies of commit 1-3 differ")
+
+
+@pytest.mark.parametrize(("batch", "expected_ids"), [(0, "0 to 9"), (8, "80 to 89")], ids=["earlier", "same-step"])
+def test_batch_applied_twice(history, batch, expected_ids):
+    history.get_record(2, 5).applied.append(batch)
+    assert_violation(history, "P1", 2, f"microbatch {expected_ids}: applied twice")
+
+
+def test_skipped_step(history):
+    history.get_record(1, 3).step += 1
+    assert_violation(history, "P1", 1, "step 4 and sequence 3; expected (3, 3)")
+
+
+def test_ledger_holds_a_batch_that_no_record_applied(history):
+    history.get_record(1, 2).applied.pop()
+    assert_violation(history, "P1", 1, "microbatch 30 to 39: in the ledger of step 2, but applied by no record")
+
+
+def test_head_has_lost_an_update(history):
+    history.change_head_state(2, applied=encode_ids(BitMap(range(11))))
+    assert_violation(history, "P1", 2, "microbatch 110 to 118: applied earlier, but missing")
+
+
+def test_head_is_ahead_of_its_records(history):
+    history.change_head_state(2, step=7)
+    assert_violation(history, "P1", 2, "but the records before it end at (2, 6, 6)")
+
+
+def test_head_with_too_few_copies(history):
+    history.heads[1] = replace(history.heads[1], commit=replace(history.commits[1][-1], locations=("first", "first")))
+    assert_violation(history, "P1", 1, "durable_copies=2")
+
+
+def test_stage_without_a_head(history):
+    del history.heads[2]
+    assert_violation(history, "P1", 2, "no saved version")
+
+
+def test_batch_outside_the_job(history):
+    history.plan = replace(history.plan, microbatch_count=110)
+    assert_violation(history, "P1", 0, "batch 11 is applied; the job has 11")
+
+
+def test_dropped_batch(history):
+    history.get_record(2, 6).applied.pop()
+    history.blocks[2].pop()
+    history.heads[2] = replace(history.heads[2], commit=history.commits[2][6])
+    history.change_head_state(2, applied=encode_ids(BitMap(range(11))))
+    assert_violation(history, "P1", 2, "microbatch 110 to 118: complete, but never applied")
+    assert_violation(history, "P4", 2, "microbatch 110 to 118: dropped")
+
+
+def test_batch_fed_back_twice(history):
+    record = history.get_record(0, 5)
+    record.fed_back.append(1)
+    record.tags.append(record.tags[0])
+    assert_violation(history, "P2", 0, "microbatch 10 to 19: fed back twice")
+
+
+def test_batch_never_fed_back(history):
+    history.heads[1] = replace(history.heads[1], commit=history.commits[1][6])
+    assert_violation(history, "P2", 1, "complete, but never fed back")
+
+
+def test_gradient_without_tags(history):
+    history.get_record(0, 3).tags.pop()
+    assert_violation(history, "P2", 0, "1 tag lists for 2 batches")
+
+
+def test_gradient_without_the_tag_of_one_stage(history):
+    history.get_record(0, 3).tags[1] = TAG.pack(1, 1) * 2
+    assert_violation(history, "P2", 0, "microbatch 30 to 39 has 2 tags, not 3")
+
+
+@pytest.mark.parametrize(("term", "step"), [(1, 4), (2, 0), (2, 7), (2, 2**32 - 1)])
+def test_tag_names_a_version_that_was_never_saved(history, term, step):
+    history.get_record(0, 6).tags[0] = TAG.pack(2, 4) * 2 + TAG.pack(term, step)
+    assert_violation(history, "P2", 0, f"names term {term}, step {step} of stage 2")
+
+
+def test_tag_names_a_later_step_of_its_own_stage(history):
+    history.get_record(1, 3).tags[0] = TAG.pack(2, 5) * 2
+    assert_violation(history, "P2", 1, "step 3 has feedback from the later step 5")
+
+
+def test_step_beyond_the_staleness_limit(history):
+    history.get_record(0, 5).used_feedback_step = 0
+    assert_violation(history, "P3", 0, "step 5 used a predictor that was 5 steps stale; max_staleness_steps=4")
+
+
+def test_staleness_limit_is_that_of_each_block(history):
+    history.get_record(0, 5).used_feedback_step = 0
+    history.blocks[0][5].max_staleness_steps = 5
+    assert history.run_audit().is_verified
+
+
+def test_step_claims_feedback_that_arrived_only_with_it(history):
+    history.get_record(1, 5).used_feedback_step = 3
+    assert_violation(history, "P3", 1, "used_feedback_step=3, which the predictor has not had")
+
+
+def test_saved_feedback_step_differs_from_the_tags(history):
+    history.change_head_state(1, feedback_step=6)
+    assert_violation(history, "P3", 1, "feedback_step=6, but the tags give 5")
+
+
+def test_buffer_may_exceed_its_limit_by_a_batch_and_its_weights(history):
+    history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 1500
+    assert history.run_audit().is_verified
+    history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 2501
+    assert_violation(history, "P4", 1, f"held {BUFFER_BYTES + 2501} bytes at step 2")
+
+
+def test_buffer_excess_is_unverified_without_the_data(history):
+    def get_footprints():
+        raise DataError("the data set is missing")
+
+    assert history.run_audit(get_footprints).is_verified
+    history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 1
+    report = history.run_audit(get_footprints)
+    assert not report.is_verified and not report.violations
+    assert "P4 partial" in describe_audit(report)
+
+
+def test_checkpoint_with_stages_on_different_ids(history):
+    history.checkpoints["checkpoints/1"][1] = history.commits[1][4]
+    assert_violation(history, "P5", 1, "has not applied exactly the ids below its cut: microbatch 60 to 69")
+
+
+def test_checkpoint_without_a_stage(history):
+    history.checkpoints["checkpoints/1"].pop()
+    assert_violation(history, "P5", None, "names 2 of 3 stages")
+
+
+def test_checkpoint_names_an_unacknowledged_commit(history):
+    history.checkpoints["checkpoints/1"][2] = replace(history.commits[2][3], id=CommitId(1, 5))
+    assert_violation(history, "P5", 2, "commit 1-5, which was never acknowledged")
+
+
+def test_checkpoint_state_differs_from_the_chain(history):
+    history.checkpoints["checkpoints/1"][2] = replace(history.commits[2][3], id=CommitId(1, 3))
+    assert_violation(history, "P5", 2, "differs from the saved state of step 2")
+
+
+def test_pin_beyond_its_cut(history):
+    history.heads[0] = replace(history.heads[0], pins=(history.commits[0][4],))
+    assert_violation(history, "P5", 0, "the pin of step 4 has not applied exactly")
+
+
+@pytest.mark.parametrize(
+    ("missing", "after_step", "last_step"),
+    [(slice(0, 3), 0, 2), (slice(2, 3), 1, 2), (slice(5, 7), 4, 6), (slice(6, 8), 4, 6), (slice(0, 8), 0, 6)],
+    ids=["oldest", "middle", "two-in-the-middle", "newest", "all"],
+)
+def test_missing_records_are_reported_as_a_range(history, missing, after_step, last_step):
+    del history.blocks[1][missing]
+    report = history.run_audit()
+    assert report.violations == [] and not report.is_verified
+    (steps,) = report.unverified_ranges
+    # The block before a missing one counts only if another block names it as a parent.
+    assert steps in (UnverifiedRange(1, after_step, last_step), UnverifiedRange(1, after_step - 1, last_step))
+    assert f"to step {last_step}" in describe_audit(report)
+
+
+def test_checkpoint_in_a_missing_range_is_unverified(history):
+    del history.blocks[1][:5]
+    report = history.run_audit()
+    assert report.violations == []
+    assert [(finding.promise, finding.stage) for finding in report.unverified_checks] == [("P5", 1)]
+
+
+def test_violation_before_a_missing_range_is_found(history):
+    history.get_record(1, 2).applied.append(0)
+    del history.blocks[1][5]
+    assert_violation(history, "P1", 1, "applied twice")

@@ -1,0 +1,94 @@
+"""The monitor's log, its TensorBoard events and the retention of periodic checkpoints."""
+
+import shutil
+import struct
+
+import pytest
+
+from kinetic.monitor import log, retention
+from kinetic.monitor.dashboard import Curve
+from kinetic.monitor.tensorboard import EventFile
+
+
+def create_entry(saved_microbatches, run_id="run"):
+    return log.Entry(format_version=1, run_id=run_id, time=0, type="training", saved_microbatches=saved_microbatches)
+
+
+def create_checkpoint(directory, run_id="run"):
+    path = retention.choose_checkpoint_path(directory)
+    path.mkdir()
+    for name in ("manifest.json", "model.safetensors"):
+        (path / name).write_text(name)
+    if run_id:
+        retention.mark_checkpoint(path, run_id)
+    return path
+
+
+def test_reader_returns_each_entry_once_across_rotations(tmp_path, monkeypatch):
+    monkeypatch.setattr(log, "_LOG_BYTES_MAX", 300)
+    path = tmp_path / log.LOG_NAME
+    reader, entries = log.LogReader(path, "run"), []
+    assert reader.read_new_entries() == []
+    for count in range(40):
+        log.append_entries(path, [create_entry(count)])
+        entries += reader.read_new_entries()
+    assert [entry.saved_microbatches for entry in entries] == list(range(40))
+    assert sum(file.stat().st_size for file in tmp_path.iterdir()) < 800
+
+
+def test_reader_skips_damaged_lines_and_other_runs(tmp_path):
+    path = tmp_path / log.LOG_NAME
+    path.write_bytes(b'{"format_ver\xff\n')
+    log.append_entries(path, [create_entry(1, "other"), create_entry(2)])
+    assert log.LogReader(path, "run").read_new_entries() == [create_entry(2)]
+
+
+def test_curve_stays_bounded_and_evenly_spaced():
+    curve = Curve()
+    for count in range(10_003):
+        curve.add_point(create_entry(count))
+    counts = [entry.saved_microbatches for entry in curve.points]
+    assert counts == [*range(0, 10_002, 16), 10_002]
+
+
+def test_event_file_is_decoded_by_tensorboardx(tmp_path):
+    event_pb2 = pytest.importorskip("tensorboardX.proto.event_pb2")
+    compute_checksum = pytest.importorskip("tensorboardX.record_writer").masked_crc32c
+    file = EventFile(tmp_path / "events")
+    file.write_scalars(1, {"training/loss": 2.5})
+    file.write_scalars(31_250_000, {"training/loss": 0.5, "ü" * 100: -1, "overflow": 1e300})
+    (path,) = (tmp_path / "events").glob("events.out.tfevents.*")
+    data, events = path.read_bytes(), []
+    while data:
+        length, length_checksum = struct.unpack_from("<QI", data)
+        assert length_checksum == compute_checksum(data[:8])
+        assert struct.unpack_from("<I", data, 12 + length)[0] == compute_checksum(data[12 : 12 + length])
+        events.append(event_pb2.Event.FromString(data[12 : 12 + length]))
+        data = data[16 + length :]
+    assert events[0].file_version == "brain.Event:2"
+    scalars = [(event.step, value.tag, value.simple_value) for event in events for value in event.summary.value]
+    assert scalars == [(1, "training/loss", 2.5), (31_250_000, "training/loss", 0.5), (31_250_000, "ü" * 100, -1)]
+
+
+def test_retention_keeps_the_newest_checkpoints(tmp_path):
+    paths = [create_checkpoint(tmp_path) for _ in range(5)]
+    retention.delete_old_checkpoints(tmp_path, "run", 2)
+    assert sorted(tmp_path.iterdir()) == paths[-2:]
+    assert retention.choose_checkpoint_path(tmp_path).name == "periodic-000006"
+
+
+def test_retention_deletes_only_its_own_files(tmp_path):
+    directory = tmp_path / "checkpoints"
+    directory.mkdir()
+    unmarked, foreign = create_checkpoint(directory, None), create_checkpoint(directory, "other")
+    moved = create_checkpoint(directory)
+    moved.rename(tmp_path / moved.name)
+    moved.symlink_to(tmp_path / moved.name)
+    annotated = create_checkpoint(directory)
+    copies = [shutil.copytree(annotated, directory / name) for name in ("best", "periodic-000000")]
+    (annotated / "notes.txt").write_text("text")
+    newest = create_checkpoint(directory)
+    retention.delete_old_checkpoints(directory, "run", 1)
+    for path in (unmarked, foreign, moved, newest, *copies):
+        assert (path / "manifest.json").exists() and (path / "model.safetensors").exists()
+    assert [file.name for file in annotated.iterdir()] == ["notes.txt"]

@@ -1,0 +1,176 @@
+"""The observer and the terminal screen, on synthetic heads in a real embedded store."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+from pyroaring import BitMap
+from rich.console import Console
+
+from kinetic import api
+from kinetic.monitor.footprint import Footprint
+from kinetic.monitor.observer import Observer, compute_percentile
+from kinetic.monitor.progress import describe_binding_limit
+from kinetic.monitor.prometheus import encode_metrics
+from kinetic.monitor.terminal import render_status
+from kinetic.monitor.transitions import TransitionDetector
+from kinetic.protocol.ledger import encode_ids
+from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.runtime.run import Run
+from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
+
+
+@pytest.fixture
+def run(tmp_path):
+    with SyntheticRun(tmp_path / "run") as synthetic_run:
+        yield synthetic_run
+
+
+def read_status(run):
+    with Run(run.directory) as client:
+        return Observer(client).read_status()
+
+
+def render_text(status, width, height=None):
+    console = Console(width=width, color_system=None)
+    with console.capture() as capture:
+        console.print(render_status(status, width, height))
+    return capture.get()
+
+
+def test_json_has_the_documented_fields(run):
+    status = msgspec.to_builtins(read_status(run))
+    assert {"completed_microbatches", "saved_microbatches", "loss", "stages"} <= set(status)
+    assert {"term", "step", "saved_step", "staleness_steps", "state", "reason", "replicas"} <= set(status["stages"][0])
+    replicas = status["stages"][1]["replicas"]
+    assert [(item["pid"], item["data_dir"], item["is_leader"]) for item in replicas] == [
+        (100, "/data/1-0", True),
+        (101, "/data/1-1", False),
+    ]
+    assert {"address", "buffer_bytes"} <= set(replicas[0])
+
+
+def test_saved_microbatches_is_the_intersection_of_the_ledgers(run):
+    run.change_state(1, applied=encode_ids(BitMap([0, 1, 2])))
+    run.change_state(2, applied=encode_ids(BitMap([1, 2, 3])))
+    status = read_status(run)
+    assert status.saved_microbatches == 20
+    assert [stage.saved_microbatches for stage in status.stages] == [2000, 30, 30, 2000]
+
+
+def test_staleness_pause_names_the_limit_and_the_stage_that_is_cut_off(run):
+    for stage in (0, 1):
+        run.change_head(stage, step=190)
+    run.change_replicas(1, downstream_silence_seconds=20.0)
+    run.change_replicas(2, downstream_silence_seconds=20.0)
+    status = read_status(run)
+    assert [stage.state for stage in status.stages] == ["paused", "paused", "unresponsive", "running"]
+    first = status.stages[0]
+    assert (first.limit, first.staleness_steps, first.stage_at_fault) == ("limits.max_staleness_steps", 100, 2)
+    assert first.reason == "staleness is 100 steps, max_staleness_steps=100; stage 2 does not answer"
+    assert status.bottleneck_stage == 2
+
+
+def test_pushback_is_attributed_to_the_slow_stage_and_not_to_a_paused_one(run):
+    run.change_replicas(0, pause="buffer", buffer_bytes=BUFFER_BYTES, outbox_batches=500)
+    run.change_replicas(1, pause="buffer", buffer_bytes=BUFFER_BYTES, outbox_batches=100)
+    status = read_status(run)
+    assert [(stage.limit, stage.stage_at_fault) for stage in status.stages[:2]] == [("limits.buffer_bytes", 2)] * 2
+    assert (status.bottleneck_stage, status.bottleneck_reason) == (2, "has the longest queue (200 batches)")
+
+
+def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
+    run.change_head(2, pause_reason="waiting for a valid copy")
+    run.change_replicas(1, downstream_silence_seconds=20.0)
+    stage = read_status(run).stages[2]
+    assert (stage.state, stage.reason) == ("paused", "waiting for a valid copy")
+
+
+def test_heads_without_heartbeats_are_unresponsive(run):
+    with Run(run.directory) as client:
+        observer = Observer(client)
+        while observer.observe_status().stages[0].state == "running":
+            pass
+        run.change_head(1)
+        assert [stage.state == "unresponsive" for stage in observer.read_status().stages] == [True, False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("control", "expected_state"),
+    [(Control(), "dead"), (Control(is_stopped=True), "stopped"), (Control(failure="stage 1: error"), "failed")],
+)
+def test_run_without_a_launcher(run, control, expected_state):
+    run.write_record(CONTROL_KEY, control)
+    run.lock.close()
+    status = api.get_status(run.directory)
+    assert status.state == expected_state and status.reason
+    assert {stage.state for stage in status.stages} == {expected_state}
+    assert status.bottleneck_stage is None
+
+
+def test_percentiles_are_bucket_centers():
+    assert compute_percentile({}, 0.5) is None
+    assert compute_percentile({80: 98, 88: 2}, 0.5) == pytest.approx(1024, rel=0.05)
+    assert compute_percentile({80: 98, 88: 2}, 0.99) == pytest.approx(2048, rel=0.05)
+
+
+@pytest.mark.parametrize(("width", "height"), [(80, 24), (120, 40), (160, 40), (100, 60)])
+def test_screen_fits_and_explains_a_pause_at_48_by_20(tmp_path, width, height):
+    with SyntheticRun(tmp_path / "run", stage_count=48, replica_count=20) as run:
+        for stage in range(31):
+            run.change_head(stage, step=190)
+        run.change_replicas(30, downstream_silence_seconds=20.0)
+        text = render_text(read_status(run), width, height)
+    assert len(text.splitlines()) <= height and "…" not in text
+    words = " ".join(text.split())
+    assert "Bottleneck: stage 31 does not answer" in words
+    assert "Stages 0-30 paused: staleness is 100 steps, max_staleness_steps=100; stage 31 does not answer" in words
+    assert "31 unresponsive 100" in words
+
+
+def test_terminal_does_not_interpret_markup(run):
+    run.change_head(1, pause_reason="[bold]text[/red] :smile:")
+    assert "[bold]text[/red] :smile:" in render_text(read_status(run), 120)
+
+
+def test_transitions_are_grouped_and_ignore_a_single_read(run):
+    detector = TransitionDetector()
+
+    def detect_messages():
+        return [entry.message for entry in detector.detect_transitions(read_status(run))]
+
+    assert detect_messages() == []
+    run.change_head(0, step=190)
+    assert detect_messages() == []
+    run.change_head(0, step=100)
+    run.change_head(3, term=2)
+    assert detect_messages() == ["Stage 3 has a new leader in term 2"]
+    run.change_head(0, step=190)
+    run.change_head(1, step=190)
+    assert detect_messages() == []
+    (message,) = detect_messages()
+    assert message.startswith("Stages 0-1 paused: staleness is 100 steps")
+    assert detect_messages() == []
+
+
+def test_prometheus_text_has_run_stage_and_replica_series(run):
+    run.change_head(0, step=190, metrics={'name "with"\nquotes': 0.5})
+    run.change_replicas(0, forward_count=7)
+    text = encode_metrics(read_status(run)).decode()
+    samples = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+    assert samples["kinetic_saved_microbatches",] == 2000
+    assert samples["kinetic_stage_staleness_steps", "0"] == 100
+    assert samples["kinetic_stage_state", "limits.max_staleness_steps", "0", "paused"] == 1
+    assert samples["kinetic_stage_metric", 'name "with"\nquotes', "0"] == 0.5
+    assert samples["kinetic_replica_forwards_total", "0", "0-1"] == 7
+    assert b"kinetic_store_up 0.0" in encode_metrics(None)
+
+
+def test_summary_names_the_limit_that_binds_first():
+    plan, footprints = create_plan(max_staleness_steps=100), [Footprint(4000, 1437), Footprint(10, 10), Footprint(0, 0)]
+    assert describe_binding_limit(plan, footprints).endswith("100 steps of 9.216KiB: K binds first.")
+    assert describe_binding_limit(replace(plan, max_staleness_steps=101), footprints).endswith("buffer binds first.")
