@@ -18,13 +18,19 @@ def compute_schedule_factor(training: TrainingSettings, step: int, progress: flo
     return min(1.0, warmup) * min(1.0, max(0.0, decay))
 
 
+def flush_small_values(values: Array, update_count: int) -> None:
+    """Zero tiny values every 256 updates. A dead unit's moving averages would decay to subnormals, which are slow."""
+    if update_count % 256 == 0:
+        values[np.abs(values) < 1e-24] = 0
+
+
 class AdamW:
     """Updates `weights` in place. Parameters with fewer than two dimensions are exempt from weight decay."""
 
-    def __init__(self, layout: Layout, weights: Array, training: TrainingSettings) -> None:
+    def __init__(self, layout: Layout, weights: Array, betas: tuple[float, float], weight_decay: float) -> None:
         self.weights = weights
         self.moments = np.zeros((2, layout.size), weights.dtype)
-        self._training = training
+        self._betas, self._weight_decay = betas, weight_decay
         self._decayed: list[slice] = []
         for name, part in layout.slices.items():
             if len(layout.shapes[name]) > 1:
@@ -36,7 +42,7 @@ class AdamW:
 
         The moments are stored without their factors of 1 - beta, which saves two passes over the buffer.
         """
-        beta1, beta2 = self._training.betas
+        beta1, beta2 = self._betas
         first, second = self.moments
         first *= beta1
         first += gradient
@@ -49,5 +55,6 @@ class AdamW:
         np.divide(first, gradient, out=gradient)
         gradient *= learning_rate * second_correction * (1 - beta1) / (1 - beta1**update_count)
         for part in self._decayed:
-            self.weights[part] *= 1 - learning_rate * self._training.weight_decay
+            self.weights[part] *= 1 - learning_rate * self._weight_decay
         self.weights -= gradient
+        flush_small_values(self.moments, update_count)

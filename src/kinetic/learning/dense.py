@@ -20,6 +20,7 @@ from kinetic.learning.wire import check_finite, decode_floats, encode_floats
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
 _GRADIENT_HEADER = struct.Struct("<d")  # the last stage's mean loss
+_AGREEMENT_ROW_COUNT = 16
 
 
 def create_layout(stage: int, stage_count: int, width: int, feature_count: int, class_count: int) -> Layout:
@@ -35,19 +36,20 @@ def create_layout(stage: int, stage_count: int, width: int, feature_count: int, 
     return Layout(shapes)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class DenseStash:
-    """References to what the protocol already holds, and optionally the synthetic gradient."""
+    """References to what the protocol already holds, and what saves the backward pass from running the predictor."""
 
     weights: bytes
     ids: range
     payload: bytes
     output: bytes
-    synthetic: Array | None
+    weight_gradient: bytes = b""  # the update term of this batch
+    synthetic_sample: Array | None = None  # the first rows of the synthetic gradient
 
     @property
     def nbytes(self) -> int:
-        return 0 if self.synthetic is None else self.synthetic.nbytes
+        return 0 if self.synthetic_sample is None else self.synthetic_sample.nbytes + len(self.weight_gradient)
 
 
 class DenseStage:
@@ -64,7 +66,7 @@ class DenseStage:
     ) -> None:
         self._terms, self._dataset, self._has_predictor, self._wire_dtype = terms, dataset, has_predictor, wire_dtype
         self._is_last = "output" in layout.shapes
-        self._gradients = list(layout.split_buffer(terms.stage_gradient).values())
+        self._gradients = layout.list_views(terms.stage_gradient)
         self._width = len(self._gradients[1])
 
     def load_weights(self, data: bytes) -> bytes:
@@ -83,20 +85,24 @@ class DenseStage:
         parameters = self._terms.decode_weights(weights).stage
         features, x_WR, labels = self._read_input(parameters, ids, payload)
         branch = Branch(parameters[0], parameters[1], x_WR)
-        output_WR = branch.compute_output(x_WR)
-        synthetic = None
+        change_WR = parameters[1] @ branch.hidden_HR
+        output_WR = x_WR + change_WR
         if self._is_last:
             output = self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate)
-        else:
-            if self._has_predictor and accumulate:
-                synthetic = self._terms.predict_gradient(weights, output_WR.T, labels)
-                self._write_gradients(branch, features, synthetic.T, branch.compute_hidden_gradient(synthetic.T))
-                self._terms.add_update(len(labels))
-            else:
-                check_finite(output_WR, "the stage's output")
-            header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0)
-            output = encode_floats(header + labels.tobytes(), output_WR, self._wire_dtype)
-        return output, DenseStash(weights, ids, payload, output, None if is_backlogged else synthetic)
+            return output, DenseStash(weights, ids, payload, output)
+        header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0)
+        stash = DenseStash(weights, ids, payload, encode_floats(header + labels.tobytes(), output_WR, self._wire_dtype))
+        if not (self._has_predictor and accumulate):
+            check_finite(output_WR, "the stage's output")
+            return stash.output, stash
+        synthetic = self._terms.predict_gradient(weights, output_WR.T, labels)
+        gradient_WR = self._add_transport(synthetic, change_WR)
+        self._write_gradients(branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
+        self._terms.add_update(len(labels))
+        if not (is_backlogged or self._terms.is_matching):
+            stash.weight_gradient = encode_floats(b"", self._terms.stage_gradient, self._wire_dtype)
+            stash.synthetic_sample = synthetic[:_AGREEMENT_ROW_COUNT].copy("F")
+        return stash.output, stash
 
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool) -> bytes:
@@ -107,15 +113,31 @@ class DenseStage:
         true_WR = decode_floats(gradient, _GRADIENT_HEADER.size, self._wire_dtype).reshape(x_WR.shape)
         true_HR = branch.compute_hidden_gradient(true_WR)
         result = self._encode_input_gradient(branch, true_WR, true_HR, loss)
-        if accumulate and self._has_predictor:
-            outputs = self._decode_payload(stash.output)[0].T
-            error_WR = self._terms.compare_gradients(stash.weights, outputs, labels, true_WR.T, loss, stash.synthetic).T
-            self._write_gradients(branch, features, error_WR, branch.compute_hidden_gradient(error_WR))
-            self._terms.add_feedback(len(labels))
-        elif accumulate:
+        if not accumulate:
+            return result
+        if not self._has_predictor:
             self._write_gradients(branch, features, true_WR, true_HR)
             self._terms.add_update(len(labels), loss)
+            return result
+        if stash.synthetic_sample is not None:
+            self._terms.record_agreement(stash.weights, true_WR.T[:_AGREEMENT_ROW_COUNT], stash.synthetic_sample, loss)
+            self._write_gradients(branch, features, true_WR, true_HR)
+            self._terms.stage_gradient -= decode_floats(stash.weight_gradient, 0, self._wire_dtype)
+        else:
+            output_WR = self._decode_payload(stash.output)[0]
+            error = self._terms.compare_gradients(stash.weights, output_WR.T, labels, true_WR.T, loss)
+            error_WR = true_WR - self._add_transport(true_WR.T - error, output_WR - x_WR)
+            self._write_gradients(branch, features, error_WR, branch.compute_hidden_gradient(error_WR))
+        self._terms.add_feedback(len(labels))
         return result
+
+    def _add_transport(self, synthetic: Array, change_WR: Array) -> Array:
+        """Return the gradient that the stage descends. The first stage is not residual, so it has no penalty."""
+        if self._dataset is not None:
+            return synthetic.T
+        gradient_WR = self._terms.compute_transport_gradient(synthetic, change_WR.T).T
+        gradient_WR += synthetic.T
+        return gradient_WR
 
     def _read_input(self, parameters: list[Array], ids: range, payload: bytes) -> tuple[Array | None, Array, Array]:
         """Return the features (at the first stage), the block's input and the labels."""

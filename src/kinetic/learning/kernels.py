@@ -5,6 +5,8 @@ along a short last axis. Array names end in their dimensions: W is the width, H 
 and R the row count. Weight matrices are (outputs, inputs).
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from kinetic.learning.layout import Array
@@ -12,10 +14,20 @@ from kinetic.learning.layout import Array
 NORM_EPSILON = 1e-6
 
 
+@lru_cache(8)
+def _get_mean_vector(width: int) -> Array:
+    return np.full(width, 1 / width, np.float32)
+
+
+@lru_cache(8)
+def _get_zeros(shape: tuple[int, ...]) -> Array:
+    """`np.maximum` is three times faster with an array than with a scalar."""
+    return np.zeros(shape, np.float32)
+
+
 def normalize_columns(x_WR: Array, out_WR: Array | None = None) -> tuple[Array, Array]:
     """Return the RMS-normalized activations, and the factor that was applied to each column."""
-    scale_R = np.einsum("wr,wr->r", x_WR, x_WR)
-    scale_R *= 1 / len(x_WR)
+    scale_R = _get_mean_vector(len(x_WR)).dot(np.multiply(x_WR, x_WR, out=out_WR))
     scale_R += NORM_EPSILON
     scale_R **= -0.5
     return np.multiply(x_WR, scale_R, out=out_WR), scale_R
@@ -23,9 +35,8 @@ def normalize_columns(x_WR: Array, out_WR: Array | None = None) -> tuple[Array, 
 
 def backpropagate_norm(gradient_WR: Array, normalized_WR: Array, scale_R: Array) -> Array:
     """Overwrite the gradient of `normalize_columns`' output with the gradient of its input, and return it."""
-    projection_R = np.einsum("wr,wr->r", gradient_WR, normalized_WR)
-    projection_R *= 1 / len(gradient_WR)
-    gradient_WR -= normalized_WR * projection_R
+    product_WR = gradient_WR * normalized_WR
+    gradient_WR -= np.multiply(normalized_WR, _get_mean_vector(len(gradient_WR)).dot(product_WR), out=product_WR)
     gradient_WR *= scale_R
     return gradient_WR
 
@@ -41,7 +52,7 @@ class Branch:
         self.augmented[-1] = 1
         self.normalized_WR, self.scale_R = normalize_columns(x_WR, self.augmented[:-1])
         self.hidden_HR = up @ self.augmented
-        np.maximum(self.hidden_HR, 0, out=self.hidden_HR)
+        np.maximum(self.hidden_HR, _get_zeros(self.hidden_HR.shape), out=self.hidden_HR)
 
     def compute_output(self, residual_WR: Array) -> Array:
         """Return the branch's output plus `residual_WR`."""

@@ -22,10 +22,15 @@ class Layout:
         for name, shape in self.shapes.items():
             self.slices[name] = slice(self.size, self.size + math.prod(shape))
             self.size += math.prod(shape)
+        self._parts = [(self.slices[name], shape) for name, shape in self.shapes.items()]
 
     def split_buffer(self, buffer: Array, prefix: str = "") -> dict[str, Array]:
         """Return a view of `buffer` for each parameter, in layout order, keyed by `prefix` + name."""
         return {prefix + name: buffer[self.slices[name]].reshape(shape) for name, shape in self.shapes.items()}
+
+    def list_views(self, buffer: Array) -> list[Array]:
+        """Return the values of `split_buffer` without their names."""
+        return [buffer[part].reshape(shape) for part, shape in self._parts]
 
     def join_tensors(self, tensors: Mapping[str, Array], prefix: str = "") -> Array:
         """Return a new flat buffer with the entries `prefix` + name of `tensors`. Other entries are ignored."""

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from kinetic.errors import ConfigError
 from kinetic.learning.kernels import Branch, backpropagate_norm, normalize_columns
 from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import LossFunction, compute_loss
@@ -44,10 +45,14 @@ class HeadPredictor:
     are passed to it unchanged, together with all rows in their order.
     """
 
-    def __init__(self, width: int, class_count: int, loss_function: LossFunction = compute_loss) -> None:
-        self.layout = Layout({"up": (width, width + 1), "down": (width, width), "out": (class_count, width)})
+    def __init__(
+        self, width: int, class_count: int, hidden_width: int, loss_function: LossFunction = compute_loss
+    ) -> None:
+        self.layout = Layout(
+            {"up": (hidden_width, width + 1), "down": (width, hidden_width), "out": (class_count, width)}
+        )
         self._loss_function = loss_function
-        self._scratch = list(self.layout.split_buffer(np.empty(self.layout.size, np.float32)).values())
+        self._scratch = self.layout.list_views(np.empty(self.layout.size, np.float32))
 
     def create_weights(self, generator: np.random.Generator) -> Array:
         gains = {"up": 1.4, "down": 0.1, "out": 0.1}
@@ -87,8 +92,60 @@ class HeadPredictor:
             gradient *= row_count / len(activations) / (2 * step)
 
 
+class RegressionPredictor:
+    """The label-conditioned predictor of Jaderberg et al. (2017): a network that outputs the gradient itself.
+
+    With `z = [rms_norm(h); label; 1]`, the synthetic gradient is `linear @ z + down @ relu(up @ z)`. It starts at
+    zero and has no loss of its own, so only true gradients train it.
+    """
+
+    def __init__(self, width: int, class_count: int, hidden_width: int) -> None:
+        self._class_count, size = class_count, width + class_count + 1
+        self.layout = Layout({"up": (hidden_width, size), "down": (width, hidden_width), "linear": (width, size)})
+
+    def create_weights(self, generator: np.random.Generator) -> Array:
+        weights = np.zeros(self.layout.size, np.float32)
+        self.layout.list_views(weights)[0][:] = draw_matrix(generator, self.layout.shapes["up"], 1.4)
+        return weights
+
+    def predict_gradient(
+        self, parameters: Sequence[Array], activations: Array, labels: Any, gradients: Sequence[Array] | None
+    ) -> tuple[float, Array]:
+        up, down, linear = parameters
+        inputs = self._create_inputs(activations, labels)
+        for gradient in gradients or ():
+            gradient.fill(0)
+        return 0.0, (linear @ inputs + down @ np.maximum(up @ inputs, 0)).T
+
+    def match_gradient(
+        self, parameters: Sequence[Array], activations: Array, labels: Any, error: Array, gradients: Sequence[Array]
+    ) -> None:
+        up, down, _ = parameters
+        inputs, gradient_WR = self._create_inputs(activations, labels), -error.T
+        hidden_HR = np.maximum(up @ inputs, 0)
+        np.matmul((down.T @ gradient_WR) * (hidden_HR > 0), inputs.T, out=gradients[0])
+        np.matmul(gradient_WR, hidden_HR.T, out=gradients[1])
+        np.matmul(gradient_WR, inputs.T, out=gradients[2])
+
+    def _create_inputs(self, activations: Array, labels: Any) -> Array:
+        if not isinstance(labels, np.ndarray):
+            raise ConfigError('predictor.kind = "regression" needs cross-entropy or squared error on frame labels.')
+        row_count, width = activations.shape
+        inputs = np.zeros((width + self._class_count + 1, row_count), activations.dtype)
+        normalize_columns(activations.T, inputs[:width])
+        if labels.dtype.kind == "f":
+            inputs[width:-1] = labels.reshape(row_count, -1).T
+        else:
+            inputs[width + labels, np.arange(row_count)] = 1
+        inputs[-1] = 1
+        return inputs
+
+
 def create_predictor(
     settings: PredictorSettings, width: int, class_count: int, loss_function: LossFunction = compute_loss
 ) -> Predictor:
     """Return the predictor that `settings.kind` names, for activations of shape (rows, `width`)."""
-    return HeadPredictor(width, class_count, loss_function)
+    hidden_width = settings.hidden_width or max(min(width, 128), width // 2)
+    if settings.kind == "regression":
+        return RegressionPredictor(width, class_count, hidden_width)
+    return HeadPredictor(width, class_count, hidden_width, loss_function)

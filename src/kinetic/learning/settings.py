@@ -25,17 +25,31 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: Annotated[float, Meta(gt=0, le=10)] = 2e-3
     seed: Annotated[int, Meta(ge=0, lt=2**32)] = 0
     rule: Rule = "synthetic"
-    betas: tuple[Fraction, Fraction] = (0.9, 0.99)  # decay rates of AdamW's first and second moments
+    betas: tuple[Fraction, Fraction] = (0.9, 0.999)  # decay rates of AdamW's first and second moments
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.1  # decoupled; parameters of one dimension are exempt
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
-    decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.5  # final fraction of the job with linear decay to zero
+    decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with linear decay to zero
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
     # Type of activations, gradients, replicas' weights and remote terms. The leader's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # "regression" is the label-conditioned predictor of Jaderberg et al. It needs no model of the loss, but learns
+    # from late gradients only and is far worse at any delay; use it for comparisons (journal/learning-rule.md).
     kind: Literal["head", "regression"] = "head"
-    learning_rate_ratio: Annotated[float, Meta(gt=0, le=100)] = 4.0  # predictor's learning rate over the stage's
-    match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.1  # norm of the matching gradient over the label gradient's
-    bias_weight: Annotated[float, Meta(ge=0, le=1)] = 0.9  # weight of the bias in the stage's update
+    hidden_width: Annotated[int, Meta(gt=0, le=8192)] | None = None  # None: the width up to 128, then half of it
+    learning_rate_ratio: Annotated[float, Meta(gt=0, le=100)] = 3.0  # predictor's learning rate over the stage's
+    weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.03  # decoupled weight decay of the predictor
+    bias_weight: Annotated[float, Meta(ge=0, le=1)] = 0.95  # weight of the bias; 0 ignores the true gradients
+    # How that weight falls with the age of a true gradient; see `staleness`. The falling forms trust old gradients
+    # less but gave no lower loss, so they are off; try one if the drift monitor reports a large bias at long delays
+    # (journal/learning-staleness.md).
+    staleness_weighting: Literal["constant", "polynomial", "hinge", "drift"] = "constant"
+    # Curvature added around a residual block's input, relative to the mean square of the synthetic gradient.
+    transport_weight: Annotated[float, Meta(ge=0, le=10)] = 0.3
+    # Norm of the head's gradient-matching term, relative to its label gradient. 0.1 raises the agreement by about
+    # 0.05. It is off because it costs two more head passes a batch and did not lower the loss. Turn it on for a
+    # head whose own loss differs from the model's (journal/learning-rule.md).
+    match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    drift_monitor: bool = True  # damp and then pause a stage whose training diverges

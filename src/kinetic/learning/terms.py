@@ -20,14 +20,21 @@ from typing import Any
 import numpy as np
 
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.predictors import Predictor
+from kinetic.learning.predictors import Predictor, RegressionPredictor
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.wire import check_finite, decode_floats, encode_floats
 
 # Terms are this header and the flat gradient of the stage and then the predictor. The header holds the item size and
-# these sums over rows: 1, loss, activation mean square, synthetic . true, |synthetic|^2 and |true|^2.
+# these sums over rows: 1, loss, scale, synthetic . true, |synthetic|^2 and |true|^2. The scale is the activations' mean
+# square in update terms, and the relative weight drift in feedback terms, which omit a predictor that does not match.
 _HEADER = struct.Struct("<Q6d")
 _DECODED_VERSION_COUNT = 3
+
+
+def decode_terms(terms: bytes) -> tuple[Array, list[float]]:
+    """Return the vector, which may be read-only, and the statistics of a `TermSum.take_encoded` result."""
+    item_size, *statistics = _HEADER.unpack_from(terms)
+    return decode_floats(terms, _HEADER.size, "float32" if item_size == 4 else "bfloat16"), statistics
 
 
 class TermSum:
@@ -42,19 +49,14 @@ class TermSum:
         return self.statistics[0]
 
     def add_vector(self, vector: Array, statistics: list[float]) -> None:
+        if not statistics[0]:
+            return
         if self.row_count:
             self.vector += vector
             self.statistics = [total + value for total, value in zip(self.statistics, statistics, strict=True)]
         else:
             self.vector[:] = vector
             self.statistics = statistics
-
-    def add_encoded(self, terms: bytes) -> float:
-        """Add the result of `take_encoded`, and return its row count."""
-        item_size, *statistics = _HEADER.unpack_from(terms)
-        if statistics[0]:
-            self.add_vector(decode_floats(terms, _HEADER.size, "float32" if item_size == 4 else "bfloat16"), statistics)
-        return float(statistics[0])
 
     def take_encoded(self, dtype_name: str) -> bytes:
         header = _HEADER.pack(4 if dtype_name == "float32" else 2, *self.statistics)
@@ -66,7 +68,12 @@ class TermSum:
         self.statistics = [0.0] * 6
 
 
-@dataclass(frozen=True, slots=True)
+def is_matching_gradients(predictor: Predictor | None, settings: PredictorSettings) -> bool:
+    """Return whether true gradients train the predictor's weights, in addition to its bias."""
+    return isinstance(predictor, RegressionPredictor) or (predictor is not None and settings.match_weight > 0)
+
+
+@dataclass(slots=True)
 class DecodedWeights:
     """One version in float32: the stage's flat buffer, and views of each parameter in layout order."""
 
@@ -89,12 +96,16 @@ class TermAccumulator:
         self._wire_dtype = training.wire_dtype
         self._gradient = np.zeros(layout.size + self._predictor_layout.size, np.float32)
         self.stage_gradient = self._gradient[: layout.size]
-        self._predictor_gradients = list(self._predictor_layout.split_buffer(self._gradient[layout.size :]).values())
+        self._predictor_gradients = self._predictor_layout.list_views(self._gradient[layout.size :])
         self._statistics = [0.0] * 5
-        self._update, self._feedback = TermSum(self._gradient.size), TermSum(self._gradient.size)
+        self.is_matching = is_matching_gradients(predictor, settings)
+        self._update = TermSum(self._gradient.size)
+        self._feedback = TermSum(self._gradient.size if self.is_matching else layout.size)
+        self._newest_weights = b""
         self._decoded: dict[int, tuple[bytes, DecodedWeights]] = {}
 
     def load_weights(self, data: bytes) -> bytes:
+        self._newest_weights = data
         return data
 
     def decode_weights(self, weights: bytes) -> DecodedWeights:
@@ -104,8 +115,7 @@ class TermAccumulator:
             if len(self._decoded) == _DECODED_VERSION_COUNT:
                 del self._decoded[next(iter(self._decoded))]
             buffer, size = decode_floats(weights, 0, self._wire_dtype), self._layout.size
-            stage = list(self._layout.split_buffer(buffer).values())
-            predictor = list(self._predictor_layout.split_buffer(buffer[size:]).values())
+            stage, predictor = self._layout.list_views(buffer), self._predictor_layout.list_views(buffer[size:])
             entry = weights, DecodedWeights(buffer[:size], stage, predictor)
         self._decoded[id(weights)] = entry
         return entry[1]
@@ -118,6 +128,15 @@ class TermAccumulator:
         loss, synthetic = self._predictor.predict_gradient(parameters, outputs, labels, self._predictor_gradients)
         self._statistics = [loss / len(outputs), square_sum / outputs.size, 0.0, 0.0, 0.0]
         return synthetic
+
+    def compute_transport_gradient(self, synthetic: Array, change: Array) -> Array:
+        """Return the gradient of the penalty on `change`, a residual stage's output minus its input.
+
+        The head's loss is flat in directions that only later stages use, where the bias would move the stage
+        unopposed for a whole round trip. The penalty adds curvature there, and the bias cancels its mean.
+        """
+        mean_square = check_finite(synthetic, "the synthetic gradient") / synthetic.size
+        return change * (self._settings.transport_weight * mean_square)
 
     def compare_gradients(
         self,
@@ -134,17 +153,34 @@ class TermAccumulator:
         `synthetic` is the forward pass's result of `predict_gradient`; it is recomputed if it was not stashed.
         """
         assert self._predictor is not None
-        true_square = check_finite(true_gradient, "the true gradient")
-        parameters = self.decode_weights(weights).predictor
         if synthetic is None:
+            parameters = self.decode_weights(weights).predictor
             synthetic = self._predictor.predict_gradient(parameters, outputs, labels, None)[1]
+        self.record_agreement(weights, true_gradient, synthetic, loss)
         error: Array = true_gradient - synthetic
-        if self._settings.match_weight:
+        if isinstance(self._predictor, RegressionPredictor):
+            # The target is late, but the regression itself need not be.
+            parameters = self.decode_weights(self._newest_weights).predictor
+            residual = true_gradient - self._predictor.predict_gradient(parameters, outputs, labels, None)[1]
+            self._predictor.match_gradient(parameters, outputs, labels, residual, self._predictor_gradients)
+        elif self.is_matching:
+            parameters = self.decode_weights(weights).predictor
             self._predictor.match_gradient(parameters, outputs, labels, error, self._predictor_gradients)
-        synthetic_square = check_finite(synthetic, "the synthetic gradient")
-        product = (true_square + synthetic_square - check_finite(error, "the gradient error")) / 2
-        self._statistics = [loss, 0.0, *(value / len(error) for value in (product, synthetic_square, true_square))]
         return error
+
+    def record_agreement(self, weights: bytes, true_gradient: Array, synthetic: Array, loss: float) -> None:
+        """Record the statistics of a feedback term, from all of its rows or a sample.
+
+        Unless `is_matching`, a stage that stashed `weight_gradient(synthetic)` needs only this call.
+        """
+        drift = 0.0
+        if self._settings.staleness_weighting == "drift":
+            then, now = (self.decode_weights(version).stage_buffer for version in (weights, self._newest_weights))
+            drift = float(np.linalg.norm(now - then) / (np.linalg.norm(now) + 1e-20))
+        true_square = check_finite(true_gradient, "the true gradient") / len(synthetic)
+        synthetic_square = check_finite(synthetic, "the synthetic gradient") / len(synthetic)
+        product = float(np.vdot(synthetic.T, true_gradient.T)) / len(synthetic)
+        self._statistics = [loss, drift, product, synthetic_square, true_square]
 
     def add_update(self, row_count: int, loss: float | None = None) -> None:
         """Accumulate `stage_gradient` as an update term. A stage without a predictor passes the mean `loss`."""
@@ -163,5 +199,6 @@ class TermAccumulator:
         return self._feedback.take_encoded(self._wire_dtype if is_remote else "float32")
 
     def _add_terms(self, total: TermSum, row_count: int) -> None:
-        check_finite(self._gradient, "the weight gradient")
-        total.add_vector(self._gradient, [row_count, *(value * row_count for value in self._statistics)])
+        gradient = self._gradient[: total.vector.size]
+        check_finite(gradient, "the weight gradient")
+        total.add_vector(gradient, [row_count, *(value * row_count for value in self._statistics)])

@@ -1,0 +1,31 @@
+"""How the age of a true gradient, read from its version tags, sets its weight in the bias."""
+
+from kinetic.learning.settings import PredictorSettings
+
+MEMORY_DELAYS = 2.0  # time constant of the bias, in delays; shorter ones oscillate, and longer ones lag
+MEMORY_STEPS_MIN = 1.0
+POLYNOMIAL_STEPS, POLYNOMIAL_POWER = 500.0, 0.25
+HINGE_STEPS, HINGE_HALVING_STEPS = 500.0, 3000.0
+HALVING_DRIFT = 1.0
+
+
+def compute_memory_steps(delay_steps: float) -> float:
+    """Return the time constant of the bias's moving average."""
+    return max(MEMORY_STEPS_MIN, MEMORY_DELAYS * delay_steps)
+
+
+def compute_staleness_weight(settings: PredictorSettings, delay_steps: float, weight_drift: float) -> float:
+    """Return a weight that is positive for every age, unless `bias_weight` is 0.
+
+    `weight_drift` is `|weights now - weights of the forward pass| / |weights now|`.
+    """
+    match settings.staleness_weighting:
+        case "constant":
+            divisor = 1.0
+        case "polynomial":
+            divisor = (1 + delay_steps / POLYNOMIAL_STEPS) ** POLYNOMIAL_POWER
+        case "hinge":
+            divisor = 1 + max(0.0, delay_steps - HINGE_STEPS) / HINGE_HALVING_STEPS
+        case "drift":
+            divisor = 1 + weight_drift / HALVING_DRIFT
+    return settings.bias_weight / divisor
