@@ -1,5 +1,6 @@
 """A job's mutual TLS credentials: a private certificate authority and one certificate that all its machines share."""
 
+import hashlib
 import os
 import secrets
 import ssl
@@ -66,6 +67,12 @@ def load_tls_contexts(directory: Path) -> TlsContexts:
             f"{directory / CERTIFICATE_FILE_NAME} is not valid under {directory / CA_FILE_NAME}: {error}"
         ) from error
     return contexts
+
+
+def compute_authority_digest(directory: Path) -> str:
+    """Return a digest that identifies the credentials. It covers only the authority's public certificate."""
+    certificates = load_tls_contexts(directory).client.get_ca_certs(binary_form=True)
+    return hashlib.sha256(b"".join(certificates)).hexdigest()
 
 
 def _load_context(directory: Path, protocol: int) -> ssl.SSLContext:

@@ -17,6 +17,7 @@ from kinetic.interfaces import Dataset, Model
 from kinetic.learning.models import create_model
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY
+from kinetic.runtime.credentials import compute_authority_digest
 from kinetic.runtime.store import Store
 
 _BATCH_FRAMES_MAX = 1024
@@ -44,6 +45,7 @@ class Job(Struct, frozen=True, kw_only=True):
     import_paths: list[str]  # where `model.factory` is looked up
     checkpoint_path: str | None = None  # the checkpoint from which the run started
     checkpoint_digest: str | None = None
+    authority_digest: str | None = None  # identifies a cluster's credentials
 
 
 def open_job_dataset(config: JobConfig) -> Dataset:
@@ -97,7 +99,23 @@ def create_job(
         frame_bytes_max=max(2 * state_bytes + (8 << 20), (256 if config.model.factory else 16) << 20)
         + 8 * config.model.width * config.data.microbatch_frames * plan.batch_microbatches,
         import_paths=import_paths,
+        authority_digest=_identify_credentials(config),
     )
+
+
+def _identify_credentials(config: JobConfig) -> str | None:
+    cluster = config.cluster
+    return compute_authority_digest(Path(cluster.credentials)) if cluster.store and cluster.credentials else None
+
+
+def require_same_credentials(stored: Job, config: JobConfig) -> None:
+    """TLS would refuse other credentials too, but only after their worker had taken a slot or a term in the store."""
+    digest = _identify_credentials(config)
+    if digest and digest != stored.authority_digest:
+        raise ConfigError(
+            f"cluster.credentials={config.cluster.credentials} are not the credentials of the running job; "
+            "create them once and copy that directory to every machine"
+        )
 
 
 def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:

@@ -11,7 +11,7 @@ from kinetic.protocol.records import JOB_KEY
 from kinetic.runtime.access import update_control
 from kinetic.runtime.checkpoint_format import Checkpoint
 from kinetic.runtime.disk import read_identity
-from kinetic.runtime.job import Job, create_job, read_job, require_compatible
+from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials
 from kinetic.runtime.store import Store
 
 # Settings that may differ between the machines of one job.
@@ -84,6 +84,7 @@ def join_job(
             break
         if store.swap_record(JOB_KEY, 0, msgspec.json.encode(job)):
             return job
+    require_same_credentials(stored, config)
     differences = list_differences(stored.config, job.config)
     if texts := [text for name, text in differences.items() if not name.startswith(_MACHINE_SETTINGS)]:
         raise ConfigError(

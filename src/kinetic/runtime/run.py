@@ -16,7 +16,7 @@ from kinetic.protocol.records import HEAD_PREFIX, WORKER_PREFIX, Commit, Control
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import STORE_NAME, WORKERS_NAME, Access, read_control
 from kinetic.runtime.disk import DiskReader
-from kinetic.runtime.job import list_import_paths, read_job
+from kinetic.runtime.job import list_import_paths, read_job, require_same_credentials
 
 _REQUEST_TIMEOUT_SECONDS = 10.0
 _CONCURRENT_REQUESTS_MAX = 24
@@ -128,6 +128,8 @@ class Run:
                 DiskReader(Path(run_directory, WORKERS_NAME, Path(worker.data_dir).name)).handle_read(request)
                 for worker, request in requests
             ]
+
+        require_same_credentials(self.job, JobConfig(cluster=self.access.cluster))
 
         async def send_all() -> list[messages.Message | None]:
             limit = asyncio.Semaphore(_CONCURRENT_REQUESTS_MAX)

@@ -30,6 +30,7 @@ _BACKLOG_FRAMES_MAX = 4
 _READ_BUFFER_BYTES = 256 << 10
 _LISTEN_BACKLOG = 1024
 _CLOSE_TIMEOUT_SECONDS = 1.0
+_DIAL_LOG_INTERVAL_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +78,7 @@ class Transport(Generic[M]):
         # Until `listen`, the address has no port: it cannot be dialed, and replies use this process's connections.
         self._identity = Identity(run_id, f"client-{secrets.token_hex(8)}", secrets.token_bytes(8))
         self._peers: dict[str, _Peer] = {}
+        self._logged_addresses: set[str] = set()  # a failed dial to each was logged recently
         self._unflushed_peers: list[_Peer] = []
         self._connections: set[Connection] = set()
         self._server: asyncio.Server | None = None
@@ -185,7 +187,10 @@ class Transport(Generic[M]):
                 )
                 await connection.handshake_ended.wait()
             except (OSError, ValueError) as error:
-                logger.info("Cannot connect to %s: %r", peer.address, error)
+                if peer.address not in self._logged_addresses:
+                    self._logged_addresses.add(peer.address)
+                    loop.call_later(_DIAL_LOG_INTERVAL_SECONDS, self._logged_addresses.discard, peer.address)
+                    logger.info("Cannot connect to %s: %r", peer.address, error)
         if peer.dial_task is asyncio.current_task():  # Otherwise `handle_authenticated` has completed this dial.
             peer.dial_task = None
             if not peer.connections:
