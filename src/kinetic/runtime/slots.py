@@ -72,10 +72,7 @@ class SlotFinder:
             if key not in heads or records[key].revision == self._head_revisions.get(key):
                 is_absent = slot.number == 0  # one spare is enough to find out whether a silent stage can continue
             else:
-                head = heads[key]
-                is_absent = not head.pause_reason and all(
-                    member.worker_id != worker_id for member in head.get_members()
-                )
+                is_absent = all(member.worker_id != worker_id for member in heads[key].get_members())
             if is_absent:
                 absent.append((slot, revision))
         self._head_revisions = {key: record.revision for key, record in records.items()}
