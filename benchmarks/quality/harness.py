@@ -10,6 +10,28 @@ from kinetic.interfaces import Model
 DelaySchedule = Callable[[int, int], int]
 
 
+def parse_delay(text: str, stage_count: int, step_count: int) -> DelaySchedule:
+    """Return the schedule "KIND:STEPS", or a fixed delay for a plain number.
+
+    tapered: STEPS at the first stage, falling linearly towards the last.
+    jump:    10, but STEPS from a quarter to three fifths of the run: no feedback for a while, and later a burst.
+    wave:    rises to STEPS while feedback arrives at a quarter of its rate, then falls, repeatedly.
+    burst:   all feedback arrives at once every STEPS steps.
+    """
+    kind, _, number = text.rpartition(":")
+    steps = int(number)
+    schedules: dict[str, DelaySchedule] = {
+        "": lambda stage, step: steps,
+        "tapered": lambda stage, step: steps * (stage_count - 1 - stage) // (stage_count - 1),
+        "jump": lambda stage, step: steps if step_count / 4 < step < step_count * 3 / 5 else 10,
+        "wave": lambda stage, step: int(steps * (1 - 0.97 * abs(1 - step / (1.3 * steps) % 2))),
+        "burst": lambda stage, step: step % steps,
+    }
+    if kind not in schedules:
+        raise ValueError(f"delay is {text!r}; expected a number, or one of {list(schedules)[1:]} and ':STEPS'")
+    return schedules[kind]
+
+
 class Chain:
     """One replica for each stage. Step t runs microbatch t forward, then every backward pass that is due."""
 

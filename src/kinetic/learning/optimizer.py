@@ -21,7 +21,7 @@ from kinetic.learning.staleness import compute_memory_steps, compute_staleness_w
 from kinetic.learning.terms import TermSum, decode_terms, is_matching_gradients
 from kinetic.learning.wire import check_finite, encode_floats
 
-STATE_VERSION = 2
+STATE_VERSION = 3
 _AVERAGE_RATE = 0.02
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -35,6 +35,7 @@ class _Averages:
     gradient_norm: float = 0.0
     loss: float = 0.0  # of the predictor, if there is one
     delay_steps: float = 0.0  # of the newest feedback, plus the steps since it arrived
+    memory_steps: float = 1.0  # time constant of the bias, as set by the newest feedback
     match_rows: float = 0.0  # rows in the matching gradient that waits for the next step
 
 
@@ -162,6 +163,7 @@ class FlatOptimizer:
         total_rows = sum(statistics[0] for _, statistics, _ in feedback)
         step_rows = averages.step_rows or total_rows
         averages.delay_steps = sum(statistics[0] * delay_steps for _, statistics, delay_steps in feedback) / total_rows
+        averages.memory_steps = compute_memory_steps(averages.delay_steps)
         for vector, (row_count, loss_sum, drift_sum, product, synthetic_square, true_square), delay_steps in feedback:
             weight = compute_staleness_weight(self._settings, delay_steps, drift_sum / row_count)
             self._bias += vector[:size] * (weight / max(total_rows, step_rows * compute_memory_steps(delay_steps)))
@@ -200,7 +202,7 @@ class FlatOptimizer:
             gradient += self._bias
         else:
             gradient += self._bias * (gradient != 0)
-        self._bias *= 1 - 1 / compute_memory_steps(self._averages.delay_steps)
+        self._bias *= 1 - 1 / self._averages.memory_steps
         flush_small_values(self._bias, int(self._averages.update_count))
 
     def _add_match(self, gradient: Array) -> None:

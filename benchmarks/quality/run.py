@@ -1,0 +1,102 @@
+"""Runs quality experiments and appends one JSON line for each to a file.
+
+    python -m benchmarks.quality.run --output results.jsonl 'task=depth delay=50,500 seed=0,1,2'
+
+An argument is a grid of `key=value,value`. A key is a field of `Experiment`, or `training.NAME` or `predictor.NAME`.
+"""
+
+import argparse
+import itertools
+import json
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from benchmarks.quality.harness import Chain, parse_delay
+from benchmarks.quality.tasks import open_task
+from kinetic.errors import NonFiniteError
+from kinetic.learning.models import create_model
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+
+EVALUATION_COUNT = 36
+CURVE_FRAMES = 4096
+
+
+class Experiment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    task: str = "depth"
+    stages: int = 48
+    width: int = 32
+    rows: int = 128
+    steps: int = 36000
+    delay: str = "0"
+    seed: int = 0
+    evaluations: int = EVALUATION_COUNT
+    training: TrainingSettings = TrainingSettings()
+    predictor: PredictorSettings = PredictorSettings()
+
+
+def expand_grid(text: str) -> list[dict[str, str]]:
+    pairs = dict(pair.split("=") for pair in text.split())
+    return [dict(zip(pairs, row, strict=True)) for row in itertools.product(*(v.split(",") for v in pairs.values()))]
+
+
+def convert_options(options: dict[str, str]) -> Experiment:
+    tree: dict[str, Any] = {"training": {"seed": options.get("seed", 0)}, "predictor": {}}
+    for key, value in options.items():
+        table, _, name = key.rpartition(".")
+        (tree[table] if table else tree)[name] = value.split("/") if name == "betas" else value
+    return msgspec.convert(tree, Experiment, strict=False)
+
+
+def run_experiment(options: dict[str, str], speech_path: str | None) -> dict[str, Any]:
+    """Train to the end or to the drift monitor's first pause, which a chain in lockstep cannot wait out."""
+    threadpool_limits(1)
+    experiment, start_seconds = convert_options(options), time.process_time()
+    dataset = open_task(experiment.task, speech_path, experiment.seed, experiment.rows, experiment.steps)
+    shape = ModelSettings(stages=experiment.stages, width=experiment.width)
+    model = create_model(shape, experiment.training, experiment.predictor, dataset)
+    chain = Chain(model, experiment.steps, parse_delay(experiment.delay, experiment.stages, experiment.steps))
+    sample = list(dataset.iterate_validation(CURVE_FRAMES))
+    result: dict[str, Any] = {"options": options, "curve": [], "warning": None, "pause": None}
+    while chain.step < experiment.steps and not result["pause"]:
+        try:
+            chain.run_step()
+        except NonFiniteError as error:
+            result["pause"] = [chain.step, str(error)]
+        is_first_warning = False
+        if chain.step % 16 == 0:
+            if not result["warning"] and (text := next(filter(None, (o.get_warning() for o in chain.optimizers)), "")):
+                result["warning"], is_first_warning = [chain.step, text], True
+            if text := next(filter(None, (optimizer.get_pause_reason() for optimizer in chain.optimizers)), ""):
+                result["pause"] = [chain.step, text]
+        if is_first_warning or chain.step % max(1, experiment.steps // experiment.evaluations) == 0:
+            result["curve"].append([chain.step, round(model.evaluate(chain.get_parameters(), sample)["loss"], 4)])
+    result |= model.evaluate(chain.get_parameters(), dataset.iterate_validation())
+    return result | {"cpu_seconds": round(time.process_time() - start_seconds)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("grids", nargs="+")
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--speech", help="shard directory of the speech task")
+    parser.add_argument("--processes", type=int)
+    arguments = parser.parse_args()
+    experiments = [options for grid in arguments.grids for options in expand_grid(grid)]
+    for options in experiments:
+        convert_options(options)
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        for future in as_completed([pool.submit(run_experiment, options, arguments.speech) for options in experiments]):
+            result = future.result()
+            with arguments.output.open("a") as file:
+                file.write(json.dumps(result) + "\n")
+            description = " ".join(f"{key}={value}" for key, value in result["options"].items())
+            print(f"{description}: {result['loss']:.3f}", result["pause"] or result["warning"] or "", flush=True)
+
+
+if __name__ == "__main__":
+    main()
