@@ -274,7 +274,10 @@ class Checkers:
         return None
 
     def check_repeated_work(self, max_forward_ratio, max_term):
-        for stage, head in self._cluster.heads.items():
+        heads = self._cluster.heads
+        # A handover redoes the unsaved steps, which in a short job can be all of them.
+        max_forward_ratio += max(head.term for head in heads.values()) - 1
+        for stage, head in heads.items():
             if self.forward_counts[stage] > max_forward_ratio * self._plan.batch_count:
                 counts = f"{self.forward_counts[stage]} forward passes for {self._plan.batch_count} batches"
                 raise Violation("replay", f"stage {stage} ran {counts}")

@@ -159,3 +159,18 @@ def test_stage_without_a_valid_copy_waits_and_says_so():
     disk, data = copies.popitem()
     disk.files[key] = data
     finish_job(cluster)
+
+
+def test_backprop_replay_of_an_earlier_step_evicts_a_later_step_from_a_full_buffer():
+    cluster = create_cluster(rule="backprop", replica_count=1, batches_per_step=8, buffer_bytes=STASH_BYTES)
+    process = start_training(cluster).machines[1].process
+    faults = Faults(cluster)
+    faults.block_links(lambda sender, receiver: "s2r0" in (sender, receiver), 8)
+    cluster.scheduler.run_for(3)
+    assert process.model.usage.stash_count == 8
+    for batch in range(8):
+        payload = cluster.registry.encode_value((0, cluster.plan.get_microbatch_ids(batch)))
+        process.receive_message("departed", Forward(session=1, ticket=batch, batch=batch, cut=0, payload=payload))
+    cluster.scheduler.run_for(1)
+    assert process.model.usage.stash_count == 8
+    finish_job(cluster, faults)

@@ -200,7 +200,12 @@ class Replica:
         elif self._updates_on_forward:
             self._updates.retries.append(attempt)
         self.forward_count += 1
-        self._newest_epoch = max(self._newest_epoch, self._plan.get_epoch(attempt.batch, attempt.cut))
+        if (epoch := self._plan.get_epoch(attempt.batch, attempt.cut)) >= self._newest_epoch:
+            self._newest_epoch = epoch
+        elif self._plan.rule == "backprop" and self._buffer_bytes >= self._plan.buffer_bytes:
+            # Only one step may exceed the buffer, and the later ones cannot finish before this one.
+            step_end = (epoch + 1) * self._plan.batches_per_step
+            self._restart([other for other in self._attempts.values() if other.batch >= step_end])
         attempt.version, attempt.ticket, attempt.forwarded_at = version, next(self._tickets), self._context.now
         # The output counts twice, to reserve space for its gradient: gradients need no credit.
         stash_bytes = attempt.stash.nbytes if attempt.stash else 0
