@@ -24,6 +24,7 @@ class Machine:
     process: Process | None = None
     slowdown: float = 1.0
     disk_slowdown: float = 1.0
+    read_seconds: float = 0.002
     clock_rate: float = 1.0
 
 

@@ -139,7 +139,8 @@ class Process:
             self.start_write(sender, message)
         elif type(message) is ReadVersion:
             data = self.disk.files.get((message.stage, message.id))
-            self.context.send(sender, VersionRead(message.stage, message.id, data))
+            reply, seconds = VersionRead(message.stage, message.id, data), self.machine.read_seconds
+            self._scheduler.call_later(seconds, self._queue_event, self.context.send, sender, reply)
         else:
             self.node.handle_message(sender, message)
 

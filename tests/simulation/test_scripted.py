@@ -174,3 +174,12 @@ def test_backprop_replay_of_an_earlier_step_evicts_a_later_step_from_a_full_buff
     cluster.scheduler.run_for(1)
     assert process.model.usage.stash_count == 8
     finish_job(cluster, faults)
+
+
+def test_failover_completes_although_loading_takes_longer_than_the_resignation_timeout():
+    cluster = start_training(create_cluster())
+    for machine in cluster.machines:
+        machine.read_seconds = 6
+    faults = Faults(cluster)
+    faults.restart_machine(cluster.get_leader(1), 1, is_power_loss=False)
+    finish_job(cluster, faults)

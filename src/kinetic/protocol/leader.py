@@ -76,7 +76,10 @@ class Leader:
             self.committer.get_store_silence_seconds(),
         )
         is_alone = self._loader is not None or self._followers.is_leader_alone()
-        return self._plan.replica_count > 1 and is_alone and stall_seconds > 4 * self._plan.failure_timeout_seconds
+        # Each term without a commit waits longer, so that a version that is slow to load or write gets through.
+        commit = self.committer.head.commit
+        timeout = 4 * self._plan.failure_timeout_seconds * max(1, self.term - (commit.id.term if commit else 0))
+        return self._plan.replica_count > 1 and is_alone and stall_seconds > timeout
 
     def handle_version_read(self, sender: str, message: VersionRead) -> None:
         if self._loader and (data := self._loader.verify_copy(sender, message)):
