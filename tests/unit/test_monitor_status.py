@@ -8,6 +8,8 @@ from pyroaring import BitMap
 from rich.console import Console
 
 from kinetic import api
+from kinetic.errors import KineticError
+from kinetic.monitor.aligned_versions import fetch_aligned_parameters
 from kinetic.monitor.footprint import Footprint
 from kinetic.monitor.observer import Observer, compute_percentile
 from kinetic.monitor.progress import describe_binding_limit
@@ -146,10 +148,11 @@ def test_transitions_are_grouped_and_ignore_a_single_read(run):
     run.change_head(3, term=2)
     assert detect_messages() == ["Stage 3 has a new leader in term 2"]
     run.change_head(0, step=190)
-    run.change_head(1, step=190)
+    run.change_head(2, step=190)
+    run.change_replicas(3, inbox_batches=50)
     assert detect_messages() == []
     (message,) = detect_messages()
-    assert message.startswith("Stages 0-1 paused: staleness is 100 steps")
+    assert message.startswith("Stages 0, 2 paused: staleness is 100 steps")
     assert detect_messages() == []
 
 
@@ -174,3 +177,23 @@ def test_summary_names_the_limit_that_binds_first():
     plan, footprints = create_plan(max_staleness_steps=100), [Footprint(4000, 1437), Footprint(10, 10), Footprint(0, 0)]
     assert describe_binding_limit(plan, footprints).endswith("100 steps of 9.216KiB: K binds first.")
     assert describe_binding_limit(replace(plan, max_staleness_steps=101), footprints).endswith("buffer binds first.")
+
+
+def test_evaluation_takes_each_version_at_the_same_point_in_the_data(run, monkeypatch):
+    batch_counts = [200, 150, 100, 50]
+
+    def advance_stages(_seconds):
+        for stage in range(4):
+            batch_counts[stage] += 50
+            run.change_state(stage, step=batch_counts[stage], applied=encode_ids(BitMap(range(batch_counts[stage]))))
+
+    def fetch_versions(_run, commits):
+        return {stage: {f"model/{stage}": commit.state.step} for stage, commit in commits.items()}
+
+    advance_stages(0)
+    with Run(run.directory) as client:
+        monkeypatch.setattr(Run, "fetch_versions", fetch_versions)
+        assert fetch_aligned_parameters(client, advance_stages) == (2500, dict.fromkeys("0123", 250))
+        monkeypatch.undo()
+        with pytest.raises(KineticError, match="no saved version is reachable for stage 0"):
+            fetch_aligned_parameters(client, advance_stages)

@@ -13,7 +13,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from kinetic.monitor import retention
+from kinetic.monitor.aligned_versions import fetch_aligned_parameters
 from kinetic.monitor.log import LOG_NAME, Entry, append_entries, create_entry, create_training_entry
 from kinetic.monitor.observer import Observer
 from kinetic.monitor.status import RunStatus
@@ -34,7 +37,7 @@ UpdateHandler = Callable[[RunStatus, list[Entry]], None]
 
 
 class _ClosedError(Exception):
-    """Abandons a checkpoint that is still awaited when the service closes."""
+    """Cancels a task that is still waiting for a stage when the service closes."""
 
 
 class MonitorService:
@@ -51,7 +54,7 @@ class MonitorService:
         self._has_write_failed = False
         self._get_evaluator = functools.cache(lambda: create_evaluator(run.config, run.import_paths))
         self.status = self._observer.read_status()
-        # Separate threads, since a checkpoint waits for as long as a stage is cut off.
+        # Separate threads, so that a slow evaluation never delays a checkpoint.
         tasks = (
             ("held-out evaluation", self._settings.evaluate_seconds, self._evaluate_parameters),
             ("periodic checkpoint", self._settings.checkpoint_seconds, self._take_checkpoint),
@@ -127,20 +130,22 @@ class MonitorService:
                 message = f"The {name} failed: {type(error).__name__}: {error}"
                 self._entries.put(create_entry(self.status, "error", message=message))
 
+    def _sleep_while_open(self, seconds: float) -> None:
+        if self._closed.wait(seconds):
+            raise _ClosedError
+
     def _evaluate_parameters(self, run: Run) -> Entry:
-        evaluate, status = self._get_evaluator(), self.status
-        metrics = evaluate(run.fetch_saved_parameters(), self._settings.evaluate_frames)
+        microbatch_count, parameters = fetch_aligned_parameters(run, self._sleep_while_open)
+        metrics = self._get_evaluator()(parameters, self._settings.evaluate_frames)
         finite_metrics = {name: float(value) for name, value in metrics.items() if math.isfinite(value)}
-        return create_entry(status, "held_out", metrics=finite_metrics, message=f"Held-out {format_metrics(metrics)}")
+        message = f"After {microbatch_count:,} microbatches: held-out {format_metrics(metrics)}"
+        entry = create_entry(self.status, "held_out", metrics=finite_metrics, message=message)
+        return replace(entry, saved_microbatches=microbatch_count)
 
     def _take_checkpoint(self, run: Run) -> Entry:
-        def check_open(_reason: str) -> None:
-            if self._closed.is_set():
-                raise _ClosedError
-
         directory = self._output_directory / CHECKPOINTS_NAME
         path = retention.choose_checkpoint_path(directory)
-        export_checkpoint(run, path, on_wait=check_open)
+        export_checkpoint(run, path, on_wait=lambda _: self._sleep_while_open(0))
         retention.mark_checkpoint(path, run.job.run_id)
         retention.delete_old_checkpoints(directory, run.job.run_id, self._settings.checkpoint_count)
         return create_entry(self.status, "checkpoint", message=f"Checkpoint {path}")

@@ -15,10 +15,16 @@ def _get_cause(stage: StageStatus) -> tuple[str, int | None, str]:
 
 
 def describe_stages(stages: Iterable[StageStatus]) -> Iterator[tuple[str, StageStatus]]:
-    """Yield a name such as "Stages 0-4" and the last stage, for each range of consecutive stages with one cause."""
-    for _, members in groupby(enumerate(stages), lambda item: (item[1].stage - item[0], _get_cause(item[1]))):
-        group = [stage for _, stage in members]
-        yield f"Stages {group[0].stage}-{group[-1].stage}" if len(group) > 1 else f"Stage {group[0].stage}", group[-1]
+    """Yield a name such as "Stages 0-4, 7" and the first stage, for each set of stages with one cause."""
+    groups: dict[object, list[StageStatus]] = {}
+    for stage in stages:
+        groups.setdefault(_get_cause(stage), []).append(stage)
+    for group in groups.values():
+        ranges = []
+        for _, members in groupby(enumerate(group), lambda item: item[1].stage - item[0]):
+            indices = [stage.stage for _, stage in members]
+            ranges.append(f"{indices[0]}-{indices[-1]}" if len(indices) > 1 else str(indices[0]))
+        yield f"{'Stages' if len(group) > 1 else 'Stage'} {', '.join(ranges)}", group[0]
 
 
 def describe_state(name: str, stage: StageStatus) -> str:

@@ -178,7 +178,8 @@ function drawCharts({ training, held_out: heldOut }) {
   ];
   drawChart(getElement("loss"), losses, formatCompact, { isFromZero: false });
   const goodput = createSeries("training", training, "time", "microbatches_per_second");
-  drawChart(getElement("goodput"), [goodput], formatTime, { isFromZero: true });
+  goodput.points = goodput.points.map(([seconds, rate]) => [seconds / 60, rate]); // for ticks at whole minutes
+  drawChart(getElement("goodput"), [goodput], (minutes) => formatTime(Math.round(60 * minutes)), { isFromZero: true });
 }
 
 function drawStage(stage) {
