@@ -3,7 +3,7 @@
 from kinetic.learning.settings import PredictorSettings
 
 MEMORY_DELAYS = 2.0  # time constant of the bias, in delays; shorter ones oscillate, and longer ones lag
-MEMORY_STEPS_MIN = 50.0
+MEMORY_STEPS_MIN = 100.0
 POLYNOMIAL_STEPS, POLYNOMIAL_POWER = 500.0, 0.25
 HINGE_STEPS, HINGE_HALVING_STEPS = 500.0, 3000.0
 HALVING_DRIFT = 1.0
