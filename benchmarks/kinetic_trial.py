@@ -24,7 +24,6 @@ from benchmarks.trial import (
     evaluate_snapshots,
     open_job,
     run_injector,
-    set_affinity,
     split_cores,
 )
 from kinetic import api
@@ -104,7 +103,6 @@ def run_trial(trial: Trial, directory: Path) -> Result:
         start_time = time.time()
         while len(pids := get_pids(run, run.read_heads())) < trial.process_count:
             check_health()
-        set_affinity(trial, pids)
         start_cpu_s = read_cpu_seconds(pids)
         with run_injector(trial, pids, start_time):
             os.sched_setaffinity(0, other_cores)
@@ -117,7 +115,9 @@ def run_trial(trial: Trial, directory: Path) -> Result:
             metrics["window_frames"] = compute_window_frames(trial, run)
         frame_count = run.plan.microbatch_count * trial.microbatch_frames
     os.sched_setaffinity(0, all_cores)
-    # AUDIT
+    if not (audit := api.audit_run(run_directory)).is_verified:
+        findings = (audit.violations, audit.unverified_ranges, audit.unverified_checks)
+        return Result(trial, error=f"the audit failed: {msgspec.json.encode(findings).decode()}")
     duration_s = snapshots[-1][0]
     cpu_s = np.array([end_cpu_s[pid] - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])
     return Result(

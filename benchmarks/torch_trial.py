@@ -1,10 +1,11 @@
 """Run one PyTorch trial: `python -m benchmarks.torch_trial TRIAL_JSON DIRECTORY` writes DIRECTORY/result.json.
 
-Imports, compilation, warm-up steps and all reading of the training data happen before the clock starts.
+Imports, compilation, warm-up steps and, with several processes, the reading of the data happen before the clock starts.
 """
 
 import gc
 import multiprocessing
+import os
 import sys
 import time
 from collections.abc import Callable
@@ -24,7 +25,7 @@ from torch.distributed.pipelining.schedules import PipelineScheduleMulti, get_sc
 from torch.nn.functional import cross_entropy
 
 from benchmarks.torch_model import Block, FlatAdamW
-from benchmarks.trial import SNAPSHOT_COUNT, Result, Trial, evaluate_snapshots, open_job, run_injector, set_affinity
+from benchmarks.trial import SNAPSHOT_COUNT, Result, Trial, evaluate_snapshots, open_job, run_injector, split_cores
 from kinetic.interfaces import Tensors
 
 WARMUP_STEP_COUNT = 2
@@ -39,17 +40,24 @@ class RankReport:
     cpu_s: float
 
 
-def load_steps(trial: Trial) -> list[tuple[Tensor, Tensor]]:
-    """Return the features and labels of each step: the rows that Kinetic reads for the same microbatch ids."""
-    dataset, size = open_job(trial)[1], trial.microbatches_per_step
+class StepReader:
+    """The features and labels of each step: the rows that Kinetic reads for the same microbatch ids."""
 
-    def read_step(step: int) -> tuple[Tensor, Tensor]:
-        batch = dataset.read_microbatches(range(step * size, (step + 1) * size))
-        rows = np.arange(trial.step_frames) % len(batch.labels)  # pads the short last microbatch of an epoch
+    def __init__(self, trial: Trial) -> None:
+        self._trial, self._dataset = trial, open_job(trial)[1]
+        self.step_count = self._dataset.microbatch_count // trial.microbatches_per_step
+        self._preloaded: list[tuple[Tensor, Tensor]] = []
+        if trial.system != "single_process":  # tuning runs many single processes at once, which would exhaust memory
+            with ThreadPoolExecutor(4) as pool:
+                self._preloaded = list(pool.map(self.read_step, range(self.step_count)))
+
+    def read_step(self, step: int) -> tuple[Tensor, Tensor]:
+        if self._preloaded:
+            return self._preloaded[step]
+        size = self._trial.microbatches_per_step
+        batch = self._dataset.read_microbatches(range(step * size, (step + 1) * size))
+        rows = np.arange(self._trial.step_frames) % len(batch.labels)  # pads the short last microbatch of an epoch
         return torch.from_numpy(batch.features[rows]), torch.from_numpy(batch.labels[rows]).long()
-
-    with ThreadPoolExecutor(4) as pool:
-        return list(pool.map(read_step, range(dataset.microbatch_count // size)))
 
 
 def create_pipeline_step(trial: Trial, module: nn.Module, rank: int) -> tuple[StepFunction, dist.ProcessGroup | None]:
@@ -80,7 +88,8 @@ def create_local_step(trial: Trial, module: nn.Module, rank: int) -> tuple[StepF
     return accumulate_gradient, dist.group.WORLD if trial.process_count > 1 else None
 
 
-def train_rank(trial: Trial, rank: int, steps: list[tuple[Tensor, Tensor]], directory: Path, pipe: Connection) -> None:
+def train_rank(trial: Trial, rank: int, reader: StepReader, directory: Path, pipe: Connection) -> None:
+    os.sched_setaffinity(0, split_cores(trial)[0])
     dist.init_process_group("gloo", (directory / "rendezvous").as_uri(), rank=rank, world_size=trial.process_count)
     model, _, training = open_job(trial)
     is_pipeline = trial.system == "pipeline"
@@ -90,19 +99,19 @@ def train_rank(trial: Trial, rank: int, steps: list[tuple[Tensor, Tensor]], dire
         module.compile(dynamic=False)
     accumulate_gradient, group = (create_pipeline_step if is_pipeline else create_local_step)(trial, module, rank)
     for _ in range(WARMUP_STEP_COUNT):
-        accumulate_gradient(*steps[0])
+        accumulate_gradient(*reader.read_step(0))
     optimizer = FlatAdamW(module, training, group)  # after the warm-up, whose gradients it discards
     gc.freeze()
     is_recorded = rank % (trial.replicas if is_pipeline else trial.process_count) == 0
-    snapshot_steps = set(np.linspace(0, len(steps) - 1, SNAPSHOT_COUNT + 1)[1:].round().astype(int).tolist())
+    snapshot_steps = set(np.linspace(0, reader.step_count - 1, SNAPSHOT_COUNT + 1)[1:].round().astype(int).tolist())
 
     pipe.send(None)
     start_time = pipe.recv()
     time.sleep(max(0.0, start_time - time.time()))
     snapshots, start_cpu_s = [], time.process_time()
-    for step, (features, labels) in enumerate(steps):
-        accumulate_gradient(features, labels)
-        optimizer.apply_gradient(step, step / len(steps))
+    for step in range(reader.step_count):
+        accumulate_gradient(*reader.read_step(step))
+        optimizer.apply_gradient(step, step / reader.step_count)
         if step in snapshot_steps:
             parameters = {
                 key: value for block in blocks if is_recorded for key, value in block.copy_parameters().items()
@@ -125,20 +134,19 @@ def receive_messages(pipes: list[Connection], processes: list[Any]) -> list[Any]
 def run_trial(trial: Trial, directory: Path) -> Result:
     if trial.system == "pipeline" and trial.microbatches_per_step % trial.replicas:
         raise ValueError(f"{trial.microbatches_per_step} microbatches do not divide among {trial.replicas} replicas")
-    steps = load_steps(trial)
-    context = multiprocessing.get_context("fork")  # the ranks share the imported modules and `steps`
+    reader = StepReader(trial)
+    context = multiprocessing.get_context("fork")  # the ranks share the imported modules and the preloaded data
     pipes, processes = [], []
     try:
         for rank in range(trial.process_count):
             pipe, child_pipe = context.Pipe()
-            process = context.Process(target=train_rank, args=(trial, rank, steps, directory, child_pipe))
+            process = context.Process(target=train_rank, args=(trial, rank, reader, directory, child_pipe))
             process.start()
             pipes.append(pipe)
             processes.append(process)
         receive_messages(pipes, processes)
         start_time = time.time() + START_DELAY_S
         pids = {divmod(rank, trial.replicas): process.pid for rank, process in enumerate(processes)}
-        set_affinity(trial, pids)
         with run_injector(trial, pids, start_time):
             for pipe in pipes:
                 pipe.send(start_time)
@@ -155,7 +163,7 @@ def run_trial(trial: Trial, directory: Path) -> Result:
     return Result(
         trial,
         duration_s=duration_s,
-        frame_count=len(steps) * trial.step_frames,
+        frame_count=reader.step_count * trial.step_frames,
         curve=evaluate_snapshots(trial, snapshots),
         busy_fractions=(cpu_s / duration_s).round(3).tolist(),
     )

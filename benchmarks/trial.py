@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
-import psutil
 from threadpoolctl import threadpool_limits
 
 from benchmarks.lag import DEFAULT_PERIOD_S, Slot, build_schedule
@@ -45,7 +44,6 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     data_path: str | None = None
     pipeline_schedule: str = "GPipe"  # a name that torch.distributed.pipelining.schedules.get_schedule_class accepts
     is_compiled: bool = False  # apply torch.compile to the PyTorch model
-    is_pinned: bool = False  # one fixed core for each process, instead of any of the system's cores
     overrides: dict[str, Any] = {}  # job settings such as limits.max_staleness_steps; PyTorch reads only training.*
 
     def __post_init__(self) -> None:
@@ -137,15 +135,6 @@ def split_cores(trial: Trial) -> tuple[list[int], list[int]]:
     """Return one core for each process of the system, and the other cores for the injector and the observer."""
     cores = sorted(os.sched_getaffinity(0))
     return cores[: trial.process_count], cores[trial.process_count :] or cores
-
-
-def set_affinity(trial: Trial, pids: Mapping[Slot, int]) -> None:
-    """Confine every thread of the system's processes to the system's cores."""
-    cores = split_cores(trial)[0]
-    for index, slot in enumerate(sorted(pids)):
-        for thread in psutil.Process(pids[slot]).threads():
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(thread.id, [cores[index % len(cores)]] if trial.is_pinned else cores)
 
 
 @contextlib.contextmanager
