@@ -1,0 +1,173 @@
+"""Inject one kind of fault into a job on this machine, observe it, and print the measurements.
+
+    python -m benchmarks.promises.scenarios SCENARIO --output DIR
+
+cutoff, cutoff_buffer, cutoff_staleness  SIGSTOP a whole stage, with large limits, a small buffer or a small K
+deaths                                   SIGKILL (restarted at once) and SIGSTOP (silent) a follower and a leader
+slow_follower, slow_leader               slow one replica down tenfold
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from benchmarks.lag import LagInterval, inject_lag
+from benchmarks.promises import check
+from benchmarks.promises.observe import DEFAULT_PERIODS_S, Observer
+from kinetic import api
+from kinetic.protocol.ledger import contains_prefix, decode_ids
+from kinetic.runtime.run import Run
+
+FAULTY_STAGE = 2
+BASE_SETTINGS = {
+    "model.stages": 4,
+    "model.width": 16,
+    "cluster.replicas": 2,
+    "data.microbatch_frames": 16,
+    "training.total_frames": 2 * 10**9,
+}
+SCENARIO_SETTINGS = {
+    "cutoff": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "2GiB"},
+    "cutoff_buffer": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "32MiB"},
+    "cutoff_staleness": {"limits.max_staleness_steps": 500},
+    "deaths": {},
+    "slow_follower": {},
+    "slow_leader": {},
+}
+WARM_UP_S = 10.0
+DEATH_REPEAT_COUNT = 3
+DEATH_WINDOW_S = 6.0
+RECOVERY_TIMEOUT_S = 900.0
+
+
+def wait_until(predicate: Callable[[], bool]) -> float:
+    """Return the seconds that it took."""
+    started_at = time.monotonic()
+    while not predicate():
+        if time.monotonic() - started_at > RECOVERY_TIMEOUT_S:
+            raise TimeoutError(f"the job did not recover within {RECOVERY_TIMEOUT_S} s")
+        time.sleep(0.1)
+    return round(time.monotonic() - started_at, 1)
+
+
+def list_pids(run: Run) -> list[int]:
+    """Return the process ids of the faulty stage, the leader's first."""
+    head, workers = run.read_heads()[FAULTY_STAGE], run.read_workers()
+    members = sorted(head.get_members(), key=lambda member: member.worker_id != head.leader.worker_id)
+    return [workers[member.worker_id].pid for member in members]
+
+
+def list_saved_steps(run: Run) -> list[int]:
+    return [head.commit.state.step if head.commit else 0 for _, head in sorted(run.read_heads().items())]
+
+
+def is_whole(run: Run) -> bool:
+    counts = [len(head.replicas) for head in run.read_heads().values() if head.commit and head.commit.state.step]
+    return counts == [run.plan.replica_count] * run.plan.stage_count
+
+
+def measure_step_rates(run: Run, duration_s: float, function: Callable[[float], object] = time.sleep) -> list[int]:
+    """Return each stage's saved steps a second while `function(duration_s)` runs."""
+    before = list_saved_steps(run)
+    function(duration_s)
+    return [round((new - old) / duration_s) for old, new in zip(before, list_saved_steps(run), strict=True)]
+
+
+def cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
+    pids = list_pids(run)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    rates = [measure_step_rates(run, duration_s / 3) for _ in range(3)]
+    reasons = [f"{stage.state}: {stage.reason}" for stage in api.get_status(run.location).stages]
+    batch_count = len(decode_ids(run.read_heads()[0].commit.state.applied))
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    drain_s = wait_until(lambda: contains_prefix(decode_ids(run.read_heads()[0].commit.state.complete), batch_count))
+    return {"step_rates_by_third": rates, "status": reasons, "drain_s": drain_s}
+
+
+def measure_longest_gap(run: Run, duration_s: float) -> float:
+    """Return the longest time in which the faulty stage saved no step."""
+    changed_at = started_at = time.monotonic()
+    step, gap_s = list_saved_steps(run)[FAULTY_STAGE], 0.0
+    while (now := time.monotonic()) - started_at < duration_s:
+        gap_s = max(gap_s, now - changed_at)
+        if (new_step := list_saved_steps(run)[FAULTY_STAGE]) != step:
+            step, changed_at = new_step, now
+        time.sleep(0.01)
+    return round(gap_s, 2)
+
+
+def kill_replicas(run: Run) -> dict[str, Any]:
+    gaps_s: dict[str, list[float]] = {}
+    for _ in range(DEATH_REPEAT_COUNT):
+        gaps_s.setdefault("no fault", []).append(measure_longest_gap(run, DEATH_WINDOW_S))
+        for number in (signal.SIGKILL, signal.SIGSTOP):
+            for role, index in (("follower", 1), ("leader", 0)):
+                pid = list_pids(run)[index]
+                os.kill(pid, number)
+                gaps_s.setdefault(f"{role} {number.name}", []).append(measure_longest_gap(run, DEATH_WINDOW_S))
+                if number == signal.SIGSTOP:
+                    os.kill(pid, signal.SIGKILL)
+                wait_until(lambda: is_whole(run))
+                time.sleep(2)
+    return {"gaps_s": gaps_s}
+
+
+def slow_replica(run: Run, index: int, duration_s: float) -> dict[str, Any]:
+    slot, pid = (FAULTY_STAGE, index), list_pids(run)[index]
+    schedule = [LagInterval(0.0, math.inf, (slot,), 10.0)]
+    rates = measure_step_rates(run, duration_s, lambda seconds: inject_lag(schedule, {slot: pid}, time.time(), seconds))
+    return {"step_rates_while_slow": rates}
+
+
+def run_scenario(name: str, output_directory: Path, duration_s: float, overrides: list[str]) -> dict[str, Any]:
+    settings = [f"{key}={value}" for key, value in (BASE_SETTINGS | SCENARIO_SETTINGS[name]).items()]
+    run_directory = output_directory / "run"
+    command = [sys.executable, "-m", "kinetic", "train", f"--run-dir={run_directory}"]
+    output_directory.mkdir(parents=True)
+    periods_s = {key: value for key, value in DEFAULT_PERIODS_S.items() if key not in ("checkpoints", "status")}
+    with (output_directory / "train.log").open("wb") as log:
+        launcher = subprocess.Popen(
+            command + [f"--set={text}" for text in settings + overrides], stdout=log, stderr=log
+        )
+    try:
+        with Observer(run_directory, output_directory / "record", periods_s) as observer:
+            run = observer.run
+            wait_until(lambda: is_whole(run))
+            result: dict[str, Any] = {"step_rates_before": measure_step_rates(run, WARM_UP_S)}
+            if name.startswith("cutoff"):
+                result |= cut_off_stage(run, duration_s)
+            elif name == "deaths":
+                result |= kill_replicas(run)
+            else:
+                result |= slow_replica(run, int(name == "slow_follower"), duration_s)
+    finally:
+        launcher.terminate()
+        launcher.wait()
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", choices=SCENARIO_SETTINGS, metavar="SCENARIO")
+    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    parser.add_argument("--duration-s", type=float, default=90.0, help="of a cut-off or a slowdown")
+    parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
+    check.add_limit_arguments(parser)
+    options = parser.parse_args()
+    for name, value in run_scenario(options.scenario, options.output, options.duration_s, options.set).items():
+        print(f"{name}: {json.dumps(value)}")
+    sys.exit(check.write_report(options.output / "record", check.parse_limits(options)))
+
+
+if __name__ == "__main__":
+    main()

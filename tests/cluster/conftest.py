@@ -1,0 +1,22 @@
+import pytest
+
+pytest.register_assert_rewrite("tests.cluster.support")
+
+
+@pytest.fixture
+def create_job(tmp_path, tmp_path_factory, monkeypatch):
+    """Return a factory of `Job`s whose processes are killed when the test ends."""
+    from tests.cluster.support import Job
+
+    # Without cached bytecode, most of a short command's time goes into compiling its dependencies.
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path_factory.getbasetemp() / "bytecode"))
+    jobs = []
+
+    def create(*arguments, **options):
+        jobs.append(Job(tmp_path / f"job-{len(jobs)}", *arguments, **options))
+        return jobs[-1]
+
+    yield create
+    for job in jobs:
+        job.close()

@@ -1,0 +1,117 @@
+"""Requested checkpoints under faults, and restores."""
+
+import os
+import signal
+
+import pytest
+from pyroaring import BitMap
+
+from benchmarks.promises.samplers import compute_digest, inspect_checkpoint
+from kinetic import api
+from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.version_format import decode_block, decode_version
+from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.disk import split_segment
+from tests.cluster.support import (
+    MICROBATCH_FRAMES,
+    THROTTLED,
+    assert_refusal,
+    corrupt_file,
+    hash_files,
+    read_manifest,
+    run_command,
+    stop_processes,
+    wait_until,
+)
+
+
+def list_trained_ids(job, stage, commit, ledger_name):
+    """Return the microbatch ids that the job's step records up to `commit` add to a ledger, with any repeats."""
+    segments = job.run.fetch_segments(job.run.read_workers().values())
+    blocks = (decode_block(data) for segment in segments for data in split_segment(segment))
+    by_id = {block.id: block for block in blocks if block.stage == stage}
+    batches, commit_id = [], commit.id
+    while commit_id:
+        batches += [batch for record in by_id[commit_id].records for batch in getattr(record, ledger_name)]
+        commit_id = by_id[commit_id].parent
+    return [microbatch_id for batch in batches for microbatch_id in job.run.plan.get_microbatch_ids(batch)]
+
+
+@pytest.mark.parametrize("rule", ["synthetic", "backprop", "delayed"])
+def test_checkpoint_is_consistent_when_leaders_are_killed_during_the_request(create_job, rule):
+    job = create_job({"training.rule": rule, **THROTTLED})
+    job.start_training()
+    with job.check_promises():
+        job.wait_for_replicas()
+        with stop_processes(job.get_pids(2)):
+            request = job.start_command("checkpoint", job.location, "--output", job.directory / "checkpoint")
+            job.wait_for_heads(lambda heads: heads[0].commit.state.cut)
+            for stage in (0, 1):
+                os.kill(job.get_pids(stage)[0], signal.SIGKILL)
+        assert request.wait_for_exit() == 0, request.read_output()
+        sample = inspect_checkpoint(job.run, job.directory / "checkpoint", 0)
+        job.wait_for_progress()
+    assert sample.microbatch_count > 0
+    expected_batches = BitMap(range(sample.microbatch_count // job.run.plan.batch_microbatches))
+    assert list(map(decode_ids, sample.applied)) == [expected_batches] * 3
+    assert sample.exported_digests == sample.pinned_digests == sample.reloaded_digests
+    assert sample.exported_metrics == sample.reloaded_metrics
+
+
+def test_request_behind_a_stopped_stage_says_why_and_leaves_nothing_when_interrupted(create_job):
+    job = create_job({"cluster.replicas": 1, "model.stages": 4, **THROTTLED})
+    job.start_training()
+    job.wait_for_replicas()
+    exports_directory = job.directory / "exports"
+    with stop_processes(job.get_pids(2)):
+        request = job.start_command("checkpoint", job.location, "--output", exports_directory / "first")
+        wait_until(lambda: "stage 2, whose leader does not answer" in request.read_output(), request.read_output)
+        request.kill_group()
+        assert not exports_directory.exists()
+        assert not job.run.store.list_records("checkpoints/")
+    directory = job.export_checkpoint("exports/second")
+    assert list(exports_directory.iterdir()) == [directory]
+    hashes = hash_files(directory)
+    assert_refusal(run_command("checkpoint", job.location, "--output", directory), "already exists")
+    assert hash_files(directory) == hashes
+
+    corrupt_file(directory / "optimizer.safetensors")
+    assert_refusal(run_command("evaluate", directory), "optimizer.safetensors is damaged")
+    restored_job = create_job(job.settings)
+    assert_refusal(restored_job.run_training("--from", directory), "optimizer.safetensors is damaged")
+    assert not restored_job.run_directory.exists()
+
+
+def test_two_restores_with_other_replica_counts_skip_and_repeat_no_id(create_job):
+    trained_ids = {(stage, name): [] for stage in range(3) for name in ("applied", "fed_back")}
+    del trained_ids[2, "fed_back"]
+    checkpoint_directory = None
+    for replica_count in (2, 1):
+        job = create_job({"cluster.replicas": replica_count, **THROTTLED})
+        launcher = job.start_training(*(("--from", checkpoint_directory) if checkpoint_directory else ()))
+        job.wait_for_progress()
+        checkpoint_directory = job.export_checkpoint("checkpoint")
+        launcher.kill_group()
+        for (stage, name), ids in trained_ids.items():
+            ids += list_trained_ids(job, stage, job.run.read_heads()[stage].pins[-1], name)
+    microbatch_count = read_manifest(checkpoint_directory)["microbatch_count"] + 101
+    job = create_job({"cluster.replicas": 3, **THROTTLED}, microbatch_count)
+    result = job.run_training("--from", checkpoint_directory)
+    assert result.returncode == 0, result.stderr
+    for (stage, name), ids in trained_ids.items():
+        ids += list_trained_ids(job, stage, job.run.read_heads()[stage].commit, name)
+        assert sorted(ids) == list(range(microbatch_count)), (stage, name)
+    job.assert_audit_passes()
+
+
+def test_final_checkpoint_restores_its_exact_state_and_continues_with_the_next_id(create_job):
+    first_job = create_job({"cluster.replicas": 1}, 41)
+    checkpoint = Checkpoint(api.train_model(first_job.job_file, first_job.run_directory))
+    # The first commit holds the restored state. With one step to make, no disk has deleted its file by the end.
+    job = create_job({"cluster.replicas": 1}, None)
+    overrides = [f"training.total_frames={44 * MICROBATCH_FRAMES}"]
+    api.train_model(None, job.run_directory, overrides=overrides, from_checkpoint=checkpoint.directory)
+    for stage, head in job.run.read_heads().items():
+        assert sorted(list_trained_ids(job, stage, head.commit, "applied")) == [41, 42, 43]
+        path = next(job.run_directory.glob(f"workers/*/versions/{stage:04d}/1-1.safetensors"))
+        assert compute_digest(decode_version(path.read_bytes())[1]) == compute_digest(checkpoint.get_stage(stage)[1])

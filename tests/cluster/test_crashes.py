@@ -1,0 +1,149 @@
+"""Signals to workers and launchers, and damaged or lost files, during a run on one machine."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from kinetic.protocol.ledger import decode_ids
+from tests.cluster.support import (
+    THROTTLED,
+    assert_refusal,
+    corrupt_file,
+    hash_files,
+    is_running,
+    read_manifest,
+    stop_processes,
+    wait_until,
+)
+
+
+def list_version_files(job, stage):
+    commit, workers = job.run.read_heads()[stage].commit, job.run.read_workers()
+    name = f"versions/{stage:04d}/{commit.id.term}-{commit.id.number}.safetensors"
+    return [Path(workers[worker_id].data_dir, name) for worker_id in commit.locations]
+
+
+@pytest.mark.parametrize(("rule", "microbatch_count"), [("synthetic", 8001), ("backprop", 2001), ("delayed", 8001)])
+def test_job_trains_each_id_once_after_kills_of_a_follower_a_leader_and_every_process(
+    create_job, rule, microbatch_count
+):
+    # The small K keeps few batches in flight, so that each wait for progress consumes a small part of the job.
+    job = create_job({"training.rule": rule, "limits.max_staleness_steps": 32}, microbatch_count)
+    launcher = job.start_training()
+    with job.check_promises() as report:
+        job.wait_for_replicas()
+        os.kill(job.get_pids(2)[1], signal.SIGKILL)
+        term = job.wait_for_progress()[1].term
+        os.kill(job.get_pids(1)[0], signal.SIGKILL)
+        job.wait_for_heads(lambda heads: heads[1].commit.id.term > term)
+        job.wait_for_progress()
+        launcher.kill_group()
+        assert not job.run.is_complete(job.run.read_heads())
+        result = job.run_training()
+        assert result.returncode == 0, result.stderr
+    assert report["is_complete"]
+    assert read_manifest(job.final_directory)["microbatch_count"] == microbatch_count
+    job.assert_audit_passes()
+
+
+def test_stopped_leader_is_replaced_and_fenced_when_it_continues(create_job):
+    job = create_job()
+    job.start_training()
+    with job.check_promises():
+        job.wait_for_replicas()
+        term = job.run.read_heads()[0].term
+        with stop_processes(job.get_pids(0)[:1]):
+            job.wait_for_heads(lambda heads: heads[0].commit.id.term > term and len(heads[0].replicas) == 1)
+            job.wait_for_progress()
+        job.wait_for_replicas()
+        job.wait_for_progress()
+
+
+@pytest.mark.parametrize(
+    ("send_signal", "number"), [(os.killpg, signal.SIGINT), (os.kill, signal.SIGKILL)], ids=["ctrl-c", "kill"]
+)
+def test_no_process_outlives_the_launcher(create_job, send_signal, number):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    launcher = job.start_training()
+    job.wait_for_replicas()
+    descendants = launcher.list_descendants()
+    assert len(descendants) > 3
+    with stop_processes(job.get_pids(1)):
+        send_signal(launcher.process.pid, number)
+        assert launcher.wait_for_exit() != 0
+        wait_until(lambda: not any(map(is_running, descendants)))
+    assert "Traceback" not in launcher.read_output()
+
+
+def test_sigterm_saves_the_steps_that_were_made(create_job):
+    job = create_job({"cluster.replicas": 1, "cluster.commit_seconds": 1, "cluster.failure_timeout_seconds": 6})
+    launcher = job.start_training()
+    job.wait_for_heads(lambda heads: heads[2].step > heads[2].commit.state.step)
+    launcher.process.terminate()
+    heads = job.run.read_heads()
+    launcher.wait_for_exit()
+    for stage, head in job.run.read_heads().items():
+        assert head.commit.state.step == head.step >= heads[stage].step
+    assert "Traceback" not in launcher.read_output()
+
+
+def test_second_launcher_is_refused_and_the_first_continues(create_job):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    job.start_training()
+    job.wait_for_replicas()
+    secret = (job.run_directory / "secret").read_bytes()
+    assert_refusal(job.run_training(), "in use by another Kinetic process")
+    assert (job.run_directory / "secret").read_bytes() == secret
+    assert not job.run.read_control().is_stopped
+    job.wait_for_progress()
+
+
+def test_stage_with_emptied_data_directories_continues_from_a_borrowed_disk(create_job):
+    job = create_job()
+    launcher = job.start_training()
+    with job.check_promises():
+        job.wait_for_replicas()
+        job.wait_for_progress()
+        launcher.kill_group()
+        for directory in (job.run_directory / "workers").glob("0001-*"):
+            shutil.rmtree(directory)
+        job.start_training()
+        job.wait_for_progress()
+
+
+def test_stage_waits_while_every_copy_is_corrupt_and_continues_from_one_valid_copy(create_job):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    launcher = job.start_training()
+    with job.check_promises():
+        job.wait_for_progress()
+        launcher.kill_group()
+        commit, paths = job.run.read_heads()[1].commit, list_version_files(job, 1)
+        assert len(paths) == 3
+        for path in paths:
+            corrupt_file(path)
+        job.start_training()
+        heads = job.wait_for_heads(lambda heads: (heads[1].pause_reason or "").count("corrupt") == 3)
+        assert heads[1].commit == commit
+        assert "corrupt" in job.get_status()["stages"][1]["reason"]
+        corrupt_file(paths[-1])
+        heads = job.wait_for_progress()
+        assert decode_ids(heads[1].commit.state.applied) > decode_ids(commit.state.applied)
+
+
+def test_lost_store_is_an_error_and_not_a_new_job(create_job):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    launcher = job.start_training()
+    job.wait_for_replicas()
+    launcher.kill_group()
+    store_directory = job.run_directory / "store"
+    backup_directory = store_directory.rename(job.directory / "backup")
+    hashes = hash_files(job.run_directory / "workers")
+    assert_refusal(job.run_training(), "the store has no job")
+    assert hash_files(job.run_directory / "workers") == hashes
+    shutil.rmtree(store_directory, ignore_errors=True)
+    backup_directory.rename(store_directory)
+    job.start_training()
+    job.wait_for_progress()

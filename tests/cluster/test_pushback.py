@@ -1,0 +1,67 @@
+"""A whole stage is stopped with SIGSTOP. Which limit binds decides what the stages before it do."""
+
+from tests.cluster.support import stop_processes
+
+STOPPED_STAGE = 2
+UPSTREAM_STAGES = range(STOPPED_STAGE)
+
+
+def start_job(create_job, max_staleness_steps, buffer_bytes):
+    limits = {"limits.max_staleness_steps": max_staleness_steps, "limits.buffer_bytes": buffer_bytes}
+    job = create_job({"model.stages": 4, **limits})
+    job.start_training()
+    return job
+
+
+def list_upstream_pauses(heads):
+    return [replica.pause for stage in UPSTREAM_STAGES for replica in heads[stage].replicas]
+
+
+def is_silence_noticed(job, heads):
+    timeout_seconds = 2 * job.run.plan.failure_timeout_seconds
+    return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[STOPPED_STAGE - 1].replicas)
+
+
+def test_upstream_stages_keep_training_within_large_limits(create_job):
+    job = start_job(create_job, 10**6, "1GiB")
+    with job.check_promises():
+        job.wait_for_replicas()
+        with stop_processes(job.get_pids(STOPPED_STAGE)):
+            before = job.wait_for_heads(lambda heads: is_silence_noticed(job, heads))
+            after = job.wait_for_heads(
+                lambda heads: all(heads[stage].commit.state.step > before[stage].step + 50 for stage in UPSTREAM_STAGES)
+            )
+            assert not {"buffer", "staleness"}.intersection(list_upstream_pauses(after))
+            assert after[STOPPED_STAGE].commit == before[STOPPED_STAGE].commit
+        job.wait_for_progress()
+
+
+def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job):
+    job = start_job(create_job, 10**6, "1MiB")
+    with job.check_promises() as report:
+        job.wait_for_replicas()
+        with stop_processes(job.get_pids(STOPPED_STAGE)):
+            job.wait_for_heads(
+                lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["buffer"] * 2
+            )
+            stage = job.get_status()["stages"][0]
+            assert "buffer_bytes" in stage["reason"]
+            assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stage["replicas"])
+        job.wait_for_progress()
+    assert 0.5 < report["buffer_mib_max"] <= 1
+
+
+def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
+    job = start_job(create_job, 57, "1GiB")
+    with job.check_promises() as report:
+        job.wait_for_replicas()
+        with stop_processes(job.get_pids(STOPPED_STAGE)):
+            job.wait_for_heads(
+                lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["staleness"] * 2
+            )
+            stage = job.get_status()["stages"][0]
+            assert stage["state"] == "paused" and stage["staleness_steps"] <= 57
+            for expected_text in ("max_staleness_steps", "57", str(stage["staleness_steps"]), f"stage {STOPPED_STAGE}"):
+                assert expected_text in stage["reason"]
+        job.wait_for_progress()
+    assert 40 < report["staleness_steps_max"] <= 57

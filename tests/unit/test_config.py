@@ -1,0 +1,101 @@
+from pathlib import Path
+
+import pytest
+
+from kinetic.config import JobConfig, list_differences, load_config, parse_size
+from kinetic.errors import ConfigError
+from kinetic.runtime.job import create_job
+
+JOB_TEXT = '[model]\nstages = 3\n[data]\npath = "frames"\n[training]\nlearning_rate = 1e-3 # é\n'
+
+
+@pytest.fixture
+def job_file(tmp_path):
+    (tmp_path / "job.toml").write_text(JOB_TEXT, encoding="utf-8")
+    return tmp_path / "job.toml"
+
+
+def test_job_file_sets_only_the_named_settings(job_file):
+    config = load_config(job_file)
+    assert list(list_differences(JobConfig(), config)) == ["model.stages", "training.learning_rate"]
+    assert (config.model.stages, config.training.learning_rate) == (3, 1e-3)
+
+
+def test_byte_order_mark_and_crlf_give_the_same_settings(job_file):
+    expected = load_config(job_file)
+    job_file.write_text(JOB_TEXT, encoding="utf-8-sig", newline="\r\n")
+    assert load_config(job_file) == expected
+
+
+def test_relative_path_starts_at_the_job_file_or_for_an_override_at_the_working_directory(job_file):
+    assert load_config(job_file).data.path == str(job_file.parent / "frames")
+    assert load_config(job_file, ["data.path=2024"]).data.path == str(Path.cwd() / "2024")
+
+
+def test_overrides_are_typed_and_the_last_one_wins(job_file):
+    overrides = ["training.rule=backprop", "training.seed=1", "training.seed = 2_000", "training.betas=[0.5, 0.75]"]
+    config = load_config(job_file, [*overrides, "limits.buffer_bytes=2GiB", "model.stages=none"])
+    assert (config.training.rule, config.training.seed, config.training.betas) == ("backprop", 2000, (0.5, 0.75))
+    assert (config.limits.buffer_bytes, config.model.stages) == ("2GiB", None)
+
+
+def test_overrides_apply_on_top_of_a_base(job_file):
+    base = load_config(job_file)
+    assert list(list_differences(base, load_config(None, ["training.seed=5"], base=base))) == ["training.seed"]
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_text"),
+    [
+        ("model.stage=3", "unknown field `stage`"),
+        ("modle.stages=3", "unknown field `modle`"),
+        ("model.stages=0", "model.stages"),
+        ("model.stages=true", "model.stages"),
+        ("model.width=2.5", "model.width"),
+        ("training.learning_rate=nan", "training.learning_rate"),
+        ("training.rule=sgd", "training.rule"),
+        ("stages=3", "expected table.key=value"),
+        ("model.stages", "expected table.key=value"),
+        ("model.stages.count=3", "stages is not a table"),
+    ],
+)
+def test_bad_override_is_named(job_file, override, expected_text):
+    with pytest.raises(ConfigError, match=expected_text):
+        load_config(job_file, [override])
+
+
+@pytest.mark.parametrize("data", [b"[model\n", b"[model]\nstages = 1\nstages = 2\n", JOB_TEXT.encode("utf-16"), None])
+def test_unreadable_job_file_is_named(tmp_path, data):
+    if data:
+        (tmp_path / "job.toml").write_bytes(data)
+    with pytest.raises(ConfigError, match=r"cannot read the job file .*job\.toml"):
+        load_config(tmp_path / "job.toml")
+
+
+@pytest.mark.parametrize(
+    ("size", "expected"), [(5, 5), ("7B", 7), ("1GiB", 2**30), ("1.5 mib", 3 * 2**19), ("2GB", 2 * 10**9)]
+)
+def test_size_is_parsed(size, expected):
+    assert parse_size("limit", size) == expected
+
+
+@pytest.mark.parametrize("size", ["", "0MiB", "-1MiB", "1,5GiB", "1 gigabyte", "12"])
+def test_bad_size_is_named(size):
+    with pytest.raises(ConfigError, match="limit is"):
+        parse_size("limit", size)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_text"),
+    [
+        (["limits.max_staleness_steps=1"], "too small to make progress"),
+        (["limits.buffer_bytes=1000"], "too small to make progress"),
+        (["cluster.durable_copies=3"], "exceeds the job's 2 workers"),
+        (["cluster.batch_microbatches=3", "training.microbatches_per_step=8"], "must be a multiple"),
+        (["model.stages=64", "cluster.replicas=256"], "the limit is 4096"),
+        (["training.total_frames=200_000_000_000", "data.microbatch_frames=1"], "the limit is 2"),
+    ],
+)
+def test_job_that_cannot_run_is_refused(overrides, expected_text):
+    with pytest.raises(ConfigError, match=expected_text):
+        create_job(load_config(None, ["model.stages=2", *overrides]), [])
