@@ -165,13 +165,17 @@ def test_tied_weights_are_refused_by_name_before_any_worker_starts(create_user_j
     assert not job.run_directory.exists()
 
 
-def test_exception_in_user_code_stops_the_job_with_its_stage_and_traceback(create_user_job):
+def test_exception_in_user_code_stops_the_job_with_its_stage_and_traceback_and_a_fix_resumes_it(create_user_job):
     job = create_user_job({"model.arguments.failing_call": 20})
     result = job.run_training()
     assert result.returncode == 1
     for text in ("stage 1", "Traceback", "user_model.py", "ValueError: bad batch"):
         assert text in result.stderr
     assert len((job.directory / "failures.txt").read_text().split()) == 1
+
+    (job.directory / "user_model.py").write_text(MODEL_SOURCE.replace('raise ValueError("bad batch")', "pass"))
+    train_and_audit(job)
+    assert load_file(job.final_directory / "model.safetensors")["norm.num_batches_tracked"] == 200
 
 
 def write_transcribed_clips(directory):

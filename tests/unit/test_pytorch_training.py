@@ -354,6 +354,19 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(kind, is_backlogged)
         np.testing.assert_allclose(update + stage._terms.stage_gradient, reference._terms.stage_gradient, atol=1e-4)
 
 
+def test_weights_that_reach_only_a_second_output_learn_from_late_true_gradients():
+    class TwoOutputs(nn.Linear):
+        def forward(self, features):
+            return super().forward(features).chunk(2, dim=1)
+
+    class SecondInput(nn.Module):
+        def forward(self, first, second):
+            return second
+
+    chain = Chain(lambda: [TwoOutputs(6, 2 * CLASS_COUNT), SecondInput()], weight_decay=0, wire_dtype="bfloat16")
+    assert 0.25 * chain.evaluate_model()["loss"] > chain.train_steps(range(80), delay=2).evaluate_model()["loss"]
+
+
 def test_matching_gradient_of_a_custom_head_equals_the_second_derivative():
     torch.manual_seed(0)
     module = nn.Sequential(nn.Linear(6, 5), nn.Tanh(), nn.Linear(5, CLASS_COUNT))

@@ -17,6 +17,7 @@ from kinetic.learning.pytorch.pipeline import OptimizerFactory
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.wire import check_finite
 
+_MOMENTS_NAME = "optimizer/moments"
 _STRUCTURE_NAME = "optimizer/torch/structure"
 _TENSOR_EXTENSION = 1  # MessagePack extension code; the data is the name of a saved array
 
@@ -100,6 +101,8 @@ class PytorchOptimizer:
         create_optimizer = create_optimizer if layout.size else None
         if state is not None and (_STRUCTURE_NAME in state) != (create_optimizer is not None):
             raise DataError("Pipeline.create_optimizer was added or removed since the optimizer state was saved")
+        if state is not None and create_optimizer is not None:
+            state = state | {_MOMENTS_NAME: np.zeros((2, layout.size), np.float32)}  # for the AdamW that is replaced
         self._rule = _RuleOptimizer(
             layout,
             definition.predictor,
@@ -112,7 +115,6 @@ class PytorchOptimizer:
         self._updater = None
         if create_optimizer is not None:
             self._updater = TorchUpdater(layout, self._rule.stage_weights, create_optimizer, training.learning_rate)
-            self._updater.moments = self._rule.dump_state()["optimizer/moments"]
             self._rule.replace_adamw(self._updater)
             if state is not None:
                 self._updater.load_state(state)
@@ -139,10 +141,16 @@ class PytorchOptimizer:
         state = self._rule.dump_state()
         state |= {f"model/{name}": values for name, values in self._buffers.get_values().items()}
         state |= {f"model/{alias}": state[f"model/{name}"] for alias, name in self._aliases.items()}
-        return state | (self._updater.dump_state() if self._updater else {})
+        if self._updater is not None:
+            del state[_MOMENTS_NAME]
+            state |= self._updater.dump_state()
+        return state
 
     def get_metrics(self) -> dict[str, float]:
         return self._rule.get_metrics()
 
     def get_pause_reason(self) -> str | None:
         return self._rule.get_pause_reason()
+
+    def get_warning(self) -> str | None:
+        return self._rule.get_warning()

@@ -31,6 +31,10 @@ from kinetic.learning.pytorch.seeding import derive_seed, seed_generators
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.terms import TermAccumulator
 
+# The synthetic gradient of every output but the first. It is negligible but not zero, because the leader applies late
+# true gradients only to weights with a nonzero update term, and some weights may reach only those outputs.
+_PLACEHOLDER_GRADIENT = 1e-10
+
 
 @dataclass(frozen=True, slots=True)
 class Weights:
@@ -115,7 +119,9 @@ class PytorchStage:
         if self._head is not None and accumulate:
             rows, labels = self._describe_boundary(forward_pass)
             synthetic = self._terms.predict_gradient(weights.trainable, rows.select_rows(rows.tensors[0]), labels)
-            self._write_weight_gradient(outputs[:1], [rows.restore_tensor(synthetic)])
+            first, *others = get_differentiable(outputs)
+            placeholders = [torch.full_like(tensor, _PLACEHOLDER_GRADIENT) for tensor in others]
+            self._write_weight_gradient([first, *others], [rows.restore_tensor(synthetic), *placeholders])
             self._terms.add_update(targets.label_count)
             add_buffer_terms(self._buffer_terms, forward_pass.buffer_terms)
             if not is_backlogged:
@@ -152,7 +158,7 @@ class PytorchStage:
         if forward_pass.synthetic_weight_gradient is not None:
             self._terms.stage_gradient -= forward_pass.synthetic_weight_gradient
         else:
-            # The synthetic gradient of padding and of all further tensors is zero.
+            # The synthetic gradient of padding is zero, and that of all further tensors is negligible.
             first_error = rows.restore_tensor(error)
             if rows.is_valid is not None:
                 first_error[~rows.is_valid] = gradients[0][~rows.is_valid]
