@@ -81,6 +81,8 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
             tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         except (OSError, ValueError) as error:
             raise ConfigError(f"cannot read the job file {path}: {error}") from error
+        if not tables:
+            raise ConfigError(f"the job file {path} has no settings; omit it to run the built-in demo")
         _resolve_paths(tables, path.absolute().parent)
     for override in overrides:
         _apply_override(tables, override)

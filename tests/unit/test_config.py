@@ -72,6 +72,12 @@ def test_unreadable_job_file_is_named(tmp_path, data):
         load_config(tmp_path / "job.toml")
 
 
+def test_empty_job_file_is_refused_instead_of_running_the_demo(job_file):
+    job_file.write_text("\n")
+    with pytest.raises(ConfigError, match="has no settings"):
+        load_config(job_file)
+
+
 @pytest.mark.parametrize(
     ("size", "expected"), [(5, 5), ("7B", 7), ("1GiB", 2**30), ("1.5 mib", 3 * 2**19), ("2GB", 2 * 10**9)]
 )
