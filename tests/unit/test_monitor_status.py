@@ -146,7 +146,7 @@ def test_transitions_are_grouped_and_ignore_a_single_read(run):
     assert detect_messages() == []
     run.change_head(0, step=100)
     run.change_head(3, term=2)
-    assert detect_messages() == ["Stage 3 has a new leader in term 2"]
+    assert detect_messages() == ["Stage 3 elected a new leader"]
     run.change_head(0, step=190)
     run.change_head(2, step=190)
     run.change_replicas(3, inbox_batches=50)

@@ -1,7 +1,7 @@
 """Turns successive statuses into events: changes of state, of leader, and of the number of replicas."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 
 from kinetic.monitor.log import Entry, create_entry
@@ -20,11 +20,15 @@ def describe_stages(stages: Iterable[StageStatus]) -> Iterator[tuple[str, StageS
     for stage in stages:
         groups.setdefault(_get_cause(stage), []).append(stage)
     for group in groups.values():
-        ranges = []
-        for _, members in groupby(enumerate(group), lambda item: item[1].stage - item[0]):
-            indices = [stage.stage for _, stage in members]
-            ranges.append(f"{indices[0]}-{indices[-1]}" if len(indices) > 1 else str(indices[0]))
-        yield f"{'Stages' if len(group) > 1 else 'Stage'} {', '.join(ranges)}", group[0]
+        yield _name_stages(group), group[0]
+
+
+def _name_stages(stages: Sequence[StageStatus]) -> str:
+    ranges = []
+    for _, members in groupby(enumerate(stages), lambda item: item[1].stage - item[0]):
+        indices = [stage.stage for _, stage in members]
+        ranges.append(f"{indices[0]}-{indices[-1]}" if len(indices) > 1 else str(indices[0]))
+    return f"{'Stages' if len(stages) > 1 else 'Stage'} {', '.join(ranges)}"
 
 
 def describe_state(name: str, stage: StageStatus) -> str:
@@ -48,17 +52,19 @@ class TransitionDetector:
         return [create_entry(status, "transition", message=message) for message in messages]
 
     def _describe_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[str]:
+        pairs = list(zip(status.stages, previous.stages, strict=True))
         # A state counts once two successive reads agree, because pushback pauses and resumes a stage many times.
         changed = [
             stage
-            for stage, old in zip(status.stages, previous.stages, strict=True)
+            for stage, old in pairs
             if "starting" != stage.state == old.state != self._reported_states.get(stage.stage, "running")
         ]
         self._reported_states |= {stage.stage: stage.state for stage in changed}
         for name, stage in describe_stages(changed):
             yield describe_state(name, stage)
-        for stage, old in zip(status.stages, previous.stages, strict=True):
-            if stage.term != old.term:
-                yield f"Stage {stage.stage} has a new leader in term {stage.term}"
-            elif len(stage.replicas) < len(old.replicas):
-                yield f"Stage {stage.stage} has {len(stage.replicas)} of {status.replica_count} replicas"
+        if elected := [stage for stage, old in pairs if stage.term != old.term]:
+            yield f"{_name_stages(elected)} elected a new leader"
+        if reduced := [
+            stage for stage, old in pairs if stage.term == old.term and len(stage.replicas) < len(old.replicas)
+        ]:
+            yield f"{_name_stages(reduced)} lost a replica"
