@@ -61,7 +61,9 @@ class Election:
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, context.now
         is_own = head.leader.worker_id == context.member.worker_id
-        is_dead = self._polled_at - self._unchanged_since > context.plan.failure_timeout_seconds
+        # Polling began after two silent heartbeat periods, which count towards the failure timeout.
+        timeout = context.plan.failure_timeout_seconds - 2 * context.plan.heartbeat_seconds
+        is_dead = self._polled_at - self._unchanged_since > timeout
         if (is_own or is_dead or head.term == self._offered_term) and context.now >= self._abstains_until:
             self._claim(replace(head, term=head.term + 1, leader=context.member), revision)
         else:

@@ -39,7 +39,7 @@ class Loader:
 
     def describe_wait(self) -> str:
         copies = ", ".join(f"{address} {problem}" for address, problem in self._problems.items())
-        return f"waiting for a valid copy of saved step {self._commit.state.step} ({copies})"
+        return f"waiting for a valid copy of saved step {self._commit.state.step} ({copies or 'none asked yet'})"
 
     def _request_copies(self, records: Records | None) -> None:
         for value, _ in (records or {}).values():

@@ -164,7 +164,10 @@ class Driver:
 
         def handle_result(future: asyncio.Future[messages.Message]) -> None:
             self._pending_write_count -= is_write
-            self._send_disk_reply(sender, future.result())
+            reply = future.result()
+            if isinstance(reply, messages.VersionWritten) and reply.error:
+                logger.warning("cannot write a version file: %s", reply.error)
+            self._send_disk_reply(sender, reply)
 
         if is_write:
             self._pending_write_count += 1

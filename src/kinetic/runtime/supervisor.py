@@ -48,11 +48,16 @@ class Assignment(Struct, frozen=True):
 @contextmanager
 def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
-    process = subprocess.Popen(
-        [sys.executable, "-P", "-m", __name__],
-        stdin=subprocess.PIPE,
-        env={**_ALLOCATOR_SETTINGS, **os.environ, **_THREAD_LIMITS},
-    )
+    # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
+    try:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__],
+            stdin=subprocess.PIPE,
+            env={**_ALLOCATOR_SETTINGS, **os.environ, **_THREAD_LIMITS},
+        )
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
     try:
         if process.stdin:
             with process.stdin:

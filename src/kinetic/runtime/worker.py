@@ -161,7 +161,7 @@ class Worker:
     async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
         compacted_at = time.monotonic()
         while True:
-            checked_at = time.monotonic()
+            checked_at, term = time.monotonic(), node.replica.leader.term
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
             if driver.error.done():
                 return await self._report_failure(slot.stage, driver.error.result())
@@ -169,9 +169,10 @@ class Worker:
                 return exit_code
             if self._access.run_directory:
                 continue
-            # Only a worker that its leader has lost sight of can have been replaced.
+            # Only a worker that its leader has lost sight of, or that was itself a lost leader, can have been replaced.
             seen_at = min(checked_at, node.replica.leader.heard_at)
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
+            was_absent |= term != node.replica.leader.term
             if was_absent and not await self._call_store(partial(self._slot_finder.is_holder, slot)):
                 logger.warning("a spare has taken stage %d, slot %d", *slot)
                 return ExitCode.EVICTED
