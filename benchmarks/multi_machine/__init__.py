@@ -1,0 +1,1 @@
+"""Tools that measure a job on separate machines. docs/scaling.md describes their use."""

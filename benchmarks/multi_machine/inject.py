@@ -1,0 +1,54 @@
+"""Apply this machine's part of a lag schedule to the worker that uses DATA_DIR, once it has taken a slot.
+
+python -m benchmarks.multi_machine.inject JOB.toml DATA_DIR/0 --lag moving --start-time UNIX_TIME
+"""
+
+import argparse
+import json
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from benchmarks.lag import SCHEDULE_NAMES, build_schedule, inject_lag
+from kinetic.config import load_config
+from kinetic.runtime.logs import LOG_NAME
+
+DURATION_S = 7200.0
+
+
+def wait_for_slot(log_path: Path) -> tuple[tuple[int, int], int]:
+    """Return the slot and the process id of the running worker that wrote the log."""
+    while True:
+        lines = log_path.read_text().splitlines() if log_path.exists() else []
+        for line in reversed(lines):
+            if match := re.search(r"serving stage (\d+), slot (\d+)", line):
+                pid = json.loads(line)["pid"]
+                if psutil.pid_exists(pid):
+                    return (int(match[1]), int(match[2])), pid
+                break
+        time.sleep(0.5)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("job_file", type=Path)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("--lag", choices=SCHEDULE_NAMES, default="moving")
+    parser.add_argument("--start-time", type=float, required=True, help="the same on every machine")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))  # unwinds `inject_lag`, which resumes the worker
+    config = load_config(options.job_file)
+    schedule = build_schedule(
+        options.lag, config.model.stages, config.cluster.replicas, DURATION_S, config.training.seed
+    )
+    slot, pid = wait_for_slot(options.data_directory / LOG_NAME)
+    remaining = [interval for interval in schedule if options.start_time + interval.end_s > time.time()]
+    inject_lag(remaining, {slot: pid}, options.start_time, DURATION_S)
+
+
+if __name__ == "__main__":
+    main()

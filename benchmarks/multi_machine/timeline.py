@@ -1,0 +1,90 @@
+"""Record a cluster job's progress as JSON Lines until it is complete, then its held-out loss curve.
+
+python -m benchmarks.multi_machine.timeline JOB.toml OUTPUT.jsonl [--duration-s 120] [--snapshots 20]
+"""
+
+import argparse
+import json
+import time
+from collections import Counter
+from pathlib import Path
+
+from pyroaring import BitMap
+
+from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
+from kinetic.protocol.ledger import count_microbatches, decode_ids
+from kinetic.runtime.evaluation import create_evaluator
+from kinetic.runtime.run import Run
+
+
+def open_run(job_file: Path) -> Run:
+    while True:
+        try:
+            return Run(job_file)
+        except (ConfigError, StoreUnavailableError):
+            time.sleep(0.2)
+
+
+def read_sample(run: Run) -> dict:
+    records = run.read_head_records()
+    heads = {stage: head for stage, (head, _) in records.items()}
+    states = [head.commit.state for head in heads.values() if head.commit]
+    ledgers = [decode_ids(state.applied) for state in states]
+    is_started = len(states) == run.plan.stage_count
+    replicas = [replica for head in heads.values() for replica in head.replicas]
+    with_predictor = [head for stage, head in heads.items() if run.plan.has_predictor(stage)]
+    return {
+        "time": round(time.time(), 2),
+        "is_started": is_started,
+        "is_complete": run.is_complete(heads),
+        "saved_microbatches": count_microbatches(run.plan, BitMap.intersection(*ledgers * 2)) if is_started else 0,
+        "first_stage_microbatches": count_microbatches(run.plan, ledgers[0]) if is_started else 0,
+        "saved_step_min": min(state.step for state in states) if is_started else 0,
+        "staleness_steps": max((head.step - head.feedback_step for head in with_predictor), default=0),
+        "loss": heads[max(heads)].metrics.get("loss") if is_started else None,
+        "damping": min((head.metrics.get("damping", 1.0) for head in heads.values()), default=1.0),
+        "failovers": sum(head.term - 1 for head in heads.values()),
+        "replicas": len(replicas),
+        "pauses": Counter(replica.pause[:30] for replica in replicas if replica.pause),
+        "buffer_bytes": max((replica.buffer_bytes for replica in replicas), default=0),
+        "peak_rss_bytes": max((replica.load.peak_rss_bytes for replica in replicas), default=0),
+        "forward_count": sum(replica.forward_count for replica in replicas),
+        "recompute_count": sum(replica.recompute_count for replica in replicas),
+        "replay_count": sum(replica.replay_count for replica in replicas),
+        "messages_sent": sum(replica.load.messages_sent for replica in replicas),
+        "bytes_sent": sum(replica.load.bytes_sent for replica in replicas),
+        "store_revision": max((revision for _, revision in records.values()), default=0),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("job_file", type=Path)
+    parser.add_argument("output", type=Path)
+    parser.add_argument("--period-s", type=float, default=1.0)
+    parser.add_argument("--duration-s", type=float, default=float("inf"))
+    parser.add_argument("--snapshots", type=int, default=0, help="saved weights to evaluate after the run")
+    options = parser.parse_args()
+    deadline, snapshots, snapshot_index = time.monotonic() + options.duration_s, [], 0
+    with open_run(options.job_file) as run, options.output.open("w", buffering=1) as output:
+        while time.monotonic() < deadline:
+            try:
+                sample = read_sample(run)
+                print(json.dumps(sample), file=output)
+                index = options.snapshots * sample["saved_microbatches"] // run.plan.microbatch_count
+                if index > snapshot_index:
+                    snapshots.append((run.fetch_saved_parameters(), time.time()))
+                    snapshot_index = index
+                if sample["is_complete"]:
+                    break
+            except KineticError as error:
+                print(error)
+            time.sleep(options.period_s)
+        evaluate = create_evaluator(run.config, run.import_paths)
+        for parameters, fetched_at in snapshots:
+            loss = evaluate(parameters, None)["loss"]
+            print(json.dumps({"time": round(fetched_at, 2), "held_out_loss": loss}), file=output)
+
+
+if __name__ == "__main__":
+    main()
