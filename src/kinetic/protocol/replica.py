@@ -24,8 +24,6 @@ _LINK_COUNT = 4
 _ATTEMPT_OVERHEAD_BYTES = 1024
 # The share of the buffer that batches behind the newest cut cannot use, so that an earlier one always gets through.
 _RESERVED_BUFFER_SHARE = 0.1
-# Above this use of the buffer, a stash would leave the cache before its gradient arrives, so it is kept small.
-_BACKLOG_BYTES = 8 << 20
 
 
 class Replica:
@@ -163,7 +161,7 @@ class Replica:
     def _call_forward(self, attempt: Attempt, version: Version, *, accumulate: bool) -> None:
         """Run the model on the attempt. The first pass of an attempt defines its output and stash."""
         ids = self._plan.get_microbatch_ids(attempt.batch)
-        is_backlogged = self._buffer_bytes > min(_BACKLOG_BYTES, self._plan.buffer_bytes // 4)
+        is_backlogged = 2 * self._buffer_bytes > self._plan.buffer_bytes
         try:
             result = self._model.forward(
                 version.weights, ids, attempt.payload, accumulate=accumulate, is_backlogged=is_backlogged
