@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Dataset
+from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.kernels import Branch, backpropagate_norm, normalize_columns
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.losses import compute_loss
@@ -34,6 +34,11 @@ def create_layout(stage: int, stage_count: int, width: int, feature_count: int, 
     if stage == stage_count - 1:
         shapes["output"] = (class_count, width)
     return Layout(shapes)
+
+
+def require_frames(batch: Batch) -> None:
+    if batch.lengths is not None:
+        raise DataError("The built-in dense model takes frames, but the data set holds clips; set model.factory.")
 
 
 @dataclass(slots=True)
@@ -88,6 +93,7 @@ class DenseStage:
         change_WR = parameters[1] @ branch.hidden_HR
         output_WR = x_WR + change_WR
         if self._is_last:
+            check_finite(output_WR, "the stage's output")
             output = self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate)
             return output, DenseStash(weights, ids, payload, output)
         header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0)
@@ -144,8 +150,7 @@ class DenseStage:
         if self._dataset is None:
             return None, *self._decode_payload(payload)
         batch = self._dataset.read_microbatches(ids)
-        if batch.lengths is not None:
-            raise DataError("The built-in dense model takes frames, but the data set holds clips; set model.factory.")
+        require_frames(batch)
         labels = batch.labels.astype(np.float32 if batch.labels.dtype.kind == "f" else np.int32, copy=False)
         return batch.features, parameters[2] @ batch.features.T, labels
 

@@ -9,12 +9,12 @@ from safetensors import SafetensorError, safe_open
 
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset, Model, Tensors
-from kinetic.learning.dense import DenseStage, create_layout
+from kinetic.learning.dense import DenseStage, create_layout, require_frames
 from kinetic.learning.kernels import Branch, normalize_columns
 from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import compute_loss
 from kinetic.learning.optimizer import FlatOptimizer
-from kinetic.learning.predictors import Predictor, create_predictor
+from kinetic.learning.predictors import OUTPUT_GAIN, Predictor, create_predictor, create_shared_generator
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.terms import TermAccumulator
 
@@ -61,6 +61,7 @@ class DenseModel:
             weights |= layout.split_buffer(layout.join_tensors(parameters))
         row_count, totals = 0, {"loss": 0.0}
         for batch in batches:
+            require_frames(batch)
             x_WR = weights["input"] @ batch.features.T
             for stage in range(self.stage_count):
                 x_WR = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR).compute_output(x_WR)
@@ -86,10 +87,11 @@ class DenseModel:
         if self._model.initial_weights is not None:
             return layout.join_tensors(_read_tensors(self._model.initial_weights, layout, self.stage_count))
         generator = np.random.default_rng((self._training.seed, stage, 0))
-        gains = {"up": 1.4, "down": 0.5 / math.sqrt(self.stage_count), "input": 1.0, "output": 0.1}
-        tensors = {
-            name: draw_matrix(generator, shape, gains[name.rpartition(".")[2]]) for name, shape in layout.shapes.items()
-        }
+        gains = {"up": 1.4, "down": 0.5 / math.sqrt(self.stage_count), "input": 1.0, "output": OUTPUT_GAIN}
+        tensors = {}
+        for name, shape in layout.shapes.items():
+            source = create_shared_generator(self._training.seed) if name == "output" else generator
+            tensors[name] = draw_matrix(source, shape, gains[name.rpartition(".")[2]])
         tensors[f"blocks.{stage}.up"][:, -1] = 0
         return layout.join_tensors(tensors)
 

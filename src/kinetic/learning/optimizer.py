@@ -15,7 +15,7 @@ from kinetic.interfaces import Tensors
 from kinetic.learning.adamw import AdamW, compute_schedule_factor, flush_small_values
 from kinetic.learning.drift import CHECK_STEPS, DriftMonitor, DriftState
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.predictors import Predictor, RegressionPredictor
+from kinetic.learning.predictors import Predictor, RegressionPredictor, create_shared_generator
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.staleness import compute_memory_steps, compute_staleness_weight
 from kinetic.learning.terms import TermSum, decode_terms, is_matching_gradients
@@ -43,7 +43,7 @@ class FlatOptimizer:
     """A `StageOptimizer` for the terms of a `TermAccumulator` with the same `layout` and `predictor`.
 
     It continues from `state`, a `dump_state` result, or else starts from the flat buffer `initial_weights`.
-    `stage` seeds the predictor. `stage_weights` is the live flat buffer of the stage's parameters.
+    `stage` appears in the drift monitor's reports. `stage_weights` is the live flat buffer of the stage's parameters.
     """
 
     def __init__(
@@ -73,7 +73,7 @@ class FlatOptimizer:
         else:
             self.stage_weights[:] = initial_weights
             if predictor:
-                predictor_weights[:] = predictor.create_weights(np.random.default_rng((training.seed, stage, 1)))
+                predictor_weights[:] = predictor.create_weights(create_shared_generator(training.seed))
         is_enabled = settings.drift_monitor and training.rule == "synthetic"
         self._monitor = DriftMonitor(stage, drift, training.learning_rate, is_enabled=is_enabled)
 
@@ -165,7 +165,7 @@ class FlatOptimizer:
         averages.delay_steps = sum(statistics[0] * delay_steps for _, statistics, delay_steps in feedback) / total_rows
         averages.memory_steps = compute_memory_steps(averages.delay_steps)
         for vector, (row_count, loss_sum, drift_sum, product, synthetic_square, true_square), delay_steps in feedback:
-            weight = compute_staleness_weight(self._settings, delay_steps, drift_sum / row_count)
+            weight = compute_staleness_weight(self._settings, delay_steps, averages.update_count, drift_sum / row_count)
             self._bias += vector[:size] * (weight / max(total_rows, step_rows * compute_memory_steps(delay_steps)))
             if self._match.size:
                 self._match += vector[size:]

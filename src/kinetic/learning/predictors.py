@@ -15,8 +15,17 @@ from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import LossFunction, compute_loss
 from kinetic.learning.settings import PredictorSettings
 
+OUTPUT_GAIN = 0.1
 MATCH_ROW_COUNT = 32
 MATCH_STEP = 0.03  # length of the finite-difference step, relative to the activations
+
+
+def create_shared_generator(seed: int) -> np.random.Generator:
+    """Return the generator whose first draw is the output matrix of every head and of the dense chain.
+
+    Heads that start alike keep asking for the same features in the same directions of the residual stream.
+    """
+    return np.random.default_rng((seed, 0, 1))
 
 
 class Predictor(Protocol):
@@ -55,7 +64,7 @@ class HeadPredictor:
         self._scratch = self.layout.list_views(np.empty(self.layout.size, np.float32))
 
     def create_weights(self, generator: np.random.Generator) -> Array:
-        gains = {"up": 1.4, "down": 0.1, "out": 0.1}
+        gains = {"out": OUTPUT_GAIN, "up": 1.4, "down": 0.1}  # `out` comes first, as in `create_shared_generator`
         tensors = {name: draw_matrix(generator, self.layout.shapes[name], gain) for name, gain in gains.items()}
         tensors["up"][:, -1] = 0
         return self.layout.join_tensors(tensors)

@@ -41,13 +41,12 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     hidden_width: Annotated[int, Meta(gt=0, le=8192)] | None = None  # None: the width up to 128, then half of it
     learning_rate_ratio: Annotated[float, Meta(gt=0, le=100)] = 3.0  # predictor's learning rate over the stage's
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.03  # decoupled weight decay of the predictor
-    bias_weight: Annotated[float, Meta(ge=0, le=1)] = 0.95  # weight of the bias; 0 ignores the true gradients
-    # How that weight falls with the age of a true gradient; see `staleness`. The falling forms trust old gradients
-    # less but gave no lower loss, so they are off; try one if the drift monitor reports a large bias at long delays
-    # (journal/learning-staleness.md).
-    staleness_weighting: Literal["constant", "polynomial", "hinge", "drift"] = "constant"
+    bias_weight: Annotated[float, Meta(ge=0, le=1)] = 1.0  # weight of the bias; 0 ignores the true gradients
+    # How that weight falls with the age of a true gradient; see `staleness`. The other forms are for comparisons:
+    # they match the default on long runs and lose on runs of few round trips (journal/learning-staleness.md).
+    staleness_weighting: Literal["relative", "constant", "polynomial", "hinge", "drift"] = "relative"
     # Curvature added around a residual block's input, relative to the mean square of the synthetic gradient.
-    transport_weight: Annotated[float, Meta(ge=0, le=10)] = 0.3
+    transport_weight: Annotated[float, Meta(ge=0, le=10)] = 0.6
     # Norm of the head's gradient-matching term, relative to its label gradient. 0.1 raises the agreement by about
     # 0.05. It is off because it costs two more head passes a batch and did not lower the loss. Turn it on for a
     # head whose own loss differs from the model's (journal/learning-rule.md).

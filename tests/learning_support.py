@@ -1,0 +1,48 @@
+"""A small data set and model for the tests of `kinetic.learning`."""
+
+import numpy as np
+
+from benchmarks.quality.harness import Chain
+from kinetic.interfaces import Batch
+from kinetic.learning.models import create_model
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+
+WIDTH, FEATURE_COUNT, CLASS_COUNT, ROW_COUNT = 16, 6, 4, 32
+
+
+class ToyDataset:
+    """Labels depend on products of features, so a linear model stays at chance."""
+
+    feature_count, class_count, microbatch_count, fingerprint = FEATURE_COUNT, CLASS_COUNT, 10**6, "toy"
+
+    def __init__(self, is_regression=False):
+        self.is_regression = is_regression
+
+    def read_microbatches(self, ids):
+        shape = (ROW_COUNT, FEATURE_COUNT)
+        features = np.concatenate([np.random.default_rng(index).standard_normal(shape, np.float32) for index in ids])
+        targets = features[:, :CLASS_COUNT] * features[:, -CLASS_COUNT:]
+        return Batch(features, targets if self.is_regression else targets.argmax(axis=1).astype(np.int32))
+
+    def iterate_validation(self, frame_limit=None):
+        yield self.read_microbatches(range(10**6, 10**6 + 32))
+
+
+def build_model(stage_count, dataset=None, predictor=None, model=None, **training):
+    return create_model(
+        ModelSettings(**{"stages": stage_count, "width": WIDTH} | (model or {})),
+        TrainingSettings(**training),
+        PredictorSettings(**predictor or {}),
+        dataset or ToyDataset(),
+    )
+
+
+def train_chain(model, step_count, delay_steps, total_steps=None):
+    chain = Chain(model, total_steps or step_count, lambda stage, step: delay_steps)
+    for _ in range(step_count):
+        chain.run_step()
+    return chain
+
+
+def evaluate_chain(chain, dataset=None):
+    return chain.model.evaluate(chain.get_parameters(), (dataset or ToyDataset()).iterate_validation())

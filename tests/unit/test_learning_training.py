@@ -1,0 +1,193 @@
+"""The dense chain through the `Model` interface: learning, saved state, and invalid input."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+from benchmarks.quality.harness import Chain, parse_delay
+from kinetic.errors import DataError, NonFiniteError
+from kinetic.interfaces import Batch
+from kinetic.learning.adamw import compute_schedule_factor
+from kinetic.learning.settings import PredictorSettings, TrainingSettings
+from kinetic.learning.staleness import compute_staleness_weight
+from kinetic.learning.terms import decode_terms
+from tests.learning_support import ROW_COUNT, ToyDataset, build_model, evaluate_chain, train_chain
+
+
+def copy_state(optimizer):
+    return {name: array.copy() for name, array in optimizer.dump_state().items()}
+
+
+def run_forward(chain, ids, index=0, payload=b"", accumulate=True, is_backlogged=False):
+    stage = chain.stages[index]
+    weights = stage.load_weights(chain.optimizers[index].dump_weights())
+    return stage.forward(weights, ids, payload, accumulate=accumulate, is_backlogged=is_backlogged)
+
+
+def test_synthetic_rule_stays_near_backpropagation_where_late_gradients_fail():
+    losses = {
+        rule: evaluate_chain(train_chain(build_model(4, rule=rule, learning_rate=5e-3), 1200, delay_steps))["loss"]
+        for rule, delay_steps in (("backprop", 0), ("synthetic", 100), ("delayed", 100))
+    }
+    assert losses["backprop"] < 0.4
+    assert losses["synthetic"] < 1.3 * losses["backprop"]
+    assert losses["delayed"] > 1.5 * losses["synthetic"]
+
+
+@pytest.mark.parametrize("delay", ["tapered:40", "jump:100", "wave:50", "burst:60"])
+def test_chain_learns_under_a_varying_delay_without_drift_reports(delay):
+    chain = Chain(build_model(3, learning_rate=5e-3), 600, parse_delay(delay, 3, 600))
+    for _ in range(600):
+        chain.run_step()
+        assert all(optimizer.get_metrics()["damping"] == 1 for optimizer in chain.optimizers)
+    assert evaluate_chain(chain)["accuracy"] > 0.75
+
+
+def test_regression_targets_are_learned():
+    dataset = ToyDataset(is_regression=True)
+    metrics = evaluate_chain(train_chain(build_model(3, dataset, learning_rate=5e-3), 600, 20), dataset)
+    assert metrics.keys() == {"loss"}
+    assert metrics["loss"] < 0.4
+
+
+def test_regression_predictor_learns_the_true_gradient():
+    model = build_model(2, predictor={"kind": "regression", "bias_weight": 0.0}, learning_rate=2e-3)
+    assert train_chain(model, 600, 2).optimizers[0].get_metrics()["agreement"] > 0.4
+
+
+@pytest.mark.parametrize("predictor", [{}, {"match_weight": 0.1}, {"staleness_weighting": "drift"}])
+def test_restored_optimizers_continue_identically(predictor):
+    expected, restored = (train_chain(build_model(3, predictor=predictor), 50, 7, 200) for _ in range(2))
+    restored.optimizers = [
+        restored.model.create_optimizer(index, copy_state(optimizer))
+        for index, optimizer in enumerate(restored.optimizers)
+    ]
+    for _ in range(50):
+        expected.run_step()
+        restored.run_step()
+    np.testing.assert_equal(*([copy_state(item) for item in chain.optimizers] for chain in (expected, restored)))
+
+
+def test_terms_of_several_batches_equal_those_of_one_large_batch():
+    chain = train_chain(build_model(2), 5, 0, 100)
+    run_forward(chain, range(3))
+    expected, statistics = decode_terms(chain.stages[0].take_update(is_remote=False))
+    for index in range(3):
+        run_forward(chain, range(index, index + 1))
+    run_forward(chain, range(3, 4), accumulate=False)
+    terms = chain.stages[0].take_update(is_remote=True)
+    assert len(terms) < 0.6 * expected.nbytes
+    np.testing.assert_allclose(decode_terms(terms)[0], expected, rtol=1e-2, atol=1e-4)
+    assert decode_terms(terms)[1] == pytest.approx(statistics, rel=1e-4)
+    assert decode_terms(chain.stages[0].take_update(is_remote=False))[1][0] == 0
+
+
+def test_feedback_alone_changes_the_predictor_but_not_the_stage():
+    chain = train_chain(build_model(2), 5, 0, 100)
+    stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
+    payload, stash = run_forward(chain, range(1), is_backlogged=True)
+    assert stash.nbytes == 0
+    stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
+    optimizer.add_feedback(stage.take_feedback(is_remote=True, step_now=5, forward_step=0), 5)
+    optimizer.apply_terms(5, 0.05)
+    changed = {name for name, array in optimizer.dump_state().items() if not np.array_equal(array, before[name])}
+    assert changed == {"predictor/late_bias", "optimizer/averages", "optimizer/drift"}
+
+
+def test_bias_does_not_move_a_dead_unit():
+    chain = train_chain(build_model(2, weight_decay=0.0), 1, 0, 1000)
+    state = copy_state(chain.optimizers[0])
+    state["model/blocks.0.up"][0, -1] = -100
+    state["optimizer/moments"][:] = 0
+    state["predictor/late_bias"][:] = 1e-3
+    chain.optimizers[0] = chain.model.create_optimizer(0, state)
+    for _ in range(20):
+        chain.run_step()
+    after = chain.optimizers[0].dump_state()
+    np.testing.assert_array_equal(after["model/blocks.0.down"][:, 0], state["model/blocks.0.down"][:, 0])
+    assert not np.array_equal(after["model/blocks.0.down"][:, 1], state["model/blocks.0.down"][:, 1])
+
+
+@pytest.mark.parametrize("weighting", ["relative", "polynomial", "hinge", "drift"])
+def test_staleness_weights_fall_but_stay_positive(weighting):
+    settings = PredictorSettings(staleness_weighting=weighting)
+    weights = [compute_staleness_weight(settings, delay, 10**6, delay / 1000) for delay in (0, 1000, 10**6, 10**7)]
+    assert weights[0] == settings.bias_weight
+    assert weights[0] > weights[1] > weights[2] >= weights[3] > 0
+
+
+def test_schedule_warms_up_and_decays_with_progress():
+    training = TrainingSettings(warmup_steps=100, decay_fraction=0.5)
+    points = [(0, 0.0), (49, 0.001), (9, 0.1), (500, 0.5), (750, 0.75), (1000, 1.0)]
+    assert [compute_schedule_factor(training, *point) for point in points] == [0.01, 0.5, 1, 1, 0.5, 0]
+
+
+def test_an_outlier_step_is_clipped():
+    chain = train_chain(build_model(1), 100, 0, 1000)
+    usual_norm = chain.optimizers[0].get_metrics()["gradient_norm"]
+    run_forward(chain, range(1))
+    terms = chain.stages[0].take_update(is_remote=False)
+    vector = decode_terms(terms)[0]
+    chain.optimizers[0].add_update(terms[: -vector.nbytes] + (vector * 1e6).tobytes())
+    chain.optimizers[0].apply_terms(100, 0.1)
+    assert usual_norm < chain.optimizers[0].get_metrics()["gradient_norm"] < 1.1 * usual_norm
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
+@pytest.mark.parametrize(("rule", "stage_count"), [("synthetic", 1), ("synthetic", 2), ("backprop", 2)])
+def test_non_finite_features_are_refused_without_accumulating(rule, stage_count, value):
+    class InvalidDataset(ToyDataset):
+        def read_microbatches(self, ids):
+            batch = super().read_microbatches(ids)
+            batch.features[3, 2] = value
+            return batch
+
+    chain = train_chain(build_model(stage_count, InvalidDataset(), rule=rule), 0, 0, 1)
+    with pytest.raises(NonFiniteError):
+        run_forward(chain, range(1))
+    assert decode_terms(chain.stages[0].take_update(is_remote=False))[1][0] == 0
+
+
+def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
+    chain = train_chain(build_model(2), 5, 0, 100)
+    stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
+    payload, stash = run_forward(chain, range(1))
+    with pytest.raises(NonFiniteError):
+        stage.backward(stash, run_forward(chain, range(1), 1, payload)[0][:-2] + b"\xff\xff", accumulate=True)
+    assert decode_terms(stage.take_feedback(is_remote=False, step_now=5, forward_step=5))[1][0] == 0
+    optimizer.add_update(stage.take_update(is_remote=True)[:-2] + b"\xff\xff")
+    with pytest.raises(NonFiniteError):
+        optimizer.apply_terms(5, 0.05)
+    optimizer.apply_terms(5, 0.05)
+    np.testing.assert_equal(optimizer.dump_state(), before)
+
+
+def test_initial_weights_are_loaded_and_validated(tmp_path):
+    trained, path = train_chain(build_model(2), 20, 0), str(tmp_path / "model.safetensors")
+    save_file(trained.get_parameters(), path)
+    loaded = train_chain(build_model(2, model={"initial_weights": path}, seed=1), 0, 0, 1)
+    np.testing.assert_equal(loaded.get_parameters(), trained.get_parameters())
+    for stage_count, settings, message in (
+        (1, {}, "more blocks"),
+        (3, {}, "no tensor 'blocks.2.up'"),
+        (2, {"width": 8}, "has shape"),
+        (2, {"initial_weights": str(tmp_path / "absent")}, "Cannot read"),
+    ):
+        with pytest.raises(DataError, match=message):
+            train_chain(build_model(stage_count, model={"initial_weights": path} | settings), 0, 0, 1)
+
+
+def test_saved_state_of_another_version_is_refused():
+    model = build_model(2)
+    state = copy_state(model.create_optimizer(0, None))
+    state["optimizer/averages"][0] = 99
+    with pytest.raises(DataError, match="version 99"):
+        model.create_optimizer(0, state)
+
+
+def test_evaluation_refuses_an_empty_set_and_clips():
+    chain = train_chain(build_model(1), 1, 0)
+    clips = Batch(np.zeros((2, ROW_COUNT, 6), np.float32), np.zeros((2, ROW_COUNT), np.int32), np.array([3, 4]))
+    for batches, message in (([], "no frames"), ([clips], "holds clips")):
+        with pytest.raises(DataError, match=message):
+            chain.model.evaluate(chain.get_parameters(), batches)
