@@ -1,0 +1,80 @@
+# The audit and the monitor
+
+All figures are from a shared AMD EPYC machine with a load average of 30 to 80 on 32 cores, so wall times are high.
+
+## Auditing the target run
+
+The target has 48 stages and 2 million batches. A gradient at stage s carries 48 - s tags of 8 bytes, so the records hold
+2.35 billion tags, 18.8 GB before compression. The first estimate was 4 GB. Nothing that keeps decoded records, or that
+runs Python for each tag, fits a budget of a few minutes and 8 GB.
+
+| Option | Verdict |
+|---|---|
+| Decode every block and keep it | Rejected by arithmetic: 94 million `bytes` objects and 19 GB of tags. |
+| Keep the compressed blocks in memory | 2 GiB here, but it grows with the run. Not built. |
+| Check blocks in one pass as they arrive | Whether a block is acknowledged, and whether a tag's version was saved, is known only after all disks are read. Not built. |
+| Parse the header from a partial decompression | Would save most of the first pass, but depends on the field order and skips zlib's checksum, so a damaged copy could displace a good one. Not built. |
+| **Two passes with a temporary file** | Chosen. |
+
+The first pass removes duplicates by the SHA-256 of the compressed bytes, decodes only `stage`, `id` and `parent`, and
+appends the block to a temporary file. The second pass goes from the last stage to the first, so that a table of
+(stage, step) to term is complete for every tag that a stage can hold. Ledgers are compared once a block as bitmaps. Tags
+are checked 2,048 batches at a time with one `take` from that table.
+
+The measurement used generated records: 48 stages, 100,000 steps of 20 batches, 4 steps a block (1.2 million blocks),
+tags that vary by a few steps, and each 4 MiB segment supplied three times from local files to `audit_records`. One run:
+
+| Part | Seconds |
+|---|---|
+| First copy (2.0 GiB): hash, decompress, index | 62.6 |
+| Second and third copy: hash only | 4.3 and 3.2 |
+| Replay and checks of 4.8 million records | 90.4 |
+| Total | 160.5 (153 of processor time), 640 MiB peak |
+
+The transfer from 960 disks was not measured. At 40 to 100 MB/s, 6 GiB would add one to three minutes. Suspending the
+garbage collector during the replay was not measured by itself. Real runs: 7,821 records in 0.7 s and 158,216 in 2.0 s,
+including start-up.
+
+### Missing records
+
+A walk that stops at the first missing parent leaves all earlier history unverified. A leader names only a confirmed
+commit as a parent, so any block that is some block's parent is acknowledged, and the walk continues there. The block
+just before a gap usually has no surviving child and joins the unverified range. Missing records give exit code 3, not
+0: a script would otherwise pass a run whose disks were all unreachable.
+
+### The allowance for P4
+
+The records do not hold the size of a batch. The frame size limit is a valid bound but is at least 16 MiB, which hides
+everything about a 1 MiB buffer. So the audit runs the model on the first batch, and only if a record exceeds the limit.
+With a 1 MiB limit, real runs peaked at 1.23 MiB (`backprop`, `delayed`) and 1.32 MiB (`synthetic`), within the allowance.
+
+## Status without clocks
+
+Heads carry no time. A head is stale when its revision does not rise while the observer watches, which costs a single
+`status` up to 1.1 s when a stage is down and one heartbeat otherwise. The upstream replicas' silence covers a stage that
+reaches the store but not its peers.
+
+- A cut-off stage reports silence from its own downstream too, so its report is not used against that stage.
+- Wrong guess: silence should outrank everything. A stage whose copies were all corrupt answered no probes and showed as
+  "no answer", hiding its leader's explanation. A live head's own reason now comes first.
+- Wrong guess: paused stages are consecutive. With stage 15 of 24 stopped, stages 0-1, 3, 6-8 and 11 reached the limit,
+  and the others ran out of input a few steps below it. Stages are now grouped by cause.
+
+## Held-out loss during training
+
+The first version evaluated each stage's newest saved version. In a 24 x 2 run with K = 400 it reported 1.81, and 16 s
+later 2.34, while the training loss stayed at 1.8: stage 15 had been stopped, and the stages before it were up to 365 steps
+ahead. An ordinary backlog gave 2.28 and 2.30 between readings of 1.98 and 1.79. The assembled model was one that no
+microbatch had passed through.
+
+A checkpoint cut gives an exact set, but holds every stage back for each evaluation. The monitor instead notes the
+furthest stage's count, and fetches each stage's version when it has saved as many. In a second run of that
+shape, with the same stage stopped for 27 s, all 15 readings were within 0.08 of the training loss. The learning rule and the
+buffer limit changed between the two runs, so this is not a controlled comparison.
+
+## TensorBoard events
+
+Importing tensorboardX imports PyTorch where it is installed: 3.6 s without cached bytecode, in a launcher that shares
+its cores with the workers. The `tensorboard` package needs gRPC. The scalar format is four protocol buffer fields and a
+CRC, so `monitor/tensorboard.py` writes it. A test decodes it with tensorboardX, and TensorBoard 2.22's
+`EventAccumulator` read a real run's file once.
