@@ -18,7 +18,7 @@ _SAMPLE_COUNT = 150
 _FULL_SPEED_SHARE = 0.75  # of the paced rate; at or above this completion rate, no stage counts as slow
 _DRAIN_SHARE_MIN = 0.5  # of the paced rate
 _DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
-_LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time
+_LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time, in two samples
 _LAG_MEMORY_SECONDS = 3.0
 
 
@@ -53,9 +53,9 @@ class Pacer:
         self._sampled_at, self._complete_count = self._context.now, complete_count
         for stage, head in heads.items():
             self._sample_stage(stage, [replica.load for replica in head.replicas if replica.load.capacity])
-        if not all(self._capacities):
+        if not any(self._capacities):
             return
-        capacity = min(statistics.median(samples) for samples in self._capacities)
+        capacity = min(statistics.median(samples) for samples in self._capacities if samples)
         rate = plan.target_utilization * capacity
         if self._completion_rate > _FULL_SPEED_SHARE * rate:
             # Moving lag needs a backlog, for the other stages to work on. Without lag, a backlog only adds staleness.
@@ -71,7 +71,9 @@ class Pacer:
         self._capacities[stage].append(statistics.fmean(load.capacity for load in loads) * self._plan.replica_count)
         work_seconds = self._work_seconds[stage]
         work_seconds.append(statistics.fmean(load.work_seconds for load in loads))
-        if work_seconds[-1] > _LAG_RATIO * statistics.median(work_seconds):
+        if len(work_seconds) > 2 and min(work_seconds[-1], work_seconds[-2]) > _LAG_RATIO * statistics.median(
+            work_seconds
+        ):
             self._lagged_at = self._context.now
 
 

@@ -27,8 +27,9 @@ class LoadMeter:
         now, runnable_seconds = time.monotonic(), _read_runnable_seconds()
         forwards, backwards = forward_count - self._forward_count, backward_count - self._backward_count
         busy_seconds = runnable_seconds - self._runnable_seconds
-        # Capacity is defined for the steady state, in which the two kinds of pass are equally frequent.
-        is_balanced = forwards > 0 and abs(forwards - backwards) <= forwards / 4
+        # Capacity is defined for the steady state, in which the two kinds of pass are equally frequent. Until the first
+        # gradient arrives, a backward pass is assumed to cost as much as a forward pass.
+        is_balanced = forwards > 0 and (not backward_count or abs(forwards - backwards) <= forwards / 4)
         rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
         self._load = ProcessLoad(
             capacity=(forwards + backwards) / 2 / busy_seconds if is_balanced else self._load.capacity,
