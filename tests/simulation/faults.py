@@ -68,7 +68,8 @@ class Faults:
 
         def select_delays(sender, receiver, message):
             if type(message) is messages.Forward and receiver in receivers:
-                return [] if message.batch in (due_batch, cluster.heads[0].commit.state.cut - 1) else None
+                commit = cluster.heads[0].commit
+                return [] if message.batch in (due_batch, commit and commit.state.cut - 1) else None
             return None
 
         self._add_temporarily(cluster.network.filters, select_delays, seconds)

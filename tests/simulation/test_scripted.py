@@ -183,3 +183,14 @@ def test_failover_completes_although_loading_takes_longer_than_the_resignation_t
     faults = Faults(cluster)
     faults.restart_machine(cluster.get_leader(1), 1, is_power_loss=False)
     finish_job(cluster, faults)
+
+
+def test_successive_crashes_behind_a_backlog_do_not_multiply_the_replays():
+    cluster = start_training(create_cluster(stage_count=7, replica_count=1, microbatch_count=400))
+    faults = Faults(cluster)
+    faults.block_links(lambda sender, receiver: "s6r0" in (sender, receiver), 40)
+    for stage in (1, 2, 3):
+        cluster.scheduler.run_for(10)
+        faults.restart_machine(cluster.machines[stage], 0.1, is_power_loss=False)
+    finish_job(cluster, faults)
+    assert cluster.checkers.forward_counts[6] < 1.25 * cluster.plan.batch_count

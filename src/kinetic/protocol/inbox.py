@@ -52,8 +52,9 @@ class Attempt(Transfer):
 
 
 class Inbox:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, requeue_attempts: Callable[[Upstream, BitMap], None]) -> None:
         self._context = context
+        self._requeue_attempts = requeue_attempts  # moves the forwarded attempts of these tickets back, where it can
         self._upstreams: dict[int, Upstream] = {}
         self._queue: list[tuple[int, int, Attempt]] = []  # a heap, oldest batch first
         self._arrival_numbers = itertools.count()
@@ -79,7 +80,10 @@ class Inbox:
     def handle_probe(self, sender: str, message: Probe) -> None:
         upstream = self._get_upstream(sender, message.session)
         self._acknowledge(upstream)  # first, or completed tickets would be reported as lost
-        missing = decode_ids(message.tickets) - upstream.held
+        tickets = decode_ids(message.tickets)
+        if self._context.stage:  # a new allocator lists no tickets, and adopts those in the reply
+            self._discard_attempts(upstream, upstream.held - tickets)
+        missing = tickets - upstream.held
         reply = ProbeReply(message.session, encode_ids(missing), encode_ids(upstream.held - upstream.queued))
         self._context.send(sender, reply)
 
@@ -89,7 +93,7 @@ class Inbox:
             if now - upstream.acknowledged_at > plan.commit_seconds / 3:
                 self._acknowledge(upstream)
             if now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
-                self._discard_queued(upstream)
+                self._discard_attempts(upstream, upstream.queued.copy())
                 if not upstream.held:
                     del self._upstreams[upstream.session]
 
@@ -132,22 +136,23 @@ class Inbox:
         if not upstream:
             for previous in self._upstreams.values():
                 if previous.address == address:
-                    self._discard_queued(previous)
+                    self._discard_attempts(previous, previous.held.copy())
             upstream = self._upstreams[session] = Upstream(session, address, self._context.now)
         upstream.address, upstream.heard_at = address, self._context.now
         return upstream
 
-    def _discard_queued(self, upstream: Upstream) -> None:
-        """Discard the waiting attempts of a sender that is gone. If it returns, its probe finds them missing."""
-        if upstream.queued:
-            self._queue = [
-                item
-                for item in self._queue
-                if item[2].upstream is not upstream or item[2].upstream_ticket not in upstream.queued
-            ]
-            heapq.heapify(self._queue)
-            upstream.held -= upstream.queued
-            upstream.queued.clear()
+    def _discard_attempts(self, upstream: Upstream, tickets: BitMap) -> None:
+        """Discard attempts that their sender has given up. If it has not, its next probe finds them missing."""
+        if not tickets:
+            return
+        self._requeue_attempts(upstream, tickets)
+        queue, self._queue = self._queue, []
+        for item in queue:
+            if item[2].upstream is upstream and item[2].upstream_ticket in tickets:
+                upstream.held.discard(item[2].upstream_ticket)
+                upstream.queued.discard(item[2].upstream_ticket)
+            else:
+                heapq.heappush(self._queue, item)
 
     def _acknowledge(self, upstream: Upstream) -> None:
         if upstream.accepted or upstream.complete:

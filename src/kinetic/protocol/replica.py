@@ -10,11 +10,13 @@ import math
 from collections import Counter, deque
 from collections.abc import Iterable
 
+from pyroaring import BitMap
+
 from kinetic.errors import NonFiniteError
 from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context
 from kinetic.protocol.contributor import Contributor
-from kinetic.protocol.inbox import Attempt, Inbox, Version
+from kinetic.protocol.inbox import Attempt, Inbox, Upstream, Version
 from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.messages import Acknowledge, Backward, Sync
 from kinetic.protocol.records import TAG, ReplicaReport
@@ -35,7 +37,7 @@ class Replica:
         self._is_last = context.stage == plan.stage_count - 1
         self._has_predictor = plan.has_predictor(context.stage)
         self._updates_on_forward = self._has_predictor or self._is_last
-        self.inbox = Inbox(context)
+        self.inbox = Inbox(context, self._requeue_abandoned)
         self.router: Router[Attempt] = Router(context, context.session, _LINK_COUNT)
         self.leader = LeaderView(context, model)
         self._updates, self._feedback = self.leader.updates, self.leader.feedback
@@ -293,6 +295,21 @@ class Replica:
             if self._has_predictor and attempt.is_returned and self._feedback.needs_batch(attempt.batch):
                 self._feedback.retries.append(attempt)
         self._restart(rolled_back)
+
+    def _requeue_abandoned(self, upstream: Upstream, tickets: BitMap) -> None:
+        """Cancel superseded attempts, or every later failure downstream would replay them as well as their successors.
+
+        An attempt with an unsettled contribution stays, because a duplicate may rely on it to retry.
+        """
+        self._restart(
+            [
+                attempt
+                for attempt in self._awaiting.values()
+                if attempt.upstream is upstream
+                and attempt.upstream_ticket in tickets
+                and (not self._updates_on_forward or attempt.batch in self._updates.accepted)
+            ]
+        )
 
     def _restart(self, attempts: list[Attempt]) -> None:
         """Discard the attempts' forward passes and put them back into the inbox."""
