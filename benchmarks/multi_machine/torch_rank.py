@@ -19,7 +19,7 @@ from benchmarks.torch_model import Block, FlatAdamW
 from benchmarks.torch_trial import WARMUP_STEP_COUNT, StepReader, create_pipeline_step
 from benchmarks.trial import Result, Trial, evaluate_snapshots, open_job, parse_grid, run_injector
 
-SNAPSHOT_COUNT = 20
+SNAPSHOT_COUNT = 12
 START_DELAY_S = 2.0
 
 
@@ -44,6 +44,7 @@ def train_rank(trial: Trial, rank: int) -> Result | None:
                 snapshots.append((time.time() - start_times[0], block.copy_parameters() if replica == 0 else {}))
     reports = [None] * trial.process_count if rank == 0 else None
     dist.gather_object(snapshots, reports)
+    dist.barrier()
     if not reports:
         return None
     merged = [
@@ -59,8 +60,8 @@ def main() -> None:
     torch.set_num_threads(1)
     dist.init_process_group("gloo", sys.argv[3], rank=rank, world_size=trial.process_count)
     if result := train_rank(trial, rank):
-        print(msgspec.json.encode(result).decode())
-    dist.barrier()
+        print(msgspec.json.encode(result).decode(), flush=True)
+    os._exit(0)  # an orderly shutdown of the process groups can hang once other ranks have left
 
 
 if __name__ == "__main__":
