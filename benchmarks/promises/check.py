@@ -21,6 +21,7 @@ from kinetic.protocol.records import Commit, CommitId
 
 MIB = 2**20
 REPORTED_GAP_SECONDS = 0.75
+FINAL_GAP_SECONDS_MAX = 20.0  # the faults have stopped by the end of the record, so training must have resumed
 USAGE_INTERVAL_COUNT = 10
 LEVEL_RATIO_MAX = 1.1
 
@@ -180,6 +181,7 @@ class Checker:
         self.figures["checkpoint_wait_s_max"] = round(max((sample.wait_seconds for sample in samples), default=0), 1)
         if not samples:
             self.unchecked.append("checkpoints: the record has no sample")
+        self.figures["checkpoint_losses"] = [round(sample.exported_metrics["loss"], 3) for sample in samples]
         for sample in samples:
             name = f"checkpoint {sample.name}"
             batch_count = -((self._plan.first_microbatch - sample.microbatch_count) // self._plan.batch_microbatches)
@@ -217,6 +219,9 @@ class Checker:
             for stage in self._stages
         ]
         self.figures["gap_s_at_end"] = round(max((seconds for _, _, seconds in open_gaps), default=0), 2)
+        for _, stage, seconds in open_gaps:
+            if seconds > FINAL_GAP_SECONDS_MAX:
+                yield "progress", f"stage {stage} had saved no step for {seconds:.0f} s when the record ended"
         intervals = (after.time - before.time for before, after in itertools.pairwise(polls))
         self.figures["poll_interval_s_max"] = round(max(intervals, default=0), 2)
         self.figures["gaps"] = [

@@ -44,7 +44,7 @@ def open_run(location: Path) -> Run:
 
 
 class Observer:
-    """Records into `output_directory` while the context is open. A sampler that is not in `periods_s` does not run."""
+    """Records into `output_directory` while the context is open. A sampler without a positive period does not run."""
 
     def __init__(
         self, location: Path, output_directory: Path, periods_s: dict[str, float], checkpoint_timeout_s: float = 120
@@ -52,7 +52,8 @@ class Observer:
         output_directory.mkdir(parents=True, exist_ok=True)
         if any(output_directory.iterdir()):
             raise KineticError(f"the output directory {output_directory} is not empty")
-        self._output_directory, self._periods_s = output_directory, periods_s
+        self._output_directory = output_directory
+        self._periods_s = {name: period_s for name, period_s in periods_s.items() if period_s}
         self._samplers: dict[str, Sampler] = {
             "heads": samplers.HeadSampler(),
             "status": samplers.sample_status,
@@ -63,22 +64,27 @@ class Observer:
             "end": samplers.sample_end,
         }
         self.run = open_run(location)
-        self._is_stopping = threading.Event()
-        self._threads = [
-            threading.Thread(target=self._repeat_sampler, args=(name, open_run(location)), daemon=True)
-            for name in periods_s
-        ]
+        self._is_stopping, self._is_stopping_heads = threading.Event(), threading.Event()
+        self._threads = {
+            name: threading.Thread(target=self._repeat_sampler, args=(name, open_run(location)), daemon=True)
+            for name in self._periods_s
+        }
 
     def __enter__(self) -> Self:
         if "heads" in self._periods_s:
             events.append_event(self._get_path("heads"), events.Start(self.run.job.run_id, self.run.plan))
-        for thread in self._threads:
+        for thread in self._threads.values():
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
         self._is_stopping.set()
-        for thread in self._threads:
+        # Heads are read until a pending checkpoint has ended, or that wait would count as a gap in saved progress.
+        for name, thread in self._threads.items():
+            if name != "heads":
+                thread.join()
+        self._is_stopping_heads.set()
+        for thread in self._threads.values():
             thread.join()
         deadline = time.monotonic() + END_TIMEOUT_S
         with self.run:
@@ -102,8 +108,9 @@ class Observer:
         return True
 
     def _repeat_sampler(self, name: str, run: Run) -> None:
+        is_stopping = self._is_stopping_heads if name == "heads" else self._is_stopping
         with run:
-            while not self._is_stopping.wait(self._periods_s[name]):
+            while not is_stopping.wait(self._periods_s[name]):
                 self._call_sampler(name, run)
 
 
@@ -126,7 +133,7 @@ def main() -> None:
     check.add_limit_arguments(parser)
     options = parser.parse_args()
     names = ["usage"] if options.only_usage else list(DEFAULT_PERIODS_S)
-    periods_s = {name: period_s for name in names if (period_s := getattr(options, f"{name}_s"))}
+    periods_s = {name: getattr(options, f"{name}_s") for name in names}
     is_interrupted = threading.Event()
     try:
         with Observer(options.run, options.output, periods_s, options.checkpoint_timeout_s) as observer:

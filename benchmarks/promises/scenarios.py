@@ -5,19 +5,24 @@
 cutoff, cutoff_buffer, cutoff_staleness  SIGSTOP a whole stage, with large limits, a small buffer or a small K
 deaths                                   SIGKILL (restarted at once) and SIGSTOP (silent) a follower and a leader
 slow_follower, slow_leader               slow one replica down tenfold
+random                                   kill and stop replicas, stages and all workers, while checkpoints are requested
 """
 
 import argparse
 import json
 import math
 import os
+import random
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from benchmarks.lag import LagInterval, inject_lag
 from benchmarks.promises import check
@@ -41,6 +46,7 @@ SCENARIO_SETTINGS = {
     "deaths": {},
     "slow_follower": {},
     "slow_leader": {},
+    "random": {},
 }
 WARM_UP_S = 10.0
 DEATH_REPEAT_COUNT = 3
@@ -129,12 +135,31 @@ def slow_replica(run: Run, index: int, duration_s: float) -> dict[str, Any]:
     return {"step_rates_while_slow": rates}
 
 
+def inject_random_faults(run: Run, launcher: psutil.Process, duration_s: float) -> dict[str, Any]:
+    generator, fault_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        stage = generator.randrange(run.plan.stage_count)
+        workers = list(run.read_workers().values())
+        of_stage = [worker for worker in workers if worker.stage == stage]
+        pids = {worker.pid for worker in generator.choice([of_stage[:1], of_stage[1:], of_stage, workers])}
+        processes = [process for process in launcher.children(recursive=True) if process.pid in pids]
+        for number in generator.choice([[signal.SIGKILL], [signal.SIGSTOP, signal.SIGCONT]]):
+            for process in processes:
+                with suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+            time.sleep(generator.uniform(0, 3))
+        fault_count += 1
+    return {"fault_count": fault_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
+
+
 def run_scenario(name: str, output_directory: Path, duration_s: float, overrides: list[str]) -> dict[str, Any]:
     settings = [f"{key}={value}" for key, value in (BASE_SETTINGS | SCENARIO_SETTINGS[name]).items()]
     run_directory = output_directory / "run"
     command = [sys.executable, "-m", "kinetic", "train", f"--run-dir={run_directory}"]
     output_directory.mkdir(parents=True)
-    periods_s = {key: value for key, value in DEFAULT_PERIODS_S.items() if key not in ("checkpoints", "status")}
+    # The commands compete for the cores, which would distort the other scenarios' rates and gaps.
+    command_period_s = 2.0 if name == "random" else 0.0
+    periods_s = DEFAULT_PERIODS_S | {"checkpoints": command_period_s, "status": command_period_s}
     with (output_directory / "train.log").open("wb") as log:
         launcher = subprocess.Popen(
             command + [f"--set={text}" for text in settings + overrides], stdout=log, stderr=log
@@ -148,6 +173,8 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
                 result |= cut_off_stage(run, duration_s)
             elif name == "deaths":
                 result |= kill_replicas(run)
+            elif name == "random":
+                result |= inject_random_faults(run, psutil.Process(launcher.pid), duration_s)
             else:
                 result |= slow_replica(run, int(name == "slow_follower"), duration_s)
     finally:
@@ -160,7 +187,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=SCENARIO_SETTINGS, metavar="SCENARIO")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
-    parser.add_argument("--duration-s", type=float, default=90.0, help="of a cut-off or a slowdown")
+    parser.add_argument("--duration-s", type=float, default=90.0, help="of a cut-off, a slowdown or the random faults")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     check.add_limit_arguments(parser)
     options = parser.parse_args()

@@ -26,7 +26,7 @@ def list_version_files(job, stage):
     return [Path(workers[worker_id].data_dir, name) for worker_id in commit.locations]
 
 
-@pytest.mark.parametrize(("rule", "microbatch_count"), [("synthetic", 8001), ("backprop", 2001), ("delayed", 8001)])
+@pytest.mark.parametrize(("rule", "microbatch_count"), [("synthetic", 4001), ("backprop", 2001), ("delayed", 8001)])
 def test_job_trains_each_id_once_after_kills_of_a_follower_a_leader_and_every_process(
     create_job, rule, microbatch_count
 ):

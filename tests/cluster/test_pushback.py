@@ -8,7 +8,7 @@ UPSTREAM_STAGES = range(STOPPED_STAGE)
 
 def start_job(create_job, max_staleness_steps, buffer_bytes):
     limits = {"limits.max_staleness_steps": max_staleness_steps, "limits.buffer_bytes": buffer_bytes}
-    job = create_job({"model.stages": 4, **limits})
+    job = create_job({"model.stages": 4, "cluster.failure_timeout_seconds": 0.75, **limits})
     job.start_training()
     return job
 

@@ -25,7 +25,8 @@ def assert_finished(job, microbatch_count):
 def test_each_rule_learns_over_several_epochs_with_an_uneven_last_microbatch(create_job, tmp_path, rule):
     data_directory = write_shards(tmp_path / "data", frame_count=1605)  # 100 microbatches of 16 frames and one of 5
     settings = {"training.rule": rule, "data.path": data_directory, "training.epochs": 7}
-    job = create_job(settings | {"training.learning_rate": 5e-3, "limits.max_staleness_steps": 16}, None)
+    settings |= {"training.learning_rate": 5e-3, "limits.max_staleness_steps": 16, "cluster.commit_seconds": 0.02}
+    job = create_job(settings, None)
     result = job.run_training()
     assert result.returncode == 0, result.stderr
     assert_finished(job, 707)
