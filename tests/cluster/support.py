@@ -182,8 +182,8 @@ class Job:
 
     def wait_for_progress(self):
         """Return the heads once batches that no stage had applied before this call are complete at every stage."""
-        states = [head.commit.state for head in self.run.read_heads().values() if head.commit]
-        batch_count = 1 + max((len(decode_ids(state.applied)) for state in states), default=0)
+        heads = self.wait_for_heads(lambda _: True)
+        batch_count = 1 + max(len(decode_ids(head.commit.state.applied)) for head in heads.values())
         return self.wait_for_heads(
             lambda heads: decode_ids(heads[0].commit.state.complete).range_cardinality(0, batch_count) == batch_count
         )

@@ -74,12 +74,8 @@ def test_training_survives_the_loss_of_an_etcd_member_and_of_quorum(job, etcd):
         job.wait_for_progress()
         etcd.stop_member(1)
         offsets = {machine: len(machine.read_output()) for machine in machines.values()}
-        wait_until(
-            lambda: all(
-                "etcd" in machine.read_output()[offset:]
-                for machine, offset in offsets.items()
-                if "leading term" in machine.read_output()
-            ),
+        wait_until(  # until the leaders of both stages have noticed
+            lambda: sum("is unavailable" in machine.read_output()[offset:] for machine, offset in offsets.items()) >= 2,
             job.describe_state,
         )
         etcd.start_member(0)
