@@ -18,6 +18,8 @@ _SAMPLE_COUNT = 150
 _FULL_SPEED_SHARE = 0.75  # of the paced rate; at or above this completion rate, no stage counts as slow
 _DRAIN_SHARE_MIN = 0.5  # of the paced rate
 _DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
+_IDLE_SHARE = 0.85  # of the target utilization
+_PROBE_RATIO = 1.4
 _LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time, in two samples
 _LAG_MEMORY_SECONDS = 3.0
 
@@ -55,13 +57,19 @@ class Pacer:
             self._sample_stage(stage, [replica.load for replica in head.replicas if replica.load.capacity])
         if not any(self._capacities):
             return
-        capacity = min(statistics.median(samples) for samples in self._capacities if samples)
+        capacity = min(max(statistics.median(samples), samples[-1]) for samples in self._capacities if samples)
         rate = plan.target_utilization * capacity
-        if self._completion_rate > _FULL_SPEED_SHARE * rate:
+        backlog_seconds = _count_backlog(heads) / capacity
+        utilization = max(
+            statistics.fmean(r.load.utilization for r in head.replicas) for head in heads.values() if head.replicas
+        )
+        if backlog_seconds < plan.commit_seconds and utilization < _IDLE_SHARE * plan.target_utilization:
+            rate *= _PROBE_RATIO  # the capacity of an idle stage is underestimated, because fixed costs dominate
+        elif self._completion_rate > _FULL_SPEED_SHARE * rate:
             # Moving lag needs a backlog, for the other stages to work on. Without lag, a backlog only adds staleness.
             has_lag = self._context.now - self._lagged_at < _LAG_MEMORY_SECONDS
             limit_seconds = plan.backlog_seconds if has_lag else min(plan.backlog_seconds, plan.commit_seconds)
-            excess_seconds = _count_backlog(heads) / capacity - limit_seconds
+            excess_seconds = backlog_seconds - limit_seconds
             rate *= min(1.0, max(_DRAIN_SHARE_MIN, 1 - excess_seconds / _DRAIN_SECONDS))
         self._interval_seconds = 1 / rate
 

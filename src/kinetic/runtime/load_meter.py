@@ -29,7 +29,8 @@ class LoadMeter:
         busy_seconds = runnable_seconds - self._runnable_seconds
         # Capacity is defined for the steady state, in which the two kinds of pass are equally frequent. Until the first
         # gradient arrives, a backward pass is assumed to cost as much as a forward pass.
-        is_balanced = forwards > 0 and (not backward_count or abs(forwards - backwards) <= forwards / 4)
+        is_warm = self._forward_count > 0  # the first passes share their sample with start-up work
+        is_balanced = is_warm and forwards > 0 and (not backward_count or abs(forwards - backwards) <= forwards / 4)
         rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
         self._load = ProcessLoad(
             capacity=(forwards + backwards) / 2 / busy_seconds if is_balanced else self._load.capacity,
