@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -89,7 +90,8 @@ class Result(msgspec.Struct, omit_defaults=True):
 
 def parse_grid(text: str) -> list[Trial]:
     """Return the product of `key=value,value ...`. A dotted key is a job setting. The last of equal keys wins."""
-    choices = {key: values.split(",") for key, _, values in (item.partition("=") for item in text.split())}
+    items = (item.partition("=") for item in text.split())
+    choices = {key: re.split(r",(?![^\[]*\])", values) for key, _, values in items}  # [0,0.9] is one value
     trials = []
     for values in itertools.product(*choices.values()):
         fields: dict[str, Any] = dict(zip(choices, values, strict=True))
