@@ -46,6 +46,7 @@ class Leader:
         self._is_polling = self._is_exiting = False
         self._polled_at = self._polled_all_at = float("-inf")
         self._start_step = 0
+        self._running_since = self._checked_at = context.now
         self._sync_number = 0
         self._cut = 0
         self._pause_reason: str | None = None
@@ -71,15 +72,19 @@ class Leader:
 
     def should_resign(self) -> bool:
         """Return whether another replica might reach the disks or the store that this one cannot."""
+        now = self._context.now
+        if now - self._checked_at > self._plan.failure_timeout_seconds:
+            self._running_since = now  # time in which this process did not run says nothing about its links
+        self._checked_at = now
         stall_seconds = max(
-            self._context.now - self._loader.started_at if self._loader else self.committer.get_stall_seconds(),
+            now - self._loader.started_at if self._loader else self.committer.get_stall_seconds(),
             self.committer.get_store_silence_seconds(),
         )
         is_alone = self._loader is not None or self._followers.is_leader_alone()
         # Each term without a commit waits longer, so that a version that is slow to load or write gets through.
         commit = self.committer.head.commit
         timeout = 4 * self._plan.failure_timeout_seconds * max(1, self.term - (commit.id.term if commit else 0))
-        return self._plan.replica_count > 1 and is_alone and stall_seconds > timeout
+        return self._plan.replica_count > 1 and is_alone and min(stall_seconds, now - self._running_since) > timeout
 
     def handle_version_read(self, sender: str, message: VersionRead) -> None:
         if self._loader and (data := self._loader.verify_copy(sender, message)):
