@@ -1,0 +1,104 @@
+# The seeded simulator, and the protocol bugs that it found
+
+## Problem
+
+P1 to P5 must hold under any interleaving of faults. Tests with real processes cover a few dozen interleavings an hour
+and cannot repeat one. `protocol/` has no I/O and no clock, so it can run under a discrete-event simulator instead.
+
+```
+python -m tests.simulation 0 20000 --processes 8   # a range of seeds
+python -m tests.simulation 1234 --trace            # one seed, with every message and fault
+python -m tests.simulation.scale 4x4 48x20         # traffic against size, then faults at each size
+pytest tests/simulation                            # 300 seeds, planted bugs and scripted cases
+```
+
+## Decisions
+
+- **The checkers read the model, not the ledgers.** Each fake optimizer state is an immutable node that names its
+  parent and the terms that went in; each gradient names the states that it passed through. When a head reaches the
+  store, the checker decodes the file that was fsynced and walks from its state back to the previous head's. Ledgers,
+  tags and step records are compared against that walk. Auditing the step records alone would have been shorter, but
+  it would trust the code under test.
+- **Memory is counted by reference.** A fake stash counts itself until it is garbage, so P4 and the leak check do not
+  use the replica's own byte count. The bound is `buffer_bytes`, plus the batch that crosses it, plus one step's batches.
+- **Many small runs.** A seed draws 1 to 5 stages, 1 to 4 replicas, a rule, up to 300 batches, the limits, and a random
+  subset of 20 fault types. A subset lets one type dominate a run. About 8% of seeds have no failure (replay check),
+  5% one long cut-off (P3 and P4 reasons), and 6% a leader that stays broken until the job ends.
+- **Messages pass through the real codec**, and links are FIFO unless a fault says otherwise.
+- **Regressions are scripted, not pinned seeds.** Any change to the protocol or to the fault list reshuffles all seeds.
+
+## Bugs
+
+No run ever lost or repeated an update, mistagged a gradient, exceeded K or pinned an inconsistent set. All bugs were
+in liveness and bounds. Each has a test that fails without its fix.
+
+| # | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | With fewer than ten batches to a buffer, batches above a cut overran the reserved 10%, and a replay below the cut waited forever | reading, then a script | one batch below the cut may always exceed the buffer |
+| 2 | Under `backprop`, every duplicate of an old step bypassed the buffer limit | 3 of 2,000 seeds | only the oldest step may, and no duplicate |
+| 3 | Each upstream restart got a new credit window, so a blocked stage's inbox grew by 32 batches a restart | reading, then a script | discard the batches of a superseded or long-silent session |
+| 4 | At K, a duplicate retried its refused feedback forever, which kept the restarted attempt in the inbox | 1 of 2,000 seeds | restart duplicates together |
+| 5 | `max_unsaved_steps` did not apply before the first commit of a restore | 1 of 2,000 seeds | count from the loaded step |
+| 6 | A leader that could receive and reach the store, but not send, kept its term forever | broken-leader runs | only followers that hear it count; a lone leader commits even when idle, which tests its links |
+| 7 | A leader cut off from the store alone stalled its stage, because followers that hear it never poll | reading, broken-leader runs | its `Sync` says so, and followers then poll at a sixth of the usual rate |
+| 8 | Under `backprop`, each rollback downstream added another whole step above the buffer | 1 of 5,000 seeds | evict the later step |
+| 9 | If loading the head took over four failure timeouts, every new leader resigned first | reading, then a script | the timeout grows with each term that commits nothing |
+| 10 | Superseded attempts ran on and were themselves replayed, so n failures behind a backlog cost up to 2**n times the work | the 48 x 4 scale run | a probe's ticket list cancels them, hop by hop |
+
+For 7, an unconditional `Handover` would have been shorter, but every stage would then fail over after each outage
+of the whole store.
+
+Fix 10 by itself, on 16 stages x 2 replicas and 400 batches (one seed each; forward passes per batch and stage, and
+simulated seconds to finish):
+
+| Faults | Before | After |
+|---|---|---|
+| Six crashes, no backlog | 1.31, 28 s | 1.34, 28 s |
+| Six crashes behind a 20 s cut-off | 2.75, 91 s | 1.70, 45 s |
+| 40 random faults | 2.19, 92 s | 1.76, 49 s |
+| 40 other random faults | 2.62, 68 s | 2.20, 48 s |
+
+## Wrong guesses
+
+- The first 4,000 seeds found almost nothing, because a job ended after about five faults on average. Longer jobs, crash
+  loops and faults on one message type found 4 and 5.
+- "Progress once faults stop" cannot find 6 or 7, since healing ends the stall. That took runs in which the fault stays.
+- Random seeds missed 1 and 3, which need three particular events in order. Bug 10 broke no checker at all; it showed only as an odd cell in a table.
+- Two checks were wrong and were replaced. The first required exact `backprop` gradients under faults. A replay passes
+  through stages that have already stepped, so that holds only without failures, where it is now checked for every
+  stage of the gradient. The second allowed 3 forward passes a batch under `synthetic` and 1 otherwise, and forgot that
+  a slow leader's handover redoes its unsaved steps. It now allows 1 for the baselines, 1.5 for `synthetic`
+  (1 + replicas under tiny limits; K = 2 with four replicas measures 2.9), and one more after a handover.
+
+## Results
+
+Seeds 0 to 19,999 at commit 6e43bf7: **no violation**, in 861 s on six cores. They held 190,458 faults, 56,780
+failovers, 6,924 checkpoints, 3,522 restores and 78 simulated hours. Each of 18 planted bugs is reported by the checker
+that it targets (`test_planted_bugs.py`).
+
+The scale run, one seed a size, at the same commit, with `commit_seconds` 0.25 and `failure_timeout_seconds` 1.5. Rates
+are from 4 fault-free seconds, at about 10 batches a second per replica. Each size then gets a checkpoint request and
+40 faults in 16 s; all finished with the checkpoint and no violation. The 48 x 20 run took 549 s on one core.
+
+| Stages x replicas | Batches/s | Messages sent/s, follower | Leader | Store reads/s | Keys read/s | Swaps/s | Failovers | Forward passes per batch and stage |
+|---|---|---|---|---|---|---|---|---|
+| 4 x 4 | 49 | 68 | 116 | 7 | 23 | 14 | 15 | 1.20 |
+| 48 x 4 | 37 | 71 | 110 | 94 | 327 | 173 | 11 | 1.73 |
+| 6 x 20 | 230 | 72 | 466 | 11 | 27 | 22 | 5 | 1.35 |
+| 24 x 20 | 200 | 74 | 423 | 46 | 114 | 86 | 34 | 1.16 |
+| 48 x 20 | 190 | 72 | 418 | 88 | 223 | 174 | 8 | 1.53 |
+
+A follower's traffic is constant, a leader's grows with its stage's replicas, and the store's grows with stages alone.
+
+With the same timers and 3 x 3 replicas, the longest pause in a stage's saved updates, over 120 runs each (20 seeds,
+three stages, kill and power loss), was 0.78 simulated seconds after a follower died and 2.10 after a leader died.
+
+## Not covered
+
+- Links and disks have latency but no bandwidth, and handling a message takes no time. A leader's processor load and
+  the repeated sending of very large version files are therefore not modelled.
+- Slot claiming, the transport and the real disk code are replaced by fakes.
+- A replica that reaches its leader and its senders but none of the next stage holds its batches until that heals.
+- A leader that loses only its followers, and still reaches borrowed disks, carries on alone.
+- A lost copy is made again only when its worker leaves or the next version is written. Nothing scrubs the files of an
+  idle stage, and pins are not copied again. The faults never destroy the last copy of a head or of an unexported pin.
