@@ -61,7 +61,8 @@ class Pacer:
         rate = plan.target_utilization * capacity
         backlog_seconds = _count_backlog(heads) / capacity
         utilization = max(
-            statistics.fmean(r.load.utilization for r in head.replicas) for head in heads.values() if head.replicas
+            (statistics.fmean(r.load.utilization for r in head.replicas) for head in heads.values() if head.replicas),
+            default=1.0,  # a new leader's first head lists no replicas
         )
         if backlog_seconds < plan.commit_seconds and utilization < _IDLE_SHARE * plan.target_utilization:
             rate *= _PROBE_RATIO  # the capacity of an idle stage is underestimated, because fixed costs dominate
