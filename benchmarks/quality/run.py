@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 from threadpoolctl import threadpool_limits
 
+from benchmarks.quality.faults import Fault, inject_fault
 from benchmarks.quality.harness import Chain, parse_delay
 from benchmarks.quality.tasks import open_task
 from kinetic.errors import NonFiniteError
@@ -35,6 +36,7 @@ class Experiment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     delay: str = "0"
     seed: int = 0
     evaluations: int = EVALUATION_COUNT
+    fault: Fault = "none"
     training: TrainingSettings = TrainingSettings()
     predictor: PredictorSettings = PredictorSettings()
 
@@ -53,15 +55,20 @@ def convert_options(options: dict[str, str]) -> Experiment:
 
 
 def run_experiment(options: dict[str, str], speech_path: str | None) -> dict[str, Any]:
-    """Train to the end or to the drift monitor's first pause, which a chain in lockstep cannot wait out."""
-    threadpool_limits(1)
     experiment, start_seconds = convert_options(options), time.process_time()
+    with threadpool_limits(1), inject_fault(experiment.fault):
+        result = train_chain(experiment, speech_path)
+    return {"options": options, **result, "cpu_seconds": round(time.process_time() - start_seconds)}
+
+
+def train_chain(experiment: Experiment, speech_path: str | None) -> dict[str, Any]:
+    """Train to the end or to the drift monitor's first pause, which a chain in lockstep cannot wait out."""
     dataset = open_task(experiment.task, speech_path, experiment.seed, experiment.rows, experiment.steps)
     shape = ModelSettings(stages=experiment.stages, width=experiment.width)
     model = create_model(shape, experiment.training, experiment.predictor, dataset)
     chain = Chain(model, experiment.steps, parse_delay(experiment.delay, experiment.stages, experiment.steps))
     sample = list(dataset.iterate_validation(CURVE_FRAMES))
-    result: dict[str, Any] = {"options": options, "curve": [], "warning": None, "pause": None}
+    result: dict[str, Any] = {"curve": [], "warning": None, "pause": None}
     while chain.step < experiment.steps and not result["pause"]:
         try:
             chain.run_step()
@@ -75,8 +82,7 @@ def run_experiment(options: dict[str, str], speech_path: str | None) -> dict[str
                 result["pause"] = [chain.step, text]
         if is_first_warning or chain.step % max(1, experiment.steps // experiment.evaluations) == 0:
             result["curve"].append([chain.step, round(model.evaluate(chain.get_parameters(), sample)["loss"], 4)])
-    result |= model.evaluate(chain.get_parameters(), dataset.iterate_validation())
-    return result | {"cpu_seconds": round(time.process_time() - start_seconds)}
+    return result | model.evaluate(chain.get_parameters(), dataset.iterate_validation())
 
 
 def main() -> None:

@@ -59,14 +59,22 @@ def test_persistent_drift_pauses_until_feedback_arrives_and_finally_until_the_ra
     script = Script()
     script.run_steps(3000)
     for pause_count in range(1, PAUSE_COUNT_MAX + 1):
-        assert script.run_steps(1000, loss=2.0) == DAMPING_MIN
+        assert script.run_steps(2000, loss=3.0) == DAMPING_MIN
         assert "stage 7: the real loss is" in script.monitor.get_pause_reason()
-        script.monitor.observe_loss(2.0, 0.5, script.monitor.state.outstanding_rows / 2, ROW_COUNT)
+        script.monitor.observe_loss(3.0, 0.5, script.monitor.state.outstanding_rows / 2, ROW_COUNT)
         assert (script.monitor.get_pause_reason() is not None) == (pause_count == PAUSE_COUNT_MAX)
     assert "learning_rate below 0.001" in script.monitor.get_pause_reason()
     assert DriftMonitor(7, script.monitor.state, 1e-3, is_enabled=True).get_pause_reason()
     script.monitor = DriftMonitor(7, script.monitor.state, 5e-4, is_enabled=True)
-    assert script.run_steps(1000, loss=2.0) == 1
+    assert script.run_steps(1000, loss=3.0) == 1
+
+
+@pytest.mark.parametrize("losses", [[1.2] * 30, np.linspace(2.5, 1.0, 30)], ids=["moderate", "falling"])
+def test_a_moderate_or_falling_excess_of_the_loss_damps_without_pausing(losses):
+    script = Script()
+    script.run_steps(3000)
+    assert min(script.run_steps(100, loss=loss) for loss in losses) == DAMPING_MIN
+    assert script.monitor.state.pause_count == 0
 
 
 def test_a_disabled_monitor_never_damps():
@@ -83,8 +91,10 @@ def test_a_chain_pauses_when_its_loss_rises_and_the_pause_is_saved():
 
     chain = train_chain(build_model(2, CorruptedDataset(), learning_rate=5e-3), 600, 20, 10**5)
     assert chain.optimizers[0].get_metrics()["damping"] == 1
-    while chain.optimizers[0].get_pause_reason() is None and chain.step < 2000:
+    while chain.optimizers[0].get_pause_reason() is None and chain.step < 4000:
         chain.run_step()
     reason = chain.optimizers[0].get_pause_reason()
     assert "stage 0: the real loss is" in reason
+    assert "stage 1: the real loss is" in chain.optimizers[1].get_warning()
+    assert chain.optimizers[1].get_pause_reason() is None
     assert chain.model.create_optimizer(0, chain.optimizers[0].dump_state()).get_pause_reason() == reason

@@ -5,6 +5,10 @@ response time, which is the feedback delay or `RESPONSE_STEPS_MIN`. If the lowes
 until half of its outstanding true gradients have arrived, and then continues from a cleared bias. After
 `PAUSE_COUNT_MAX` pauses without a recovery it stays paused, until the job is resumed with another learning rate.
 
+A gap in the feedback raises the loss for a while, because the stages then follow their heads alone. That must not
+stop a job, so a moderate or falling excess of the loss only damps. The last stage cannot tell such a gap from a
+divergence, so it damps and reports but leaves pausing to the boundaries.
+
 The monitor has no clock: its state is a function of the applied terms, and is saved with the weights.
 """
 
@@ -19,6 +23,7 @@ DAMPING_MIN = 1 / 8
 PAUSE_COUNT_MAX = 3
 
 LOSS_RISE_MAX = 0.1  # relative to the recent best; the limit is also above the noise and 1% of the first loss
+PAUSE_MARGIN_COUNT = 2.5  # a pause needs this many times the rise that causes damping
 AGREEMENT_MIN = -0.05
 BIAS_RATIO_MAX = 3.0
 ACTIVATION_GROWTH_MAX = 4.0
@@ -42,6 +47,7 @@ class DriftState:
     first_loss: float = 0.0
     best_loss: float = 0.0
     loss_limit: float = 0.0
+    previous_loss: float = 0.0  # `real_loss` at the previous response
     agreement: float = 0.0  # cosine of the synthetic and the true gradient
     bias_ratio: float = 0.0  # norm of the bias over the usual norm of the update term
     activation_scale: float = 0.0  # root mean square
@@ -49,8 +55,10 @@ class DriftState:
 
 
 class DriftMonitor:
-    def __init__(self, stage: int, state: DriftState, learning_rate: float, *, is_enabled: bool) -> None:
-        self._stage, self.state, self._is_enabled = stage, state, is_enabled
+    def __init__(
+        self, stage: int, state: DriftState, learning_rate: float, *, is_enabled: bool, can_pause: bool = True
+    ) -> None:
+        self._stage, self.state, self._is_enabled, self._can_pause = stage, state, is_enabled, can_pause
         if state.learning_rate != learning_rate or not is_enabled:
             state.learning_rate, state.damping, state.pause_count, state.is_paused = learning_rate, 1.0, 0.0, 0.0
             state.best_loss, state.loss_limit = state.real_loss, 0.0
@@ -95,9 +103,10 @@ class DriftMonitor:
         state.healthy_steps = 0.0
         if not is_due and state.damping < 1:
             return False
-        state.steps_since_change = 0.0
-        if state.damping > DAMPING_MIN:
-            state.damping /= 2
+        has_failed = self._has_damping_failed()
+        state.steps_since_change, state.previous_loss = 0.0, state.real_loss
+        state.damping = max(DAMPING_MIN, state.damping / 2)
+        if not (has_failed and self._can_pause):
             return False
         state.is_paused, state.resume_rows = 1.0, state.outstanding_rows / 2
         state.pause_count += 1
@@ -108,7 +117,7 @@ class DriftMonitor:
         state = self.state
         if not state.is_paused:
             return None
-        remedy = "waiting for the outstanding true gradients"
+        remedy = "waiting for outstanding true gradients, which a paused later stage also holds back"
         if state.pause_count >= PAUSE_COUNT_MAX:
             remedy = f"resume with training.learning_rate below {state.learning_rate:g}"
         cause = self._describe_drift() or "the signals are back within their limits"
@@ -131,6 +140,15 @@ class DriftMonitor:
         standard_error = math.sqrt(state.row_variance / (2 * AVERAGE_STEPS * step_rows))
         margin = max(LOSS_RISE_MAX * abs(state.best_loss), 7 * standard_error, 0.01 * abs(state.first_loss))
         state.loss_limit = state.best_loss + margin
+
+    def _has_damping_failed(self) -> bool:
+        state = self.state
+        if state.damping > DAMPING_MIN:
+            return False
+        if not state.loss_limit or state.real_loss <= state.loss_limit:
+            return True  # another signal is failing
+        pause_loss = state.best_loss + PAUSE_MARGIN_COUNT * (state.loss_limit - state.best_loss)
+        return state.real_loss > pause_loss and state.real_loss >= state.previous_loss
 
     def _describe_drift(self) -> str | None:
         state = self.state

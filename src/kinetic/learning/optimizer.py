@@ -21,7 +21,7 @@ from kinetic.learning.staleness import compute_memory_steps, compute_staleness_w
 from kinetic.learning.terms import TermSum, decode_terms, is_matching_gradients
 from kinetic.learning.wire import check_finite, encode_floats
 
-STATE_VERSION = 3
+STATE_VERSION = 4
 _AVERAGE_RATE = 0.02
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -75,7 +75,9 @@ class FlatOptimizer:
             if predictor:
                 predictor_weights[:] = predictor.create_weights(create_shared_generator(training.seed))
         is_enabled = settings.drift_monitor and training.rule == "synthetic"
-        self._monitor = DriftMonitor(stage, drift, training.learning_rate, is_enabled=is_enabled)
+        self._monitor = DriftMonitor(
+            stage, drift, training.learning_rate, is_enabled=is_enabled, can_pause=predictor is not None
+        )
 
     def add_update(self, terms: bytes) -> None:
         self._update.add_vector(*decode_terms(terms))
