@@ -30,7 +30,7 @@ pytest tests/simulation                            # 300 seeds, planted bugs and
 ## Bugs
 
 No run ever lost or repeated an update, mistagged a gradient, exceeded K or pinned an inconsistent set. All bugs were
-in liveness and bounds. Each has a test that fails without its fix.
+in liveness and bounds, or crashes. Each has a test that fails without its fix.
 
 | # | Bug | Found by | Fix |
 |---|---|---|---|
@@ -44,6 +44,7 @@ in liveness and bounds. Each has a test that fails without its fix.
 | 8 | Under `backprop`, each rollback downstream added another whole step above the buffer | 1 of 5,000 seeds | evict the later step |
 | 9 | If loading the head took over four failure timeouts, every new leader resigned first | reading, then a script | the timeout grows with each term that commits nothing |
 | 10 | Superseded attempts ran on and were themselves replayed, so n failures behind a backlog cost up to 2**n times the work | the 48 x 4 scale run | a probe's ticket list cancels them, hop by hop |
+| 11 | The pacer raised `ValueError` when no head listed a replica, as happens just after failovers | 1 of 1,000 seeds, and the CI seeds | a default utilization |
 
 For 7, an unconditional `Handover` would have been shorter, but every stage would then fail over after each outage
 of the whole store.
@@ -74,7 +75,8 @@ simulated seconds to finish):
 
 Seeds 0 to 19,999 at commit 6e43bf7: **no violation**, in 861 s on six cores. They held 190,458 faults, 56,780
 failovers, 6,924 checkpoints, 3,522 restores and 78 simulated hours. Each of 18 planted bugs is reported by the checker
-that it targets (`test_planted_bugs.py`).
+that it targets (`test_planted_bugs.py`). After later changes to the pacer and to resignation, which brought in bug 11, seeds
+20,000 to 22,499 passed at commit 574fba4.
 
 The scale run, one seed a size, at the same commit, with `commit_seconds` 0.25 and `failure_timeout_seconds` 1.5. Rates
 are from 4 fault-free seconds, at about 10 batches a second per replica. Each size then gets a checkpoint request and
