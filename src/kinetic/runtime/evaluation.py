@@ -13,7 +13,9 @@ from kinetic.runtime.job import create_job_model, open_job_dataset
 
 def create_evaluator(config: JobConfig, import_paths: list[str]) -> Callable[[Tensors, int | None], dict[str, float]]:
     """Return a function of the unsplit model's parameters and a limit on the held-out frames."""
-    config = replace(config, model=replace(config.model, initial_weights=None), data=validate_dataset(config.data))
+    config = replace(
+        config, model=replace(config.model, initial_weights=None, device="cpu"), data=validate_dataset(config.data)
+    )
     dataset = open_job_dataset(config)
     model = create_job_model(config, dataset, import_paths)
 

@@ -55,7 +55,7 @@ def open_job_dataset(config: JobConfig) -> Dataset:
 
 def create_job_model(config: JobConfig, dataset: Dataset, import_paths: list[str]) -> Model:
     if config.model.factory:
-        sys.path.extend(path for path in import_paths if path not in sys.path)
+        sys.path[:0] = [path for path in import_paths if path not in sys.path]
     return create_model(config.model, config.training, config.predictor, dataset)
 
 
