@@ -1,0 +1,86 @@
+# The independent check of the promises
+
+Written by a model that had not written the system. All runs were on one 32-core machine with a load average of 30 to 85
+from other work, so rates are low and noisy. The current figures are in `docs/guarantees.md`.
+
+## What is promised, and what checks it
+
+| Promise | Observer (`benchmarks/promises`) | Test in `tests/cluster` |
+|---|---|---|
+| Every version that a client saw saved survives | Each seen commit and pin is an ancestor of the final head, with the ledgers that it showed; the final file is readable | crashes, workers |
+| Saved progress never regresses | Terms, steps and id sets of consecutive reads; counters of `status` | all that observe |
+| Each id applied once and fed back once | Replay of the step records | crashes, training |
+| Tags name the weights that were used | Tag terms against the surviving lineage | numerical audit |
+| Staleness within K; the pause names its cause | Replay, with `used_feedback_step` bounded by the recorded tags | pushback |
+| Upstream trains until a limit; pushback; nothing dropped | Buffers, RSS; complete ids are saved at every stage | pushback |
+| Checkpoints: same ids, bit-identical reload | Export against the pinned files, against a reload, and held-out outputs | checkpoints |
+| Restores skip and repeat no id; interrupted and damaged checkpoints | | checkpoints; `tests/unit/test_checkpoint_format.py` |
+| Gap of at most 1 s (follower) and 3 s (leader); no failover loop | Gaps, terms, replay counts | `scenarios`, since tests assert no timing |
+| Non-finite values are never saved | Sampled version files and checkpoints | training (input and overflow; not an injected gradient) |
+| Disk and memory level off | Usage over time | |
+| No orphans; refusals lose nothing; spares; TLS; etcd outages | | crashes, training, workers |
+
+Not checked here: real partitions, power loss, clock skew and a really full disk. One machine cannot show them; the
+simulator and a run of the observer on separate machines do.
+
+## Design of the checker
+
+Comparing consecutive heads is not enough: a new leader that rolled back and quickly made more steps would pass. So the
+observer also copies the step records and requires each commit that it saw to be on the final head's parent chain.
+
+Wrong guess: that safety checks suffice. The first `random` run reported no violation although the job had stopped for
+good. The checker now fails a record that ends in a gap of over 20 s, and prints each checkpoint's held-out loss.
+
+## Findings
+
+The ledgers, tags, staleness bound and buffers were never violated. The serious faults were in learning under faults.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Feedback that arrived while a stage made no steps was summed into its bias without decay | Stage 0 stood at one step and got 506 steps' worth of feedback. Its activation scale then went from 0.72 to 9.8, and the held-out loss from 2.34 to 3.13. In one process: 2.30 became 2.33, 3.17 and 3.48 after 100, 500 and 2,000 steps' worth; with the bias capped to a weighted mean, 2.30, 2.32 and 2.32 | Open at 5518034 |
+| The last stage's drift monitor stopped the job for good | It awaits no gradients, so it used its three pauses at once, and its pause cut off the feedback that the others needed. 3 of 4 runs that built a backlog halted | Fixed in a012b91; 0 of 2 runs halted afterwards |
+| A disabled drift monitor changed one saved field on load | Optimizer state differed after a reload under `backprop` and `delayed`; weights did not | Open at 5518034; two tests in `test_checkpoints.py` fail on it |
+| A spare ignored paused stages | A stage that had lost one of its three durable hosts is paused, so it never saved again | Fixed, with a test |
+| Nothing stopped a worker with another job's credentials from taking a slot through the store | By reading the code: TLS refuses it only afterwards, and without a message | The job record names its authority; tested |
+| `status` hid "every copy is corrupt" behind "no answer" | The corruption test | Fixed |
+| A leader that woke from a long stop resigned at once | 2.3 s more without a saved step | Fixed |
+| The pacer started at 1 to 10 steps a second on loaded cores | 9 steps a second for 10 s, against 56 under `backprop` | Fixed; 170 to 370 afterwards |
+| A dead peer was logged four times a second | It would rotate all else out of the log | Once in 30 s |
+| An empty job file ran the demo | 28 variants of a job file: 20 equal, 7 refused with their cause, and this one | Refused |
+
+`scenarios random --duration-s 120` injects 57 faults. Held-out losses of successive checkpoints:
+
+| Variant | Losses | Violations |
+|---|---|---|
+| Defaults at 5518034, run 1 | 2.43, 2.71, 3.05, 2.80, 2.64, 2.73, 2.59, 3.00, 2.70, 2.55 | None |
+| Defaults at 5518034, run 2 | 2.50, 2.39, 2.52, 3.07, 2.36, 2.68, 3.09, 2.96, 2.80, 2.80, 2.59, 2.38 | None |
+| bcb14e5 with the capped bias | 2.38, 2.42, 2.29, then a training loss of 2.89 | Halted by the drift monitor |
+| The same, monitor off | 2.53, 2.43, 2.52, 2.74, 2.67, 2.55, 2.48, 2.47, 2.40 | The reload finding |
+| The same, monitor on, K = 200 | 2.46, 2.39, 2.30, 2.30, 2.37, 2.26, 2.28, 2.29 | None |
+
+So the cap removes only part of the damage: with 128 frames a step, feedback that is 1,000 to 2,000 steps late still
+costs loss, and K = 200 avoids most of it. Each variant ran once.
+
+## The 30-minute run
+
+It failed the checker's rule that the second half's peak RSS is within 10% of the first's: 77.3 against 86.2 MiB. The
+rule was left as it is. By tenths of the run, in MiB:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fullest buffer | 3.5 | 3.1 | 11.8 | 15.9 | 27.5 | 39.5 | 24.7 | 13.8 | 17.2 | 10.3 |
+| RSS | 63.8 | 63.9 | 68.4 | 70.9 | 77.3 | 86.2 | 86.2 | 86.2 | 86.2 | 86.2 |
+| Disk | 2.5 | 4.5 | 6.9 | 9.6 | 9.8 | 9.7 | 9.8 | 9.8 | 9.8 | 9.8 |
+
+RSS follows the buffer's peak, which other programs on the same cores drove up, and the allocator keeps those pages.
+Observed for 14 more minutes, the run failed the rule again: 87.0 against 98.6 MiB, when the buffer peaked at 55.1 of its
+64 MiB. RSS minus the buffer's peak fell throughout (60, 47, then 44 MiB), so there is no sign of a leak, but RSS levels
+off only at the buffer's limit. All 13 checkpoints passed. This run used an early commit (459b443).
+
+## Tests that were wrong
+
+- The small-buffer test required every upstream stage to report a full buffer. Stage 1 had simply processed all that
+  stage 0's full buffer allowed, at 99% of its own threshold. The promise is that pushback reaches the first stage, and
+  the test now requires that. No second reader has checked this change.
+- The Ctrl-C test hung when pytest ran as a background job, which ignores SIGINT and passes that on.
+- One test read the heads during an etcd election without a retry.
