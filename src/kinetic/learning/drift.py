@@ -59,7 +59,7 @@ class DriftMonitor:
         self, stage: int, state: DriftState, learning_rate: float, *, is_enabled: bool, can_pause: bool = True
     ) -> None:
         self._stage, self.state, self._is_enabled, self._can_pause = stage, state, is_enabled, can_pause
-        if state.learning_rate != learning_rate or not is_enabled:
+        if state.learning_rate != learning_rate or (not is_enabled and (state.is_paused or state.damping != 1)):
             state.learning_rate, state.damping, state.pause_count, state.is_paused = learning_rate, 1.0, 0.0, 0.0
             state.best_loss, state.loss_limit = state.real_loss, 0.0
 

@@ -1,6 +1,7 @@
 """Builds a job's model: the built-in dense chain, or the PyTorch stages of `model.factory`."""
 
 import importlib
+import importlib.util
 import math
 from collections.abc import Iterable, Mapping
 
@@ -25,6 +26,8 @@ def create_model(
     if model.factory is None:
         return DenseModel(model, training, predictor, dataset)
     # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
+    if not importlib.util.find_spec("torch"):
+        raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")
     adapter = importlib.import_module("kinetic.learning.pytorch.model")
     result: Model = adapter.create_pytorch_model(model, training, predictor, dataset)
     return result

@@ -36,6 +36,7 @@ class _Averages:
     loss: float = 0.0  # of the predictor, if there is one
     delay_steps: float = 0.0  # of the newest feedback, plus the steps since it arrived
     memory_steps: float = 1.0  # time constant of the bias, as set by the newest feedback
+    bias_mass: float = 0.0  # sum of the decayed weights of the terms in the bias
     match_rows: float = 0.0  # rows in the matching gradient that waits for the next step
 
 
@@ -168,7 +169,12 @@ class FlatOptimizer:
         averages.memory_steps = compute_memory_steps(averages.delay_steps)
         for vector, (row_count, loss_sum, drift_sum, product, synthetic_square, true_square), delay_steps in feedback:
             weight = compute_staleness_weight(self._settings, delay_steps, averages.update_count, drift_sum / row_count)
-            self._bias += vector[:size] * (weight / max(total_rows, step_rows * compute_memory_steps(delay_steps)))
+            memory_rows = max(total_rows, step_rows * compute_memory_steps(delay_steps))
+            self._bias += vector[:size] * (weight / memory_rows)
+            averages.bias_mass += row_count / memory_rows
+            if averages.bias_mass > 1:  # without steps nothing decays, and the bias must stay a mean
+                self._bias /= averages.bias_mass
+                averages.bias_mass = 1.0
             if self._match.size:
                 self._match += vector[size:]
                 averages.match_rows += row_count
@@ -205,6 +211,7 @@ class FlatOptimizer:
         else:
             gradient += self._bias * (gradient != 0)
         self._bias *= 1 - 1 / self._averages.memory_steps
+        self._averages.bias_mass *= 1 - 1 / self._averages.memory_steps
         flush_small_values(self._bias, int(self._averages.update_count))
 
     def _add_match(self, gradient: Array) -> None:
