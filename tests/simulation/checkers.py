@@ -25,7 +25,6 @@ class History:
     def __init__(self):
         self.newest = None
         self.states = set()
-        self.weights_by_step = {}  # the first state of this run with each step
         self.applied, self.fed_back = set(), set()
 
 

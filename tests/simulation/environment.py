@@ -2,7 +2,6 @@
 
 import heapq
 import itertools
-from collections import Counter
 
 import msgspec
 
@@ -39,11 +38,9 @@ class Network:
         self.processes = {}  # by address
         self.refusing_addresses = set()  # the host is up and no process listens; any other unknown address is silent
         self.filters = []  # functions of (sender, receiver, message) that return None or the extra delay of each copy
-        self.message_counts = Counter()  # by type
         self._arrival_times = {}
 
     def send_message(self, process, address, message, delay_seconds):
-        self.message_counts[type(message)] += 1
         process.sent_count += 1
         link, now = (process.address, address), self._scheduler.now
         data = _ENCODER.encode(message)
@@ -131,13 +128,12 @@ class Disk:
     def __init__(self, worker_id, host):
         self.worker_id, self.host = worker_id, host
         self.files = {}  # version files by (stage, commit id)
-        self.blocks = {}  # record blocks by (stage, commit id)
         self.is_full = False
 
     def write_version(self, request):
         """Store the version, and return the keys of the files that this deletes."""
         stage = request.stage
-        self.files[stage, request.id], self.blocks[stage, request.id] = request.data, request.block
+        self.files[stage, request.id] = request.data
         if not request.confirmed:
             return []
         commit_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]

@@ -140,7 +140,7 @@ class Process:
         elif type(message) is ReadVersion:
             data = self.disk.files.get((message.stage, message.id))
             reply, seconds = VersionRead(message.stage, message.id, data), self.machine.read_seconds
-            self._scheduler.call_later(seconds, self._queue_event, self.context.send, sender, reply)
+            self._scheduler.call_later(seconds, self._queue_event, self.context.send_message, sender, reply)
         else:
             self.node.handle_message(sender, message)
 
@@ -159,7 +159,7 @@ class Process:
     def acknowledge_write(self, sender, request):
         error = "no space left on device" if self.disk.is_full else None
         self._queue_event(
-            self.context.send, sender, VersionWritten(request.id, self.disk.worker_id, self.disk.host, error)
+            self.context.send_message, sender, VersionWritten(request.id, self.disk.worker_id, self.disk.host, error)
         )
 
     def _read_initial_state(self):

@@ -30,6 +30,7 @@ DEFAULT_PLAN = Plan(
     buffer_bytes=1000 * STASH_BYTES,
     durable_copies=2,
     target_utilization=0.9,
+    backlog_seconds=5.0,
     commit_seconds=0.25,
     failure_timeout_seconds=1.0,
 )

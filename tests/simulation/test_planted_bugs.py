@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol import leader, replica
+from kinetic.protocol.buffer import Buffer
 from kinetic.protocol.committer import Committer
 from kinetic.protocol.inbox import Inbox
 from kinetic.protocol.leader import Leader
@@ -36,7 +37,7 @@ def skip_ledger_check(monkeypatch, *, is_feedback):
             ledger -= BitMap(contribution.batches)
         return original(stepper, contribution)
 
-    wrap_method(monkeypatch, Stepper, "accept", accept)
+    wrap_method(monkeypatch, Stepper, "accept_contribution", accept)
 
 
 def skip_update_ledger_check(monkeypatch):
@@ -77,7 +78,7 @@ def delete_the_confirmed_file(monkeypatch):
 
 def release_before_the_update_is_saved(monkeypatch):
     def release(replica, attempt):
-        replica._free(attempt)
+        replica._buffer.remove_attempt(attempt)
         replica.inbox.mark_complete(attempt)
 
     monkeypatch.setattr(Replica, "_release_if_saved", release)
@@ -111,7 +112,7 @@ def hide_the_pause_reason(monkeypatch):
 
 
 def ignore_the_buffer_limit(monkeypatch):
-    monkeypatch.setattr(Replica, "_may_exceed_buffer", lambda replica, attempt: True)
+    monkeypatch.setattr(Buffer, "_may_exceed_limit", lambda buffer, attempt: True)
 
 
 def wait_for_a_silent_downstream_stage(monkeypatch):
@@ -133,15 +134,15 @@ def pin_before_the_prefix_is_applied(monkeypatch):
 
 
 def never_resend(monkeypatch):
-    monkeypatch.setattr(Router, "_requeue", lambda router, tickets: None)
+    monkeypatch.setattr(Router, "_requeue_tickets", lambda router, tickets: None)
 
 
 def keep_released_stashes(monkeypatch):
-    def free(original, replica, attempt):
-        replica.leaked_stash = attempt.stash
-        original(replica, attempt)
+    def remove_attempt(original, buffer, attempt):
+        buffer.leaked_stash = attempt.stash
+        original(buffer, attempt)
 
-    wrap_method(monkeypatch, Replica, "_free", free)
+    wrap_method(monkeypatch, Buffer, "remove_attempt", remove_attempt)
 
 
 def report_a_late_batch_as_lost(monkeypatch):

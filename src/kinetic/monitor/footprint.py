@@ -5,10 +5,9 @@ from typing import NamedTuple
 from threadpoolctl import threadpool_limits
 
 from kinetic.config import JobConfig
+from kinetic.protocol.buffer import count_attempt_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.runtime.job import create_job_model, open_job_dataset
-
-_ATTEMPT_OVERHEAD_BYTES = 1024  # what a replica charges for its own objects
 
 
 class Footprint(NamedTuple):
@@ -30,7 +29,6 @@ def measure_footprints(config: JobConfig, plan: Plan, import_paths: list[str]) -
                 accumulate=False,
                 is_backlogged=True,
             )
-            batch_bytes = len(payload) + 2 * len(output) + stash.nbytes + _ATTEMPT_OVERHEAD_BYTES
-            footprints.append(Footprint(batch_bytes, len(weights)))
+            footprints.append(Footprint(count_attempt_bytes(payload, output, stash.nbytes), len(weights)))
             payload = output
     return footprints

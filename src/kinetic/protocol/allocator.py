@@ -46,7 +46,7 @@ class Allocator:
         held.remove_range(0, self._next_batch)
         for batch in held:
             if batch not in self.router.transfers:
-                self.router.adopt(self._create_transfer(batch), sender)
+                self.router.adopt_transfer(self._create_transfer(batch), sender)
 
     def handle_heads(self, heads: Mapping[int, Head], checkpoint_request: int) -> None:
         states = [head.commit.state for head in heads.values() if head.commit]
@@ -73,7 +73,7 @@ class Allocator:
             batch = self._next_batch
             self._next_batch += 1
             if batch not in self._complete and batch not in self.router.transfers:
-                self.router.submit(self._create_transfer(batch))
+                self.router.submit_transfer(self._create_transfer(batch))
                 self._pacer.record_issue()
                 self._issue_times.append(now)
 

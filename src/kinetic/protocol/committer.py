@@ -155,7 +155,7 @@ class Committer:
             if disk.host not in hosts and not has_just_failed and not is_outstanding:
                 hosts.add(disk.host)
                 replication.sent_at[disk] = now
-                self._context.send(disk.address, replication.message)
+                self._context.send_message(disk.address, replication.message)
                 if len(hosts) >= self._plan.durable_copies:
                     return
 

@@ -54,8 +54,21 @@ class Context:
     outgoing: list[tuple[str, Message]] = field(default_factory=list)
     actions: list[Action] = field(default_factory=list)
 
-    def send(self, address: str, message: Message) -> None:
+    def send_message(self, address: str, message: Message) -> None:
         self.outgoing.append((address, message))
 
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
         self.actions.append(LogEvent(level, text))
+
+
+class StallTimer:
+    """Measures the time in which this process did not run, which must not count as a peer's silence."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._measured_at = context.now
+
+    def measure_stall(self) -> float:
+        """Return the seconds since the previous call that exceed one heartbeat period. Call it on every tick."""
+        elapsed_seconds, self._measured_at = self._context.now - self._measured_at, self._context.now
+        return max(0.0, elapsed_seconds - self._context.plan.heartbeat_seconds)

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from pyroaring import BitMap
 
+from kinetic.protocol.attempt import Attempt
 from kinetic.protocol.context import Context
-from kinetic.protocol.inbox import Attempt
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Contribution, Weights
 
@@ -38,7 +38,7 @@ class Contributor:
     def needs_batch(self, batch: int) -> bool:
         return batch not in self._claimed and batch not in self.accepted
 
-    def add(self, attempt: Attempt, version: Weights, *, is_retry: bool = False) -> None:
+    def add_attempt(self, attempt: Attempt, version: Weights, *, is_retry: bool = False) -> None:
         """Record that the model has accumulated the attempt's terms, computed with `version`."""
         if self.open:
             self.oldest_step = min(self.oldest_step, version.step)
@@ -70,7 +70,7 @@ class Contributor:
         self.open, self._tags, self._step_sum, self._is_retry = [], [], 0, False
         return contribution
 
-    def settle(self, accepted: bytes, saved: bytes, contribution_number: int) -> None:
+    def settle_contributions(self, accepted: bytes, saved: bytes, contribution_number: int) -> None:
         """Adopt the leader's ledgers, and queue what they lack of the contributions up to `contribution_number`."""
         self.accepted, self.saved = decode_ids(accepted), decode_ids(saved)
         while self._pending and self._pending[0][0] <= contribution_number:
@@ -79,10 +79,10 @@ class Contributor:
                 if attempt.batch not in self.accepted:
                     self.retries.append(attempt)
 
-    def reset(self) -> None:
+    def discard_contributions(self) -> None:
         """Forget all contributions of an earlier term."""
         if self.open:
-            self.create_contribution(0, 0, 0)
+            self.create_contribution(0, 0, 0)  # empties the model's accumulator
         self._pending.clear()
         self._claimed.clear()
         self.retries.clear()

@@ -25,11 +25,11 @@ class Election:
         self._polled_at = float("-inf")
         self._revision = -1
         self._unchanged_since = context.now
-        self._abstains_until = float("-inf")
+        self._suspended_until = float("-inf")
         self._offered_term = 0  # the term whose leader has asked this replica to take over
 
-    def abstain(self) -> None:
-        self._abstains_until = self._context.now + 3 * self._context.plan.failure_timeout_seconds
+    def suspend_claims(self) -> None:
+        self._suspended_until = self._context.now + 3 * self._context.plan.failure_timeout_seconds
 
     def accept_handover(self, term: int) -> None:
         self._offered_term = term
@@ -54,7 +54,7 @@ class Election:
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
         if self._key not in records:
-            self._claim(Head(1, context.member), 0)
+            self._claim_term(Head(1, context.member), 0)
             return
         value, revision = records[self._key]
         head = msgspec.msgpack.decode(value, type=Head)
@@ -64,12 +64,12 @@ class Election:
         # Polling began after two silent heartbeat periods, which count towards the failure timeout.
         timeout = context.plan.failure_timeout_seconds - 2 * context.plan.heartbeat_seconds
         is_dead = self._polled_at - self._unchanged_since > timeout
-        if (is_own or is_dead or head.term == self._offered_term) and context.now >= self._abstains_until:
-            self._claim(replace(head, term=head.term + 1, leader=context.member), revision)
+        if (is_own or is_dead or head.term == self._offered_term) and context.now >= self._suspended_until:
+            self._claim_term(replace(head, term=head.term + 1, leader=context.member), revision)
         else:
             self._on_leader(head.term, head.leader.address)
 
-    def _claim(self, head: Head, expected_revision: int) -> None:
+    def _claim_term(self, head: Head, expected_revision: int) -> None:
         def handle_swap(revision: int | None) -> None:
             self._is_busy = False
             if revision is not None:

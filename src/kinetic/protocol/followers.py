@@ -3,7 +3,7 @@
 import statistics
 from dataclasses import dataclass
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, StallTimer
 from kinetic.protocol.messages import Report
 from kinetic.protocol.records import ReplicaReport
 
@@ -25,7 +25,7 @@ class Followers:
         self._context = context
         self.by_address: dict[str, Follower] = {}
         self._slow_since: float | None = None
-        self._ticked_at = context.now
+        self._stall_timer = StallTimer(context)
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
         reports = (follower.report for follower in self.by_address.values())
@@ -48,8 +48,7 @@ class Followers:
 
     def remove_silent(self) -> None:
         now, plan = self._context.now, self._context.plan
-        stall_seconds = max(0.0, now - self._ticked_at - plan.heartbeat_seconds)
-        self._ticked_at = now
+        stall_seconds = self._stall_timer.measure_stall()
         for address, follower in list(self.by_address.items()):
             follower.heard_at = min(now, follower.heard_at + stall_seconds)
             if now - follower.heard_at > 2 * plan.failure_timeout_seconds:

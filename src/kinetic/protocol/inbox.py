@@ -1,54 +1,15 @@
-"""The receiving end of a hop: the attempts that a replica holds, and what it tells their senders."""
+"""The receiving end of a hop: the attempts that await a forward pass, and what a replica tells its senders."""
 
 import heapq
 import itertools
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import Any
 
 from pyroaring import BitMap
 
-from kinetic.interfaces import Stash
+from kinetic.protocol.attempt import Attempt, Upstream
 from kinetic.protocol.context import Context
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.messages import Acknowledge, Backward, Forward, Probe, ProbeReply, Weights
-from kinetic.protocol.router import Transfer
-
-
-@dataclass(slots=True, eq=False)
-class Upstream:
-    session: int
-    address: str
-    heard_at: float
-    held: BitMap = field(default_factory=BitMap)
-    queued: BitMap = field(default_factory=BitMap)
-    accepted: list[int] = field(default_factory=list)  # not yet acknowledged
-    complete: list[int] = field(default_factory=list)  # not yet acknowledged
-    acknowledged_at: float = 0.0
-
-
-@dataclass(slots=True, eq=False)
-class Version:
-    message: Weights
-    weights: Any
-    reference_count: int = 0
-
-
-@dataclass(slots=True, eq=False, kw_only=True)
-class Attempt(Transfer):
-    """One batch at one replica, from its arrival until it is complete here and downstream."""
-
-    upstream: Upstream
-    upstream_ticket: int
-    payload: bytes
-    version: Version | None = None  # None until the forward pass
-    stash: Stash | None = None
-    byte_count: int = 0
-    forwarded_at: float = 0.0
-    gradient: bytes | None = None
-    tags: bytes = b""
-    is_returned: bool = False  # the backward pass is done
-    is_complete_downstream: bool = False
+from kinetic.protocol.messages import Acknowledge, Backward, Forward, Probe, ProbeReply
 
 
 class Inbox:
@@ -71,7 +32,7 @@ class Inbox:
         upstream.held.add(message.ticket)
         upstream.queued.add(message.ticket)
         self.newest_cut = max(self.newest_cut, message.cut)
-        self.push(
+        self.push_attempt(
             Attempt(
                 message.batch, message.cut, upstream=upstream, upstream_ticket=message.ticket, payload=message.payload
             )
@@ -79,25 +40,25 @@ class Inbox:
 
     def handle_probe(self, sender: str, message: Probe) -> None:
         upstream = self._get_upstream(sender, message.session)
-        self._acknowledge(upstream)  # first, or completed tickets would be reported as lost
+        self._send_acknowledgement(upstream)  # first, or completed tickets would be reported as lost
         tickets = decode_ids(message.tickets)
         if self._context.stage:  # a new allocator lists no tickets, and adopts those in the reply
             self._discard_attempts(upstream, upstream.held - tickets)
         missing = tickets - upstream.held
         reply = ProbeReply(message.session, encode_ids(missing), encode_ids(upstream.held - upstream.queued))
-        self._context.send(sender, reply)
+        self._context.send_message(sender, reply)
 
     def handle_tick(self) -> None:
         now, plan = self._context.now, self._context.plan
         for upstream in list(self._upstreams.values()):
             if now - upstream.acknowledged_at > plan.commit_seconds / 3:
-                self._acknowledge(upstream)
+                self._send_acknowledgement(upstream)
             if now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
                 self._discard_attempts(upstream, upstream.queued.copy())
                 if not upstream.held:
                     del self._upstreams[upstream.session]
 
-    def push(self, attempt: Attempt) -> None:
+    def push_attempt(self, attempt: Attempt) -> None:
         heapq.heappush(self._queue, (attempt.batch, next(self._arrival_numbers), attempt))
 
     def get_oldest(self) -> Attempt | None:
@@ -118,14 +79,16 @@ class Inbox:
         upstream.queued.discard(attempt.upstream_ticket)
         upstream.accepted.append(attempt.upstream_ticket)
         if len(upstream.accepted) >= self._acknowledge_threshold:
-            self._acknowledge(upstream)
+            self._send_acknowledgement(upstream)
         return attempt
 
     def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes) -> None:
         upstream = attempt.upstream
-        self._context.send(upstream.address, Backward(upstream.session, attempt.upstream_ticket, gradient, tags))
+        self._context.send_message(
+            upstream.address, Backward(upstream.session, attempt.upstream_ticket, gradient, tags)
+        )
         if upstream.complete or self._context.plan.replica_count > 1:
-            self._acknowledge(upstream)  # shares the gradient's write
+            self._send_acknowledgement(upstream)  # shares the gradient's write
 
     def mark_complete(self, attempt: Attempt) -> None:
         attempt.upstream.held.discard(attempt.upstream_ticket)
@@ -154,8 +117,10 @@ class Inbox:
             else:
                 heapq.heappush(self._queue, item)
 
-    def _acknowledge(self, upstream: Upstream) -> None:
+    def _send_acknowledgement(self, upstream: Upstream) -> None:
         if upstream.accepted or upstream.complete:
-            self._context.send(upstream.address, Acknowledge(upstream.session, upstream.accepted, upstream.complete))
+            self._context.send_message(
+                upstream.address, Acknowledge(upstream.session, upstream.accepted, upstream.complete)
+            )
             upstream.accepted, upstream.complete = [], []
             upstream.acknowledged_at = self._context.now

@@ -1,6 +1,6 @@
 """One term of a stage's leader: loads the head, then steps, publishes and commits until it is fenced."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -67,7 +67,7 @@ class Leader:
             return False
         successors = [address for address in self._followers.by_address if address != self._context.member.address]
         if successors:
-            self._context.send(successors[0], Handover(self.term))
+            self._context.send_message(successors[0], Handover(self.term))
         return True
 
     def should_resign(self) -> bool:
@@ -102,7 +102,7 @@ class Leader:
             # A sequence that has not moved between two reports means that a broadcast was lost.
             is_stuck = message.sequence == follower.reported_sequence and message.sequence < stepper.sequence
             if is_stuck or message.sequence < 0 or message.term < self.term:
-                self._context.send(sender, stepper.create_weights())
+                self._context.send_message(sender, stepper.create_weights())
             follower.reported_sequence = message.sequence
 
     def handle_contribution(self, sender: str, message: Contribution) -> None:
@@ -113,7 +113,7 @@ class Leader:
             return
         follower.contribution_number = max(follower.contribution_number, message.number)
         follower.heard_at = self._context.now
-        if self._stepper.accept(message):
+        if self._stepper.accept_contribution(message):
             self._apply_due_terms(self._stepper)
         else:
             self._send_sync([sender])
@@ -127,10 +127,10 @@ class Leader:
             self._update_pause(stepper)
             self._apply_due_terms(stepper)
             if self.committer.is_commit_due():
-                self._commit(stepper)
+                self._commit_changes(stepper)
             if successor := self._followers.find_successor():
                 self._context.log_event(f"this leader is slow and hands over to {successor}", "warning")
-                self._context.send(successor, Handover(self.term))
+                self._context.send_message(successor, Handover(self.term))
         self.committer.handle_tick()
         if self.allocator:
             self.allocator.router.set_members(
@@ -142,16 +142,13 @@ class Leader:
         if self.allocator and self._stepper:
             self.allocator.issue_batches(len(self._stepper.applied))
 
-    def get_follower_addresses(self) -> list[str]:
-        return list(self._followers.by_address)
-
     def _start_stepping(self, state: StageState, tensors: Tensors | None) -> None:
         self._snapshot, self._start_step = state, state.step
         self._stepper = Stepper(self._context, self.term, state, self._create_optimizer(tensors))
         if self._context.stage == 0:
             self.allocator = Allocator(self._context, state)
         self._context.log_event(f"leading term {self.term} from step {state.step}")
-        self._send_sync(self.get_follower_addresses())
+        self._send_sync(self._followers.by_address)
         self._publish_weights(self._stepper)
 
     def _apply_due_terms(self, stepper: Stepper) -> None:
@@ -162,7 +159,7 @@ class Leader:
     def _publish_weights(self, stepper: Stepper) -> None:
         weights = stepper.create_weights()
         for address in self._followers.by_address:
-            self._context.send(address, weights)
+            self._context.send_message(address, weights)
 
     def _update_pause(self, stepper: Stepper) -> None:
         reason = stepper.optimizer.get_pause_reason()
@@ -172,9 +169,9 @@ class Leader:
         self._pause_reason = reason
         if has_changed:
             self._context.log_event(f"paused: {reason}" if reason else "resumed", "warning" if reason else "info")
-            self._send_sync(self.get_follower_addresses())
+            self._send_sync(self._followers.by_address)
 
-    def _commit(self, stepper: Stepper) -> None:
+    def _commit_changes(self, stepper: Stepper) -> None:
         state = stepper.update_state(self._snapshot)
         if self.allocator:
             state = self.allocator.update_state(state)
@@ -200,9 +197,9 @@ class Leader:
     def _handle_saved(self) -> None:
         if self.allocator:
             self.allocator.handle_saved(self._snapshot)
-        self._send_sync(self.get_follower_addresses())
+        self._send_sync(self._followers.by_address)
 
-    def _send_sync(self, addresses: list[str]) -> None:
+    def _send_sync(self, addresses: Iterable[str]) -> None:
         if not self._stepper:
             return
         commit = self.committer.head.commit
@@ -227,7 +224,7 @@ class Leader:
         )
         for address in addresses:
             follower = self._followers.by_address[address]
-            self._context.send(
+            self._context.send_message(
                 address, replace(sync, session=follower.session, contribution_number=follower.contribution_number)
             )
 

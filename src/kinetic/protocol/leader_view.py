@@ -1,9 +1,9 @@
 """What a replica knows of its leader: the term, the newest weights, the ledgers, and when to contribute."""
 
 from kinetic.interfaces import StageModel
+from kinetic.protocol.attempt import Version
 from kinetic.protocol.context import Context
 from kinetic.protocol.contributor import Contributor
-from kinetic.protocol.inbox import Version
 from kinetic.protocol.messages import Report, Sync, Weights
 from kinetic.protocol.records import ReplicaReport
 
@@ -45,7 +45,7 @@ class LeaderView:
             and (not self._is_remote or self._context.now - self.heard_at < self._plan.failure_timeout_seconds)
         )
 
-    def follow(self, term: int, address: str) -> None:
+    def follow_leader(self, term: int, address: str) -> None:
         if term > self.term:
             self.term, self.address = term, address
 
@@ -55,16 +55,18 @@ class LeaderView:
             return False
         if message.term < self.term or (message.term, message.number) <= (self.synced_term, self._sync_number):
             return False
-        self.follow(message.term, sender)
+        self.follow_leader(message.term, sender)
         if message.term != self.synced_term:
-            self.updates.reset()
-            self.feedback.reset()
+            self.updates.discard_contributions()
+            self.feedback.discard_contributions()
             self._weights = None
         self.synced_term, self._sync_number, self.heard_at = message.term, message.number, self._context.now
         self.saved_step, self.pinned_cut = message.saved_step, message.pinned_cut
         self._pause_reason, self.is_store_silent = message.pause_reason, message.is_store_silent
-        self.updates.settle(message.accepted_updates, message.saved_updates, message.contribution_number)
-        self.feedback.settle(message.accepted_feedback, message.saved_feedback, message.contribution_number)
+        self.updates.settle_contributions(message.accepted_updates, message.saved_updates, message.contribution_number)
+        self.feedback.settle_contributions(
+            message.accepted_feedback, message.saved_feedback, message.contribution_number
+        )
         return True
 
     def handle_weights(self, message: Weights) -> None:
@@ -103,7 +105,7 @@ class LeaderView:
         is_update_due = bool(updates.open) and (
             len(updates.open) >= self._contribution_batches
             or (is_drained and self._plan.rule == "backprop" and self._plan.replica_count > 1)
-            or (self._updates_are_aging() and self._plan.rule == "synthetic")
+            or (self._has_aging_updates() and self._plan.rule == "synthetic")
         )
         # Feedback goes just ahead of an update, so that one optimizer call applies both.
         if feedback.open and (
@@ -111,29 +113,29 @@ class LeaderView:
             or len(feedback.open) >= 4 * self._contribution_batches
             or self.get_update_pause(None)
         ):
-            self._flush(feedback, buffer_bytes)
+            self._send_contribution(feedback, buffer_bytes)
         if is_update_due:
-            self._flush(updates, buffer_bytes)
+            self._send_contribution(updates, buffer_bytes)
 
     def flush_idle_contributions(self, buffer_bytes: int) -> None:
         for contributor in (self.feedback, self.updates):
             if contributor.open and self._context.now - contributor.added_at > self._plan.heartbeat_seconds:
-                self._flush(contributor, buffer_bytes)
+                self._send_contribution(contributor, buffer_bytes)
 
     def send_report(self, cut: int, replica: ReplicaReport) -> None:
         if self.address:
             sequence = self._weights.sequence if self._weights and self.synced_term == self.term else -1
             report = Report(self.term, self._context.session, self._contribution_number, sequence, cut, replica)
-            self._context.send(self.address, report)
+            self._context.send_message(self.address, report)
 
-    def _updates_are_aging(self) -> bool:
+    def _has_aging_updates(self) -> bool:
         return self.step - self.updates.oldest_step > self._plan.max_contribution_age_steps // 4
 
-    def _flush(self, contributor: Contributor, buffer_bytes: int) -> None:
+    def _send_contribution(self, contributor: Contributor, buffer_bytes: int) -> None:
         if self.address:
             self._contribution_number += 1
             contribution = contributor.create_contribution(self.synced_term, self._contribution_number, buffer_bytes)
-            self._context.send(self.address, contribution)
+            self._context.send_message(self.address, contribution)
 
     def _take_update(self, _forward_step: float) -> bytes:
         return self._model.take_update(is_remote=self._is_remote)

@@ -45,4 +45,4 @@ class Loader:
         for value, _ in (records or {}).values():
             address = msgspec.msgpack.decode(value, type=WorkerRecord).member.address
             self._problems.setdefault(address, "has not answered")
-            self._context.send(address, ReadVersion(self._context.stage, self._commit.id))
+            self._context.send_message(address, ReadVersion(self._context.stage, self._commit.id))

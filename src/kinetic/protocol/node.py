@@ -29,7 +29,7 @@ class Node:
         self.replica = Replica(context, model)
         self.leader: Leader | None = None
         self._view = self.replica.leader
-        self._election = Election(context, self._follow, self._lead)
+        self._election = Election(context, self._follow_leader, self._start_term)
         self._reported_at = float("-inf")
         self._reported_cut = 0
 
@@ -86,7 +86,7 @@ class Node:
                 f"resigning from term {leader.term}: it cannot reach the store or enough disks", "warning"
             )
             self.leader = None
-            self._election.abstain()
+            self._election.suspend_claims()
         if self.leader:
             self.leader.handle_tick()
         else:
@@ -110,12 +110,12 @@ class Node:
         self._reported_at, self._reported_cut = self.context.now, self.replica.inbox.newest_cut
         self._view.send_report(self._reported_cut, self.replica.create_report())
 
-    def _follow(self, term: int, address: str) -> None:
+    def _follow_leader(self, term: int, address: str) -> None:
         if term > self._view.term:
-            self._view.follow(term, address)
+            self._view.follow_leader(term, address)
             self._send_report()
 
-    def _lead(self, head: Head, revision: int) -> None:
+    def _start_term(self, head: Head, revision: int) -> None:
         self.leader = Leader(self.context, head, revision, self._create_optimizer, self._read_initial_state)
-        self._follow(head.term, self.context.member.address)
+        self._follow_leader(head.term, self.context.member.address)
         self.leader.handle_tick()

@@ -1,9 +1,9 @@
 """Sets the rate at which batches enter the chain, so that only lag fills the buffers.
 
-The rate is just below the usual capacity of the slowest stage. Capacity is measured in processor time, and is a median
-over about two minutes. A stage that is stalled, cut off or briefly slow does not lower it, so the stages before it keep
-their rate (P4). Once the whole chain is back at full speed, the rate drops until the backlog has drained, because
-every queued batch makes feedback staler.
+The rate is just below the usual capacity of the slowest stage. Capacity is measured in processor time, and is the
+median over about two minutes, or the newest sample if that is higher. A stage that is stalled, cut off or briefly slow
+does not lower it, so the stages before it keep their rate (P4). Once the whole chain is back at full speed, the
+rate drops until the backlog has drained, because every queued batch makes feedback staler.
 """
 
 import math
@@ -19,9 +19,9 @@ _FULL_SPEED_SHARE = 0.75  # of the paced rate; at or above this completion rate,
 _DRAIN_SHARE_MIN = 0.5  # of the paced rate
 _DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
 _IDLE_SHARE = 0.85  # of the target utilization
-_PROBE_RATIO = 1.4
+_PROBE_RATIO = 1.4  # of the paced rate, while every stage is idle
 _LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time, in two samples
-_LAG_MEMORY_SECONDS = 3.0
+_LAG_MEMORY_SECONDS = 3.0  # for this long after a stage has lagged, `backlog_seconds` applies
 
 
 class Pacer:
@@ -44,14 +44,13 @@ class Pacer:
         self._next_issue_at = max(self._next_issue_at, earliest) + self._interval_seconds
 
     def update_rate(self, heads: Mapping[int, Head], complete_count: int) -> None:
-        plan, elapsed = self._plan, self._context.now - self._sampled_at
-        if plan.rule != "synthetic" or elapsed <= 0:
+        plan, elapsed_seconds = self._plan, self._context.now - self._sampled_at
+        if plan.rule != "synthetic" or elapsed_seconds <= 0:
             return
         if self._complete_count is not None:
-            weight = 1 - math.exp(-elapsed / (2 * plan.failure_timeout_seconds))
-            self._completion_rate += weight * (
-                (complete_count - self._complete_count) / elapsed - self._completion_rate
-            )
+            weight = 1 - math.exp(-elapsed_seconds / (2 * plan.failure_timeout_seconds))
+            sampled_rate = (complete_count - self._complete_count) / elapsed_seconds
+            self._completion_rate += weight * (sampled_rate - self._completion_rate)
         self._sampled_at, self._complete_count = self._context.now, complete_count
         for stage, head in heads.items():
             self._sample_stage(stage, [replica.load for replica in head.replicas if replica.load.capacity])
@@ -80,9 +79,8 @@ class Pacer:
         self._capacities[stage].append(statistics.fmean(load.capacity for load in loads) * self._plan.replica_count)
         work_seconds = self._work_seconds[stage]
         work_seconds.append(statistics.fmean(load.work_seconds for load in loads))
-        if len(work_seconds) > 2 and min(work_seconds[-1], work_seconds[-2]) > _LAG_RATIO * statistics.median(
-            work_seconds
-        ):
+        lag_seconds = _LAG_RATIO * statistics.median(work_seconds)
+        if len(work_seconds) > 2 and min(work_seconds[-1], work_seconds[-2]) > lag_seconds:
             self._lagged_at = self._context.now
 
 

@@ -20,7 +20,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     buffer_bytes: int
     durable_copies: int
     target_utilization: float
-    backlog_seconds: float = 5.0
+    backlog_seconds: float
     commit_seconds: float
     failure_timeout_seconds: float
 

@@ -1,4 +1,4 @@
-"""A replica's data path: forward passes, late backward passes, contributions and pushback.
+"""A replica's data path: forward passes, late backward passes, contributions and recovery.
 
 An attempt is held until its batch is saved in both of this stage's ledgers and complete downstream. Until then the
 replica can recompute any of its terms, and the upstream replica holds the attempt too. So any loss is repaired from the
@@ -8,24 +8,22 @@ nearest survivor, and an attempt that is released at the first stage is complete
 import itertools
 import math
 from collections import Counter, deque
-from collections.abc import Iterable
 
 from pyroaring import BitMap
 
 from kinetic.errors import NonFiniteError
 from kinetic.interfaces import StageModel
+from kinetic.protocol.attempt import Attempt, Upstream, Version
+from kinetic.protocol.buffer import Buffer
 from kinetic.protocol.context import Context
 from kinetic.protocol.contributor import Contributor
-from kinetic.protocol.inbox import Attempt, Inbox, Upstream, Version
+from kinetic.protocol.inbox import Inbox
 from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.messages import Acknowledge, Backward, Sync
 from kinetic.protocol.records import TAG, ReplicaReport
 from kinetic.protocol.router import Router
 
 _LINK_COUNT = 4
-_ATTEMPT_OVERHEAD_BYTES = 1024
-# The share of the buffer that batches behind the newest cut cannot use, so that an earlier one always gets through.
-_RESERVED_BUFFER_SHARE = 0.1
 
 
 class Replica:
@@ -42,16 +40,13 @@ class Replica:
         self.leader = LeaderView(context, model)
         self._updates, self._feedback = self.leader.updates, self.leader.feedback
         self._tickets = itertools.count()
-        self._attempts: dict[int, Attempt] = {}  # forwarded and not released, by ticket
+        self._buffer = Buffer(plan, self.leader)
         self._awaiting: dict[int, Attempt] = {}  # forwarded and not returned, by ticket
         self._unsaved: list[Attempt] = []  # has its gradient; its forward version is not saved yet
         self._returnable: deque[Attempt] = deque()
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
-        self._newest_epoch = -1
-        self._buffer_bytes = 0
-        self.forward_count = self._recompute_count = self._replay_count = 0
+        self.forward_count = self.backward_count = self._recompute_count = self._replay_count = 0
         self._round_trips: Counter[int] = Counter()
-        self.backward_count = 0
 
     def handle_backward(self, message: Backward) -> None:
         attempt = self._awaiting.get(message.ticket)
@@ -61,7 +56,7 @@ class Replica:
     def handle_acknowledge(self, sender: str, message: Acknowledge) -> None:
         for attempt in self.router.handle_acknowledge(sender, message):
             if attempt.gradient is None:  # the gradient was lost on the way
-                self.router.submit(attempt)
+                self.router.submit_transfer(attempt)
             else:
                 attempt.is_complete_downstream = True
                 if attempt.is_returned:
@@ -84,7 +79,7 @@ class Replica:
     def handle_tick(self) -> None:
         self.inbox.handle_tick()
         self.router.handle_tick()
-        self.leader.flush_idle_contributions(self._buffer_bytes)
+        self.leader.flush_idle_contributions(self._buffer.byte_count)
 
     def run_work(self) -> bool:
         """Run a few forward and backward passes. Return whether there may be more to do."""
@@ -103,7 +98,7 @@ class Replica:
         elif self.inbox and (attempt := self.inbox.pop_oldest(self._is_eligible)):
             self._run_forward(attempt)
             has_worked = True
-        self.leader.flush_full_contributions(self._buffer_bytes, is_drained=not (self.inbox or self._awaiting))
+        self.leader.flush_full_contributions(self._buffer.byte_count, is_drained=not (self.inbox or self._awaiting))
         return has_worked and bool(self.inbox or self._returnable or self._updates.retries or self._feedback.retries)
 
     def create_report(self) -> ReplicaReport:
@@ -111,11 +106,11 @@ class Replica:
         oldest = next(iter(self._awaiting.values()), None)
         pause = self.leader.get_update_pause(None) if self.leader.is_ready() else "leader"
         if attempt and not pause:
-            pause = self._get_hold_reason(attempt)
+            pause = self._buffer.get_hold_reason(attempt)
         return ReplicaReport(
             member=self._context.member,
             pause=None if pause == "barrier" else pause,
-            buffer_bytes=self._buffer_bytes,
+            buffer_bytes=self._buffer.byte_count,
             inbox_batches=len(self.inbox),
             outbox_batches=self.router.queue_length,
             oldest_feedback_steps=max(0, self.leader.step - oldest.version.message.step)
@@ -129,31 +124,8 @@ class Replica:
             load=self._context.load,
         )
 
-    def _get_hold_reason(self, attempt: Attempt) -> str | None:
-        """Return why the attempt cannot be forwarded even without an update."""
-        if attempt.cut > self.leader.pinned_cut:
-            return "checkpoint"
-        limit: float = self._plan.buffer_bytes
-        if self._plan.rule == "backprop":
-            if self._plan.get_epoch(attempt.batch, attempt.cut) > self.leader.get_barrier_epoch():
-                return "barrier"
-        elif attempt.cut >= self._newest_epoch:
-            limit *= 1 - _RESERVED_BUFFER_SHARE
-        return None if self._buffer_bytes < limit or self._may_exceed_buffer(attempt) else "buffer"
-
-    def _may_exceed_buffer(self, attempt: Attempt) -> bool:
-        """Return whether the attempts that fill the buffer may be waiting for this one."""
-        held = self._attempts.values()
-        if self._plan.rule == "backprop":  # the oldest step frees nothing until it is whole
-            step_start = attempt.batch - attempt.batch % self._plan.batches_per_step
-            return all(step_start <= other.batch != attempt.batch for other in held)
-        # The leader may be keeping its step, and with it this buffer, open for a batch that is fed back but unapplied.
-        is_awaited = attempt.batch in self._feedback.accepted and self._updates.needs_batch(attempt.batch)
-        # A batch that is larger than the reserved share can fill it, and then waits downstream for those below its cut.
-        return is_awaited or all(other.cut > attempt.cut for other in held)
-
     def _is_eligible(self, attempt: Attempt) -> bool:
-        if self._get_hold_reason(attempt):
+        if self._buffer.get_hold_reason(attempt):
             return False
         if not self.leader.get_update_pause(attempt.batch) or not self._updates.needs_batch(attempt.batch):
             return True
@@ -163,13 +135,12 @@ class Replica:
     def _call_forward(self, attempt: Attempt, version: Version, *, accumulate: bool) -> None:
         """Run the model on the attempt. The first pass of an attempt defines its output and stash."""
         ids = self._plan.get_microbatch_ids(attempt.batch)
-        is_backlogged = 2 * self._buffer_bytes > self._plan.buffer_bytes
         try:
             result = self._model.forward(
-                version.weights, ids, attempt.payload, accumulate=accumulate, is_backlogged=is_backlogged
+                version.weights, ids, attempt.payload, accumulate=accumulate, is_backlogged=self._buffer.is_backlogged
             )
         except NonFiniteError as error:
-            raise self._locate_error(error, [attempt.batch]) from None
+            raise self._locate_error(error, attempt.batch) from None
         if attempt.stash is None:
             attempt.output, attempt.stash = result
 
@@ -180,13 +151,13 @@ class Replica:
         try:
             result = self._model.backward(attempt.stash, attempt.gradient, accumulate=accumulate)
         except NonFiniteError as error:
-            raise self._locate_error(error, [attempt.batch]) from None
+            raise self._locate_error(error, attempt.batch) from None
         if accumulate:
-            contributor.add(attempt, attempt.version.message, is_retry=is_retry)
+            contributor.add_attempt(attempt, attempt.version.message, is_retry=is_retry)
         return result
 
-    def _locate_error(self, error: NonFiniteError, batches: Iterable[int]) -> NonFiniteError:
-        return NonFiniteError(f"{self._plan.describe_batches(batches)}: {error}")
+    def _locate_error(self, error: NonFiniteError, batch: int) -> NonFiniteError:
+        return NonFiniteError(f"{self._plan.describe_batches([batch])}: {error}")
 
     def _run_forward(self, attempt: Attempt) -> None:
         version = self.leader.get_version()
@@ -194,30 +165,22 @@ class Replica:
         accumulate = needs_update and self._updates_on_forward and not self.leader.get_update_pause(attempt.batch)
         self._call_forward(attempt, version, accumulate=accumulate)
         if accumulate:
-            self._updates.add(attempt, version.message)
+            self._updates.add_attempt(attempt, version.message)
         elif not needs_update:
             self._replay_count += 1
         elif self._updates_on_forward:
             self._updates.retries.append(attempt)
         self.forward_count += 1
-        if (epoch := self._plan.get_epoch(attempt.batch, attempt.cut)) >= self._newest_epoch:
-            self._newest_epoch = epoch
-        elif self._plan.rule == "backprop" and self._buffer_bytes >= self._plan.buffer_bytes:
-            # Only one step may exceed the buffer, and the later ones cannot finish before this one.
-            step_end = (epoch + 1) * self._plan.batches_per_step
-            self._restart([other for other in self._attempts.values() if other.batch >= step_end])
-        attempt.version, attempt.ticket, attempt.forwarded_at = version, next(self._tickets), self._context.now
-        # The output counts twice, to reserve space for its gradient: gradients need no credit.
-        stash_bytes = attempt.stash.nbytes if attempt.stash else 0
-        attempt.byte_count = len(attempt.payload) + 2 * len(attempt.output) + stash_bytes + _ATTEMPT_OVERHEAD_BYTES
-        self._buffer_bytes += attempt.byte_count + (0 if version.reference_count else len(version.message.data))
-        version.reference_count += 1
-        self._attempts[attempt.ticket] = self._awaiting[attempt.ticket] = attempt
+        if evictions := self._buffer.select_evictions(attempt):
+            self._restart_attempts(evictions)
+        attempt.ticket, attempt.forwarded_at = next(self._tickets), self._context.now
+        self._buffer.add_attempt(attempt, version)
+        self._awaiting[attempt.ticket] = attempt
         if self._is_last:
             attempt.is_complete_downstream = True
             self._receive_gradient(attempt, attempt.output, b"")
         else:
-            self.router.submit(attempt)
+            self.router.submit_transfer(attempt)
 
     def _receive_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes) -> None:
         if attempt.version:
@@ -266,14 +229,16 @@ class Replica:
                 if pause != "staleness" or not is_stale or attempt.batch in self._feedback.accepted:
                     continue
                 # Duplicates too: the leader refuses their feedback, whose retries would keep this batch in the inbox.
-                self._restart([other for other in self._attempts.values() if other.batch == attempt.batch])
-            elif self._plan.rule == "backprop" and self._get_hold_reason(attempt) == "barrier":
+                self._restart_attempts(
+                    [other for other in self._buffer.attempts.values() if other.batch == attempt.batch]
+                )
+            elif self._plan.rule == "backprop" and self._buffer.get_hold_reason(attempt) == "barrier":
                 continue
             elif self._updates_on_forward:
                 self._recompute_count += 1
                 version = self.leader.get_version()
                 self._call_forward(attempt, version, accumulate=True)
-                self._updates.add(attempt, version.message, is_retry=True)
+                self._updates.add_attempt(attempt, version.message, is_retry=True)
             elif attempt.is_returned:
                 self._recompute_count += 1
                 self._call_backward(attempt, self._updates, is_retry=True)
@@ -284,24 +249,28 @@ class Replica:
     def _recover_attempts(self, sync: Sync, previous_saved_step: int) -> None:
         """Start a new term: repeat forward passes whose weights were rolled back, and all unsaved terms."""
         rolled_back = []
-        for attempt in self._attempts.values():
+        for attempt in self._buffer.attempts.values():
             version = attempt.version.message if attempt.version else None
-            if self._plan.rule == "synthetic" and version and version.step > previous_saved_step:  # noqa: SIM102
-                if version.weights_term != sync.base_term or version.step > sync.base_step:
-                    rolled_back.append(attempt)
-                    continue
+            if (
+                self._plan.rule == "synthetic"
+                and version
+                and version.step > previous_saved_step
+                and (version.weights_term != sync.base_term or version.step > sync.base_step)
+            ):
+                rolled_back.append(attempt)
+                continue
             if self._updates.needs_batch(attempt.batch):
                 self._updates.retries.append(attempt)
             if self._has_predictor and attempt.is_returned and self._feedback.needs_batch(attempt.batch):
                 self._feedback.retries.append(attempt)
-        self._restart(rolled_back)
+        self._restart_attempts(rolled_back)
 
     def _requeue_abandoned(self, upstream: Upstream, tickets: BitMap) -> None:
         """Cancel superseded attempts, or every later failure downstream would replay them as well as their successors.
 
         An attempt with an unsettled contribution stays, because a duplicate may rely on it to retry.
         """
-        self._restart(
+        self._restart_attempts(
             [
                 attempt
                 for attempt in self._awaiting.values()
@@ -311,31 +280,20 @@ class Replica:
             ]
         )
 
-    def _restart(self, attempts: list[Attempt]) -> None:
+    def _restart_attempts(self, attempts: list[Attempt]) -> None:
         """Discard the attempts' forward passes and put them back into the inbox."""
         for attempt in attempts:
-            self.router.cancel(attempt)
+            self.router.cancel_transfer(attempt)
             self._awaiting.pop(attempt.ticket, None)
-            self._free(attempt)
-            self.inbox.push(attempt)
+            self._buffer.remove_attempt(attempt)
+            self.inbox.push_attempt(attempt)
         self._unsaved = [attempt for attempt in self._unsaved if attempt.version]
         self._returnable = deque(attempt for attempt in self._returnable if attempt.version)
         self._finishing = [attempt for attempt in self._finishing if attempt.version]
 
     def _release_if_saved(self, attempt: Attempt) -> None:
         if attempt.batch in self._updates.saved and (not self._has_predictor or attempt.batch in self._feedback.saved):
-            self._free(attempt)
+            self._buffer.remove_attempt(attempt)
             self.inbox.mark_complete(attempt)
         else:
             self._finishing.append(attempt)
-
-    def _free(self, attempt: Attempt) -> None:
-        del self._attempts[attempt.ticket]
-        self._buffer_bytes -= attempt.byte_count
-        if version := attempt.version:
-            version.reference_count -= 1
-            if not version.reference_count:
-                self._buffer_bytes -= len(version.message.data)
-        attempt.version = attempt.stash = attempt.gradient = None
-        attempt.output = b""
-        attempt.is_returned = attempt.is_complete_downstream = False

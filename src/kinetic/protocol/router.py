@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 from pyroaring import BitMap
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, StallTimer
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Acknowledge, Forward, Probe, ProbeReply
 
@@ -48,8 +48,7 @@ class Router(Generic[T]):
         self._members: list[str] = []  # in order of preference
         self._links: dict[str, Link] = {}
         self._routes: list[Link] = []  # the responsive links that get new transfers
-        self._ticked_at = context.now
-        self.resend_count = 0
+        self._stall_timer = StallTimer(context)
 
     @property
     def queue_length(self) -> int:
@@ -66,21 +65,21 @@ class Router(Generic[T]):
             self._members = addresses
             self._select_routes()
 
-    def submit(self, transfer: T) -> None:
+    def submit_transfer(self, transfer: T) -> None:
         self.transfers[transfer.ticket] = transfer
         heapq.heappush(self._queue, (transfer.batch, transfer.ticket))
-        self._dispatch()
+        self._dispatch_transfers()
 
-    def adopt(self, transfer: T, address: str) -> None:
+    def adopt_transfer(self, transfer: T, address: str) -> None:
         """Track a transfer that the receiver at `address` has already accepted from an earlier sender."""
         if link := self._links.get(address):
             self.transfers[transfer.ticket] = transfer
             transfer.link = link
             link.tickets.add(transfer.ticket)
 
-    def cancel(self, transfer: T) -> None:
+    def cancel_transfer(self, transfer: T) -> None:
         self.transfers.pop(transfer.ticket, None)
-        self._detach(transfer)
+        self._detach_transfer(transfer)
 
     def handle_acknowledge(self, sender: str, message: Acknowledge) -> list[T]:
         """Return the transfers that are complete, which the router then forgets."""
@@ -92,10 +91,10 @@ class Router(Generic[T]):
         complete = []
         for ticket in message.complete:
             if transfer := self.transfers.pop(ticket, None):
-                self._detach(transfer)
+                self._detach_transfer(transfer)
                 complete.append(transfer)
         if self._queue:
-            self._dispatch()
+            self._dispatch_transfers()
         return complete
 
     def handle_probe_reply(self, sender: str, message: ProbeReply) -> None:
@@ -103,8 +102,8 @@ class Router(Generic[T]):
             return
         accepted = decode_ids(message.accepted)
         link.unaccepted = {ticket: epoch for ticket, epoch in link.unaccepted.items() if ticket not in accepted}
-        self._requeue(decode_ids(message.missing) & link.tickets)
-        self._dispatch()
+        self._requeue_tickets(decode_ids(message.missing) & link.tickets)
+        self._dispatch_transfers()
 
     def handle_disconnect(self, address: str) -> None:
         if (link := self._links.get(address)) and not link.is_down:
@@ -113,14 +112,12 @@ class Router(Generic[T]):
 
     def handle_tick(self) -> None:
         now, plan = self._context.now, self._context.plan
-        # Time in which this process did not run says nothing about its peers.
-        stall_seconds = max(0.0, now - self._ticked_at - plan.heartbeat_seconds)
-        self._ticked_at = now
+        stall_seconds = self._stall_timer.measure_stall()
         for link in list(self._links.values()):
             link.heard_at = min(now, link.heard_at + stall_seconds)
             if now - link.probed_at >= plan.heartbeat_seconds * (1 if link.is_down else 2):
                 link.probed_at = now
-                self._context.send(link.address, Probe(self._session, encode_ids(link.tickets)))
+                self._context.send_message(link.address, Probe(self._session, encode_ids(link.tickets)))
             if now - link.heard_at > 2 * plan.failure_timeout_seconds:
                 self.handle_disconnect(link.address)
             if link.address not in self._members and not link.tickets:
@@ -147,23 +144,22 @@ class Router(Generic[T]):
         if self._routes:
             for link in self._links.values():
                 if link.is_down:
-                    self._requeue(link.tickets.copy())
-            self._dispatch()
+                    self._requeue_tickets(link.tickets.copy())
+            self._dispatch_transfers()
 
-    def _requeue(self, tickets: BitMap) -> None:
-        self.resend_count += len(tickets)
+    def _requeue_tickets(self, tickets: BitMap) -> None:
         for ticket in tickets:
             transfer = self.transfers[ticket]
-            self._detach(transfer)
+            self._detach_transfer(transfer)
             heapq.heappush(self._queue, (transfer.batch, ticket))
 
-    def _detach(self, transfer: T) -> None:
+    def _detach_transfer(self, transfer: T) -> None:
         if link := transfer.link:
             link.tickets.discard(transfer.ticket)
             link.unaccepted.pop(transfer.ticket, None)
             transfer.link = None
 
-    def _dispatch(self) -> None:
+    def _dispatch_transfers(self) -> None:
         queue = self._queue
         while queue and self._routes:
             transfer = self.transfers.get(queue[0][1])
@@ -176,7 +172,7 @@ class Router(Generic[T]):
                 link.tickets.add(transfer.ticket)
                 link.unaccepted[transfer.ticket] = epoch
                 message = Forward(self._session, transfer.ticket, transfer.batch, transfer.cut, transfer.output)
-                self._context.send(link.address, message)
+                self._context.send_message(link.address, message)
             heapq.heappop(queue)
 
     def _find_credit(self, epoch: int) -> Link | None:

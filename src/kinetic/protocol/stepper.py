@@ -1,7 +1,7 @@
 """The leader's optimizer steps and ledgers.
 
-P1 and P2 rest on `accept`: a contribution is taken whole or not at all, and never if one of its batches is in the
-ledger or in the open step. P3 rests on the staleness check there, which is made against the open step.
+P1 and P2 rest on `accept_contribution`: a contribution is taken whole or not at all, and never if one of its batches
+is in the ledger or in the open step. P3 rests on the staleness check there, which is made against the open step.
 """
 
 from msgspec.structs import replace
@@ -37,7 +37,7 @@ class Stepper:
         self._feedback_opened_at = 0.0
         self._buffer_bytes = 0
 
-    def accept(self, contribution: Contribution) -> bool:
+    def accept_contribution(self, contribution: Contribution) -> bool:
         """Add a contribution of the current term to the open step, or return False."""
         ledger = self.accepted_feedback if contribution.is_feedback else self.accepted_updates
         batches = BitMap(contribution.batches)
@@ -52,13 +52,13 @@ class Stepper:
     def apply_due_terms(self, *, is_paused: bool, cut: int) -> bool:
         """Make a step or a predictor update if one is due, and return whether one was made."""
         if self._open_batches and not is_paused and self._is_step_due(cut):
-            self._apply(with_updates=True)
+            self._apply_terms(with_updates=True)
         elif self._open_feedback and (
             is_paused
             or self.step + 1 - self.feedback_step > self._plan.pause_staleness_steps
             or self._context.now - self._feedback_opened_at > 2 * self._plan.heartbeat_seconds
         ):
-            self._apply(with_updates=False)
+            self._apply_terms(with_updates=False)
         else:
             return False
         return True
@@ -126,7 +126,7 @@ class Stepper:
             return True
         return plan.rule != "backprop" and self._context.now - self._update_accepted_at > 2 * plan.heartbeat_seconds
 
-    def _apply(self, *, with_updates: bool) -> None:
+    def _apply_terms(self, *, with_updates: bool) -> None:
         updates, batches = (self._open_updates, self._open_batches) if with_updates else ([], [])
         plan = self._plan
         progress = (plan.first_microbatch + len(self.applied) * plan.batch_microbatches) / plan.microbatch_count
