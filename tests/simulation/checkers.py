@@ -209,6 +209,21 @@ class ConsistencyChecker:
             raise Violation("P5", f"the job finished without a checkpoint at cut {state.cut}")
 
 
+def get_max_forward_ratio(plan, handover_count):
+    """Return the forward passes that a stage may make for each batch in a run without failures."""
+    if plan.rule != "synthetic":
+        ratio = 1
+    elif plan.max_staleness_steps < 8:  # an update can lose its step to that of every other replica
+        ratio = 1 + plan.replica_count
+    elif min(plan.max_staleness_steps, plan.max_unsaved_steps) < 100 or plan.max_contribution_age_steps < 8:
+        ratio = 2  # an update that was deferred or refused is recomputed
+    else:
+        ratio = 1 if plan.replica_count == 1 else 1.5
+    # A handover redoes the unsaved steps, which in a short job can be all of them.
+    ratio += handover_count
+    return ratio if plan.max_staleness_steps < 4 and plan.replica_count > 3 else min(ratio, 3)
+
+
 class Checkers:
     def __init__(self, cluster):
         self._cluster, self._plan = cluster, cluster.plan
@@ -219,7 +234,7 @@ class Checkers:
         self.consistency = ConsistencyChecker(cluster, self.histories)
         self.forward_counts = Counter()  # by stage
         self.progressed_at = 0.0
-        self.expects_exact_backprop = False
+        self.is_failure_free = False
         self._complete_count = 0
 
     def count_forward(self, stage, ids):
@@ -233,10 +248,14 @@ class Checkers:
             expected = list(range(start, min(start + self._plan.batches_per_step, self._plan.batch_count)))
             if (batches := sorted(get_batch(self._plan, term.ids) for term in state.updates)) != expected:
                 raise Violation("P1", f"backprop step {state.step} applied {batches}, expected {expected}")
-            # A replay passes through stages that have already stepped, so only runs without one are exact.
-            steps = {term_state.step for term in state.updates for term_state in term.lineage or [term.state]}
-            if self.expects_exact_backprop and steps != {state.step - 1}:
-                raise Violation("P1", f"backprop step {state.step} used gradients of the weights of steps {steps}")
+            self._check_backprop_versions(state)
+
+    def _check_backprop_versions(self, state):
+        """No gradient comes from older weights. Only a replay after a failure or handover can use newer ones."""
+        steps = {term_state.step for term in state.updates for term_state in term.lineage or [term.state]}
+        is_exact = self.is_failure_free and all(head.term == 1 for head in self._cluster.heads.values())
+        if min(steps) < state.step - 1 or (is_exact and max(steps) > state.step - 1):
+            raise Violation("P1", f"backprop step {state.step} used gradients of the weights of steps {steps}")
 
     def check_head(self, stage, previous_head, head):
         parent = previous_head.commit if previous_head else None
@@ -272,13 +291,12 @@ class Checkers:
                 return f"{process.address} holds (stashes, buffer bytes, inbox, outbox) = {held}"
         return None
 
-    def check_repeated_work(self, max_forward_ratio, max_term):
-        heads = self._cluster.heads
-        # A handover redoes the unsaved steps, which in a short job can be all of them.
-        max_forward_ratio += max(head.term for head in heads.values()) - 1
-        for stage, head in heads.items():
-            if self.forward_counts[stage] > max_forward_ratio * self._plan.batch_count:
-                counts = f"{self.forward_counts[stage]} forward passes for {self._plan.batch_count} batches"
-                raise Violation("replay", f"stage {stage} ran {counts}")
+    def check_repeated_work(self, max_term):
+        handover_count = 0  # at this stage or an earlier one
+        for stage, head in sorted(self._cluster.heads.items()):
             if head.term > max_term:
                 raise Violation("replay", f"stage {stage} reached term {head.term} without a failure")
+            handover_count += head.term - 1
+            if self.forward_counts[stage] > get_max_forward_ratio(self._plan, handover_count) * self._plan.batch_count:
+                counts = f"{self.forward_counts[stage]} forward passes for {self._plan.batch_count} batches"
+                raise Violation("replay", f"stage {stage} ran {counts}")

@@ -11,6 +11,7 @@ from kinetic.protocol.version_format import decode_version
 from tests.simulation.model import FakeOptimizer, FakeStageModel, State, Violation, get_state
 
 _MAX_IDLE_ITERATIONS = 10_000
+_INVARIANT_PERIOD_TICKS = 8
 
 
 class Process:
@@ -20,7 +21,7 @@ class Process:
         self._cluster, self._scheduler, self.machine = cluster, cluster.scheduler, machine
         self.address, self.disk = machine.address, machine.disk
         self.is_alive = self._is_working = True
-        self.sent_count = 0
+        self.sent_count = self._tick_count = 0
         self.paused_until = 0.0
         self._is_busy = self._is_tick_queued = False
         self._events = deque()
@@ -71,6 +72,9 @@ class Process:
     def _handle_tick(self):
         self._is_tick_queued = False
         self.node.handle_tick()
+        self._tick_count += 1
+        if self._tick_count % _INVARIANT_PERIOD_TICKS == 0:
+            self.node.check_invariants()
         self._cluster.checkers.pushback.check_process(self)
 
     def _queue_event(self, function, *arguments):

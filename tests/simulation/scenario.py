@@ -145,18 +145,13 @@ def run_with_faults(cluster, statistics):
 
 
 def run_without_failures(cluster, *, has_slow_replica):
-    plan = cluster.plan
     if has_slow_replica:
         Faults(cluster).set_slowdown(cluster.random.choice(cluster.machines), 10)
-    cluster.checkers.expects_exact_backprop = not has_slow_replica
+    cluster.checkers.is_failure_free = True
     if cluster.random.random() < 0.5:
         cluster.scheduler.call_later(2 * cluster.random.random(), cluster.request_checkpoint)
     finish_job(cluster)
-    # Only the synthetic rule recomputes without a failure: an update that was too old, too stale or deferred.
-    # Under tight limits, an update can lose its step to that of every other replica.
-    is_tight = min(plan.max_staleness_steps, plan.max_unsaved_steps) < 100 or plan.max_contribution_age_steps < 8
-    max_forward_ratio = 1 if plan.rule != "synthetic" else 1 + plan.replica_count if is_tight else 1.5
-    cluster.checkers.check_repeated_work(max_forward_ratio, max_term=2 if has_slow_replica else 1)
+    cluster.checkers.check_repeated_work(max_term=2 if has_slow_replica else 1)
 
 
 def run_with_cutoff(cluster, stage):

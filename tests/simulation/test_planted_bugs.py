@@ -10,8 +10,11 @@ from kinetic.protocol import leader, replica
 from kinetic.protocol.buffer import Buffer
 from kinetic.protocol.committer import Committer
 from kinetic.protocol.inbox import Inbox
+from kinetic.protocol.invariants import InvariantError
 from kinetic.protocol.leader import Leader
 from kinetic.protocol.leader_view import LeaderView
+from kinetic.protocol.messages import Weights
+from kinetic.protocol.node import Node
 from kinetic.protocol.replica import Replica
 from kinetic.protocol.router import Router
 from kinetic.protocol.stepper import Stepper
@@ -154,6 +157,18 @@ def report_a_late_batch_as_lost(monkeypatch):
     wrap_method(monkeypatch, Inbox, "handle_probe", handle_probe)
 
 
+def ignore_the_backprop_barrier(monkeypatch):
+    monkeypatch.setattr(LeaderView, "get_barrier_epoch", lambda view: 2**31)
+
+
+def run_backprop_with_lost_weights(seed):
+    cluster = create_cluster(seed, rule="backprop")
+    cluster.network.filters.append(
+        lambda _, receiver, message: [] if type(message) is Weights and cluster.random.random() < 0.3 else None
+    )
+    finish_job(cluster)
+
+
 def run_cutoff(seed):
     run_with_cutoff(create_cluster(seed, max_staleness_steps=20), 2)
 
@@ -178,6 +193,7 @@ def run_fault_free(seed):
         (reinitialize_after_failover, run_seed, "P1: .* rolled back saved step"),
         (delete_the_confirmed_file, run_seed, "P1: .* may be the head"),
         (release_before_the_update_is_saved, run_seed, "P1: .* complete without an update"),
+        (ignore_the_backprop_barrier, run_backprop_with_lost_weights, "P1: backprop step .* used gradients"),
         (skip_feedback_ledger_check, run_seed, "P2: .* trained its predictor on batch .* twice"),
         (return_gradients_of_unsaved_weights, run_seed, "P2: .* names unsaved step"),
         (tag_with_the_current_step, run_seed, "P2: .* has tags"),
@@ -195,6 +211,7 @@ def run_fault_free(seed):
 )
 def test_planted_bug(monkeypatch, plant_bug, run, expected_message):
     plant_bug(monkeypatch)
+    monkeypatch.setattr(Node, "check_invariants", lambda node: None)  # the checkers must find the bug on their own
     with pytest.raises(Violation, match=expected_message):
         for seed in range(SEED_COUNT):
             try:
@@ -202,3 +219,37 @@ def test_planted_bug(monkeypatch, plant_bug, run, expected_message):
             except Violation as error:
                 if re.match(expected_message, str(error)):  # a bug may also break other promises first
                     raise
+
+
+def keep_released_bytes(monkeypatch):
+    def remove_attempt(original, buffer, attempt):
+        original(buffer, attempt)
+        buffer.byte_count += 1
+
+    wrap_method(monkeypatch, Buffer, "remove_attempt", remove_attempt)
+
+
+def forget_unsaved_attempts(monkeypatch):
+    monkeypatch.setattr(Replica, "_release_if_saved", lambda replica, attempt: None)
+
+
+def forget_to_queue_transfers(monkeypatch):
+    def submit_transfer(router, transfer):
+        router.transfers[transfer.ticket] = transfer
+
+    monkeypatch.setattr(Router, "submit_transfer", submit_transfer)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected_message"),
+    [
+        (keep_released_bytes, "byte_count"),
+        (forget_unsaved_attempts, "finishing tickets"),
+        (forget_to_queue_transfers, "neither sent nor queued"),
+        (report_a_late_batch_as_lost, "tickets held for"),
+    ],
+)
+def test_planted_bug_breaks_an_invariant(monkeypatch, plant_bug, expected_message):
+    plant_bug(monkeypatch)
+    with pytest.raises(InvariantError, match=expected_message):
+        finish_job(create_cluster())

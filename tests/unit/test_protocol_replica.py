@@ -33,7 +33,7 @@ FIRST_SYNC = Sync(
 def run_replica(replica, context, message_type):
     """Run all pending work, and return the messages of `message_type` that it sends."""
     while replica.run_work():
-        pass
+        replica.check_invariants()
     sent = [message for _, message in context.outgoing if type(message) is message_type]
     context.outgoing.clear()
     return sent

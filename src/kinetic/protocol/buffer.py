@@ -4,7 +4,10 @@ An attempt is admitted while the buffer is below `buffer_bytes`, so one batch ma
 the batches that the held attempts may be waiting for are admitted, and those are at most one step's.
 """
 
+from collections import Counter
+
 from kinetic.protocol.attempt import Attempt, Version
+from kinetic.protocol.invariants import require_equal
 from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.plan import Plan
 
@@ -73,6 +76,14 @@ class Buffer:
         attempt.version = attempt.stash = attempt.gradient = None
         attempt.output = b""
         attempt.is_returned = attempt.is_complete_downstream = False
+
+    def check_invariants(self) -> None:
+        attempts = self.attempts.values()
+        versions = Counter(attempt.version for attempt in attempts if attempt.version)
+        require_equal("buffered attempts with a version", versions.total(), len(attempts))
+        require_equal("reference counts", [version.reference_count for version in versions], list(versions.values()))
+        weights_bytes = sum(len(version.message.data) for version in versions)
+        require_equal("byte_count", self.byte_count, weights_bytes + sum(attempt.byte_count for attempt in attempts))
 
     def _may_exceed_limit(self, attempt: Attempt) -> bool:
         """Return whether the attempts that fill the buffer may be waiting for this one."""

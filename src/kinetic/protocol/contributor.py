@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from kinetic.protocol.attempt import Attempt
 from kinetic.protocol.context import Context
+from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Contribution, Weights
 
@@ -86,3 +87,8 @@ class Contributor:
         self._pending.clear()
         self._claimed.clear()
         self.retries.clear()
+
+    def check_invariants(self) -> None:
+        unsettled = [*self.open, *(attempt for _, attempts in self._pending for attempt in attempts)]
+        require_equal("claimed batches", sorted(self._claimed), sorted(attempt.batch for attempt in unsettled))
+        require_empty("batches that are saved but not accepted", self.saved - self.accepted)

@@ -2,12 +2,14 @@
 
 import heapq
 import itertools
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from pyroaring import BitMap
 
 from kinetic.protocol.attempt import Attempt, Upstream
 from kinetic.protocol.context import Context
+from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Acknowledge, Backward, Forward, Probe, ProbeReply
 
@@ -93,6 +95,20 @@ class Inbox:
     def mark_complete(self, attempt: Attempt) -> None:
         attempt.upstream.held.discard(attempt.upstream_ticket)
         attempt.upstream.complete.append(attempt.upstream_ticket)
+
+    def check_invariants(self, forwarded: Iterable[Attempt]) -> None:
+        """A sender is told that a ticket is held exactly while its attempt is queued here or is in `forwarded`."""
+        queued = [item[2] for item in self._queue]
+        require_empty("queued batches with a version", [attempt.batch for attempt in queued if attempt.version])
+        tickets: defaultdict[Upstream, list[int]] = defaultdict(list)
+        for attempt in itertools.chain(queued, forwarded):
+            tickets[attempt.upstream].append(attempt.upstream_ticket)
+        for upstream in self._upstreams.values():
+            require_equal(
+                f"tickets held for {upstream.address}", list(upstream.held), sorted(tickets.pop(upstream, []))
+            )
+            require_empty(f"credit of {upstream.address} without an attempt", upstream.queued - upstream.held)
+        require_empty("tickets of removed senders", list(tickets.values()))
 
     def _get_upstream(self, address: str, session: int) -> Upstream:
         upstream = self._upstreams.get(session)

@@ -142,6 +142,12 @@ class Leader:
         if self.allocator and self._stepper:
             self.allocator.issue_batches(len(self._stepper.applied))
 
+    def check_invariants(self) -> None:
+        if self._stepper:
+            self._stepper.check_invariants()
+        if self.allocator:
+            self.allocator.router.check_invariants()
+
     def _start_stepping(self, state: StageState, tensors: Tensors | None) -> None:
         self._snapshot, self._start_step = state, state.step
         self._stepper = Stepper(self._context, self.term, state, self._create_optimizer(tensors))

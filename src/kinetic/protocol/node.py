@@ -102,6 +102,12 @@ class Node:
             self.leader.issue_batches()
         return self.replica.run_work()
 
+    def check_invariants(self) -> None:
+        """Raise `InvariantError` if the state is inconsistent. Only tests call this, since it visits every attempt."""
+        self.replica.check_invariants()
+        if self.leader:
+            self.leader.check_invariants()
+
     def _is_isolated(self) -> bool:
         """A replica that cannot reach its leader answers no probes, so that its senders route around it."""
         return self.context.now - self._view.heard_at > 3 * self.context.plan.failure_timeout_seconds

@@ -18,6 +18,7 @@ from kinetic.protocol.buffer import Buffer
 from kinetic.protocol.context import Context
 from kinetic.protocol.contributor import Contributor
 from kinetic.protocol.inbox import Inbox
+from kinetic.protocol.invariants import require_equal
 from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.messages import Acknowledge, Backward, Sync
 from kinetic.protocol.records import TAG, ReplicaReport
@@ -123,6 +124,24 @@ class Replica:
             round_trips=dict(self._round_trips),
             load=self._context.load,
         )
+
+    def check_invariants(self) -> None:
+        """Each attempt in the buffer is in the collections that its state calls for, and in no other."""
+        held = self._buffer.attempts.values()
+        for name, attempts, expected in (
+            ("awaiting", self._awaiting.values(), [a for a in held if not a.is_returned]),
+            ("sent", self.router.transfers.values(), [a for a in held if not a.is_complete_downstream]),
+            (
+                "unsaved or returnable",
+                [*self._unsaved, *self._returnable],
+                [a for a in held if a.gradient is not None and not a.is_returned],
+            ),
+            ("finishing", self._finishing, [a for a in held if a.is_returned and a.is_complete_downstream]),
+        ):
+            require_equal(f"{name} tickets", sorted(a.ticket for a in attempts), sorted(a.ticket for a in expected))
+        self.inbox.check_invariants(held)
+        for part in (self._buffer, self.router, self._updates, self._feedback):
+            part.check_invariants()
 
     def _is_eligible(self, attempt: Attempt) -> bool:
         if self._buffer.get_hold_reason(attempt):

@@ -5,12 +5,14 @@ each receiver which tickets it has lost. Only a receiver that is silent or gone 
 """
 
 import heapq
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from pyroaring import BitMap
 
 from kinetic.protocol.context import Context, StallTimer
+from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Acknowledge, Forward, Probe, ProbeReply
 
@@ -122,6 +124,18 @@ class Router(Generic[T]):
                 self.handle_disconnect(link.address)
             if link.address not in self._members and not link.tickets:
                 self._links.pop(link.address, None)
+
+    def check_invariants(self) -> None:
+        """Each transfer is on exactly one link or in the queue, so that none is forgotten."""
+        tickets_by_link: defaultdict[Link | None, BitMap] = defaultdict(BitMap)
+        for ticket, transfer in self.transfers.items():
+            tickets_by_link[transfer.link].add(ticket)
+        queued = BitMap(ticket for _, ticket in self._queue)
+        require_empty("tickets that are neither sent nor queued", tickets_by_link.pop(None, BitMap()) - queued)
+        for link in self._links.values():
+            require_equal(f"tickets sent to {link.address}", link.tickets, tickets_by_link.pop(link, BitMap()))
+            require_empty(f"credit of {link.address} without a transfer", BitMap(link.unaccepted) - link.tickets)
+        require_empty("tickets on removed links", list(tickets_by_link.values()))
 
     def _mark_heard(self, address: str) -> Link | None:
         link = self._links.get(address)

@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from kinetic.errors import NonFiniteError
 from kinetic.interfaces import StageOptimizer
 from kinetic.protocol.context import Context
+from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids
 from kinetic.protocol.messages import Contribution, Weights
 from kinetic.protocol.records import TAG, StageState, StepRecord
@@ -79,6 +80,15 @@ class Stepper:
             applied=encode_ids(self.applied),
             fed_back=encode_ids(self.fed_back),
         )
+
+    def check_invariants(self) -> None:
+        """An accepted batch is either in its ledger or, once, in the open step."""
+        for name, accepted, ledger, open_batches in (
+            ("updates", self.accepted_updates, self.applied, self._open_batches),
+            ("feedback", self.accepted_feedback, self.fed_back, self._open_feedback),
+        ):
+            require_equal(f"batches of the open {name}", sorted(open_batches), list(accepted ^ ledger))
+            require_empty(f"{name} in the ledger but not accepted", ledger - accepted)
 
     def _accept_update(self, contribution: Contribution) -> bool:
         plan = self._plan
