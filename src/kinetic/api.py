@@ -1,4 +1,4 @@
-"""The typed Python API. Each command of the command line calls one function of this module."""
+"""The typed Python API, on which every command except `prepare` is built."""
 
 import logging
 import time
@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
-from kinetic.interfaces import Tensors
 from kinetic.monitor import audit
 from kinetic.monitor.audit_report import AuditReport
 from kinetic.monitor.log import Entry
@@ -40,7 +39,6 @@ __all__ = [
     "get_status",
     "load_config",
     "monitor_run",
-    "read_saved_parameters",
     "resume_run",
     "run_workers",
     "serve_dashboard",
@@ -49,6 +47,8 @@ __all__ = [
 ]
 
 _POLL_SECONDS = 0.1
+_FINAL_CHECKPOINT_PATH = Path(CHECKPOINTS_NAME, "final")
+_FINAL_EXPORT_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +75,7 @@ def train_model(
     base = job if isinstance(job, JobConfig) else previous.config if previous else None
     config = load_config(job_file, overrides, base=base)
     import_paths = previous.import_paths if previous else list_import_paths(job_file)
-    final_directory = run_directory / CHECKPOINTS_NAME / "final"
+    final_directory = run_directory / _FINAL_CHECKPOINT_PATH
     with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
         on_start(run)
         with MonitorService(run, run_directory, on_update) as service:
@@ -86,8 +86,7 @@ def train_model(
                 time.sleep(_POLL_SECONDS)
             service.poll_run(is_final=True)
         on_poll(run)
-        if not final_directory.exists():
-            checkpoints.export_checkpoint(run, final_directory, is_final=True, timeout_seconds=60)
+        _export_final_checkpoint(run, final_directory)
     return final_directory
 
 
@@ -159,12 +158,6 @@ def evaluate_checkpoint(checkpoint_directory: Path | str, data_directory: Path |
     return create_evaluator(config, list_import_paths(None) + job.import_paths)(checkpoint.parameters, None)
 
 
-def read_saved_parameters(location: Path | str) -> Tensors:
-    """Return every stage's newest saved parameters without stopping training. They are not a consistent checkpoint."""
-    with Run(location) as run:
-        return run.fetch_saved_parameters()
-
-
 def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
     """Return the status after each stage's next heartbeat, or after about a second. Rates need a little longer."""
     with Run(location) as run:
@@ -186,7 +179,7 @@ def monitor_run(
 ) -> Path:
     """Give a cluster's job the logs, evaluations and checkpoints of `train_model`, and return the final checkpoint."""
     output_directory = Path(output_directory)
-    final_directory = output_directory / CHECKPOINTS_NAME / "final"
+    final_directory = output_directory / _FINAL_CHECKPOINT_PATH
     with Run(job_file) as run:
         if run.access.run_directory:
             raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
@@ -204,8 +197,7 @@ def monitor_run(
                     except StoreUnavailableError as error:
                         logger.warning("%s", error)
                     time.sleep(_POLL_SECONDS)
-            if not final_directory.exists():
-                checkpoints.export_checkpoint(run, final_directory, is_final=True, timeout_seconds=60)
+            _export_final_checkpoint(run, final_directory)
     return final_directory
 
 
@@ -230,3 +222,8 @@ def serve_dashboard(
         directory = log_directory or run.access.run_directory
         with start_server(run, host, port, allowed_hosts, Path(directory) if directory else None) as url:
             yield url
+
+
+def _export_final_checkpoint(run: Run, directory: Path) -> None:
+    if not directory.exists():
+        checkpoints.export_checkpoint(run, directory, is_final=True, timeout_seconds=_FINAL_EXPORT_TIMEOUT_SECONDS)

@@ -35,7 +35,7 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_contribution_age_steps: PositiveInt = 16
     # The share of the slowest stage's usual capacity at which batches are issued. Well above 1, buffers always fill.
     target_utilization: Annotated[float, Meta(gt=0, le=100)] = 0.95
-    backlog_seconds: Seconds = 5.0  # queued work above which issuing slows down, once no stage is slow any more
+    backlog_seconds: Seconds = 5.0  # while a stage lags, the queued work above which issuing slows down
     record_bytes: Size = "256MiB"  # step records that each disk keeps
 
 

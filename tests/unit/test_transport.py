@@ -16,6 +16,7 @@ from kinetic.errors import ConfigError
 from kinetic.runtime import connection, sockets
 from kinetic.runtime.addresses import parse_address
 from kinetic.runtime.credentials import create_credentials, load_tls_contexts
+from kinetic.runtime.framing import HEADER_BYTES
 from kinetic.runtime.transport import REDIAL_INTERVAL_SECONDS, Transport
 from tests.etcd import reserve_port
 
@@ -130,8 +131,10 @@ def test_one_connection_carries_ordered_messages_in_both_directions(network):
         network.wait_until(lambda receiver=receiver: len(receiver.messages) == len(packets))
         assert receiver.messages == packets
         assert set(receiver.senders) == {sender.transport.address}
-        assert sender.transport.messages_sent == receiver.transport.messages_received == len(packets)
-        assert sender.transport.bytes_sent == receiver.transport.bytes_received > sum(sizes)
+        assert sender.transport.messages_sent == len(packets)
+        assert sender.transport.bytes_sent == sum(
+            HEADER_BYTES + len(msgspec.msgpack.encode(packet)) for packet in packets
+        )
         assert sender.get_stream().get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
 
 

@@ -13,7 +13,6 @@ from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
 from typing import TypeVar
 
-import psutil
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 from threadpoolctl import threadpool_limits
@@ -67,7 +66,7 @@ class ClipExecutor:
 def open_executor(process_count: int | None, clip_count: int, show_progress: bool) -> Iterator[ClipExecutor]:
     """Threads would be slower than one process on short clips, whose work mostly holds the interpreter lock."""
     if process_count is None:
-        core_count = len(psutil.Process().cpu_affinity()) if psutil.LINUX else os.cpu_count() or 1
+        core_count = len(os.sched_getaffinity(0))
         process_count = max(1, min(core_count, clip_count // CLIPS_PER_PROCESS_MIN))
     executor: Executor = (
         ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), _initialize_process)

@@ -23,6 +23,7 @@ from kinetic.monitor.observer import Observer
 from kinetic.monitor.prometheus import encode_metrics
 from kinetic.monitor.status import RunStatus
 from kinetic.monitor.transitions import TransitionDetector, describe_stages, describe_state
+from kinetic.runtime.addresses import format_address
 from kinetic.runtime.run import Run
 
 _SAMPLE_SECONDS = 1.0
@@ -171,7 +172,7 @@ def start_server(
         threading.Thread(target=sampler.sample_until, args=[stopped], daemon=True).start()
         threading.Thread(target=server.serve_forever, args=[0.1], daemon=True).start()
         try:
-            yield f"http://{f'[{host}]' if ':' in host else host}:{server.server_port}/"
+            yield f"http://{format_address(host, server.server_port)}/"
         finally:
             stopped.set()
             server.shutdown()

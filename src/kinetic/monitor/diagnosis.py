@@ -54,8 +54,8 @@ def _classify_stage(
     plan: Plan, stage: StageStatus, upstream: StageStatus | None, head: Head | None, stale_seconds: float | None
 ) -> None:
     # A stage that is cut off also reports silence from the next stage, which is no evidence against that stage.
-    witnesses = upstream.replicas if upstream and upstream.stage_at_fault != upstream.stage else []
-    silence_seconds = min((replica.downstream_silence_seconds for replica in witnesses), default=0.0)
+    senders = upstream.replicas if upstream and upstream.stage_at_fault != upstream.stage else []
+    silence_seconds = min((replica.downstream_silence_seconds for replica in senders), default=0.0)
     pauses = Counter(replica.pause for replica in stage.replicas if replica.pause)
     pause = pauses.most_common(1)[0][0] if 2 * pauses.total() >= max(1, len(stage.replicas)) else None
     stage.stage_at_fault = stage.stage

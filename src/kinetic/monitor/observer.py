@@ -3,7 +3,6 @@
 Rates and heartbeat ages use only this process's monotonic clock: a head is stale when its revision stops rising.
 """
 
-import fcntl
 import math
 import time
 from collections import Counter, deque
@@ -19,6 +18,7 @@ from kinetic.monitor.status import ReplicaStatus, RunState, RunStatus, Spare, St
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Control, Head, ReplicaReport, StageState, WorkerRecord, get_head_key
+from kinetic.runtime.files import is_directory_locked
 from kinetic.runtime.job import read_job
 from kinetic.runtime.run import Run
 
@@ -131,7 +131,7 @@ class Observer:
             return "failed", control.failure
         if control.is_stopped:
             return "stopped", f"`kinetic {'train' if run_directory else 'resume'}` continues the run"
-        if run_directory and not _is_locked(Path(run_directory)):
+        if run_directory and not is_directory_locked(Path(run_directory)):
             return "dead", "the launcher has exited without stopping the run; `kinetic train` continues it"
         if not run_directory and heads and len(stale_heads) == len(heads):
             return "dead", "no stage sends heartbeats"
@@ -164,18 +164,6 @@ def compute_percentile(histogram: Mapping[int, int], fraction: float) -> float |
         if remaining_count <= 0:
             return round(math.pow(2, (bucket + 0.5) / 8), 1)
     return None
-
-
-def _is_locked(run_directory: Path) -> bool:
-    """Return whether a launcher holds the lock of `files.lock_directory`."""
-    try:
-        with (run_directory / "lock").open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return True
-    except FileNotFoundError:
-        pass
-    return False
 
 
 def _get_saved_state(head: Head | None) -> StageState:

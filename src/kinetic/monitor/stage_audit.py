@@ -35,7 +35,7 @@ class _Ledger:
         added = BitMap(batches)
         if len(added) != len(batches) or added.intersect(self._batches):
             repeated = (added & self._batches) | BitMap(batch for batch, n in Counter(batches).items() if n > 1)
-            self._report(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
+            self._report_batches(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
         self._batches |= added
         self._recorded_batches |= added
 
@@ -44,15 +44,15 @@ class _Ledger:
         saved = decode_ids(data)
         if saved != self._batches:
             if lost := self._batches - saved:
-                self._report(lost, f"{self._verb} earlier, but missing from the ledger of step {step}")
+                self._report_batches(lost, f"{self._verb} earlier, but missing from the ledger of step {step}")
             if is_exact and (unrecorded := saved - self._batches):
-                self._report(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
+                self._report_batches(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
         self._batches = saved
 
     def count_recorded(self) -> int:
         return count_microbatches(self._plan, self._recorded_batches) - self._plan.first_microbatch
 
-    def _report(self, batches: BitMap, text: str) -> None:
+    def _report_batches(self, batches: BitMap, text: str) -> None:
         self._findings.add_violation(self._promise, self._stage, f"{describe_batches(self._plan, batches)}: {text}")
 
 

@@ -6,6 +6,8 @@ from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+import psutil
+
 from kinetic.errors import ConfigError
 
 _ETCD_DEFAULT_PORT = 2379
@@ -91,8 +93,6 @@ def _find_source_hosts(host: str, port: int) -> list[str]:
 
 def _find_interface_host() -> str | None:
     """Return the IPv4 address of the first running interface that is neither loopback nor link-local."""
-    import psutil  # Imported here because few workers reach this function, and each import costs memory.
-
     statistics = psutil.net_if_stats()
     for name, addresses in psutil.net_if_addrs().items():
         for entry in addresses:

@@ -49,7 +49,7 @@ class Driver:
         self.node = node
         self._handle_tick()
 
-    def call_node(self, function: Callable[..., object], *arguments: object) -> None:
+    def _call_node(self, function: Callable[..., object], *arguments: object) -> None:
         """Deliver one event to the node, and schedule the work that it may enable."""
         if node := self.node:
             node.context.now = time.monotonic()
@@ -73,11 +73,11 @@ class Driver:
         if type(message) in _DISK_REQUEST_TYPES:
             self._submit_disk_request(sender, message)
         elif self.node:
-            self.call_node(self.node.handle_message, sender, message)
+            self._call_node(self.node.handle_message, sender, message)
 
     def _handle_disconnect(self, address: str) -> None:
         if self.node:
-            self.call_node(self.node.handle_disconnect, address)
+            self._call_node(self.node.handle_disconnect, address)
 
     def _handle_tick(self) -> None:
         if node := self.node:
@@ -88,7 +88,7 @@ class Driver:
                 node.context.load = self._meter.take_sample(
                     *counts, self.transport.messages_sent, self.transport.bytes_sent
                 )
-            self.call_node(node.handle_tick)
+            self._call_node(node.handle_tick)
 
     def _run_turn(self) -> None:
         """Do one unit of work. The event loop polls the sockets between turns."""
@@ -152,26 +152,24 @@ class Driver:
             time.sleep(self._plan.heartbeat_seconds / 2)
         except Exception as error:
             self._loop.call_soon_threadsafe(self._stop_node, error)
-        self._loop.call_soon_threadsafe(self.call_node, on_result, result)
+        self._loop.call_soon_threadsafe(self._call_node, on_result, result)
 
     def _submit_disk_request(self, sender: str, request: messages.DiskRequest) -> None:
-        is_write = isinstance(request, messages.WriteVersion)
-        if isinstance(request, messages.WriteVersion) and self._pending_write_count >= _PENDING_WRITES_MAX:
-            self._loop.call_soon(
-                self._send_disk_reply, sender, self._disk.create_reply(request, "the disk is overloaded")
-            )
-            return
+        if isinstance(request, messages.WriteVersion):
+            if self._pending_write_count >= _PENDING_WRITES_MAX:
+                refusal = self._disk.create_reply(request, "the disk is overloaded")
+                self._loop.call_soon(self._send_disk_reply, sender, refusal)
+                return
+            self._pending_write_count += 1
+            self.written_at = time.monotonic()
 
         def handle_result(future: asyncio.Future[messages.Message]) -> None:
-            self._pending_write_count -= is_write
+            self._pending_write_count -= isinstance(request, messages.WriteVersion)
             reply = future.result()
             if isinstance(reply, messages.VersionWritten) and reply.error:
                 logger.warning("cannot write a version file: %s", reply.error)
             self._send_disk_reply(sender, reply)
 
-        if is_write:
-            self._pending_write_count += 1
-            self.written_at = time.monotonic()
         self._loop.run_in_executor(self._disk_thread, self._disk.handle_request, request).add_done_callback(
             handle_result
         )

@@ -8,6 +8,8 @@ from typing import IO
 
 from kinetic.errors import ConfigError
 
+_LOCK_NAME = "lock"
+
 
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -41,7 +43,7 @@ def write_file(path: Path, data: bytes, *, mode: int = 0o644) -> None:
 
 def lock_directory(directory: Path, timeout_seconds: float) -> IO[bytes]:
     """Return a file that holds the directory's lock until it is closed. The timeout lets a killed holder exit."""
-    file = (directory / "lock").open("ab")
+    file = (directory / _LOCK_NAME).open("ab")
     deadline = time.monotonic() + timeout_seconds
     while True:
         try:
@@ -52,3 +54,15 @@ def lock_directory(directory: Path, timeout_seconds: float) -> IO[bytes]:
                 file.close()
                 raise ConfigError(f"{directory} is in use by another Kinetic process") from None
             time.sleep(0.05)
+
+
+def is_directory_locked(directory: Path) -> bool:
+    """Return whether a process holds the lock of `lock_directory`."""
+    try:
+        with (directory / _LOCK_NAME).open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    except FileNotFoundError:
+        pass
+    return False

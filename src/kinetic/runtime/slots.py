@@ -8,7 +8,7 @@ import msgspec
 
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import HEAD_PREFIX, Head, get_head_key
-from kinetic.runtime.store import Store
+from kinetic.runtime.store import Record, Store
 
 _SLOT_PREFIX = "slots/"
 # A spare takes a slot whose holder has been absent for this many failure timeouts, which outlasts a restart.
@@ -56,25 +56,23 @@ class SlotFinder:
             if self._store.swap_record(slot.key, 0, self._worker_id):
                 return slot
             choice_count *= 8
-        for slot, revision in self._find_dead_slots(
-            {key: (r.value.decode(), r.revision) for key, r in records.items()}
-        ):
+        for slot, revision in self._find_dead_slots(records):
             if self._store.swap_record(slot.key, revision, self._worker_id):
                 return slot
         return None
 
-    def _find_dead_slots(self, holders: dict[str, tuple[str, int]]) -> list[tuple[Slot, int]]:
+    def _find_dead_slots(self, holders: dict[str, Record]) -> list[tuple[Slot, int]]:
         records, now = self._store.list_records(HEAD_PREFIX), time.monotonic()
         heads = {key: msgspec.msgpack.decode(record.value, type=Head) for key, record in records.items()}
         absent = []
         for slot in self._slots:
-            key, (worker_id, revision) = get_head_key(slot.stage), holders[slot.key]
+            key, holder = get_head_key(slot.stage), holders[slot.key]
             if key not in heads or records[key].revision == self._head_revisions.get(key):
                 is_absent = slot.number == 0  # one spare is enough to find out whether a silent stage can continue
             else:
-                is_absent = all(member.worker_id != worker_id for member in heads[key].get_members())
+                is_absent = all(member.worker_id != holder.value.decode() for member in heads[key].get_members())
             if is_absent:
-                absent.append((slot, revision))
+                absent.append((slot, holder.revision))
         self._head_revisions = {key: record.revision for key, record in records.items()}
         self._absent_since = {item: self._absent_since.get(item, now) for item in absent}
         timeout = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds

@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import struct
-import sys
 from typing import Any
 
 from kinetic.runtime.addresses import parse_address
@@ -60,16 +59,13 @@ def enable_keepalive(tcp_socket: socket.socket) -> None:
     (journal/transport.md).
     """
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if sys.platform == "linux":
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_INTERVAL_SECONDS)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_SECONDS)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVE_PROBE_COUNT)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_INTERVAL_SECONDS)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_INTERVAL_SECONDS)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVE_PROBE_COUNT)
 
 
 def count_received_segments(tcp_socket: socket.socket) -> int:
     """Return the number of TCP segments received, keepalive probes included, or 0 if the kernel does not report it."""
-    if sys.platform != "linux":
-        return 0
     tcp_info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SEGMENTS_IN.size)
     return int(_SEGMENTS_IN.unpack(tcp_info)[0]) if len(tcp_info) == _SEGMENTS_IN.size else 0
 

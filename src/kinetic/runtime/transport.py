@@ -18,7 +18,7 @@ from kinetic.errors import ConfigError
 from kinetic.runtime.addresses import format_address
 from kinetic.runtime.connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
 from kinetic.runtime.credentials import TlsContexts
-from kinetic.runtime.framing import HEADER_BYTES, PeerError, append_frame
+from kinetic.runtime.framing import PeerError, append_frame
 from kinetic.runtime.handshake import Handshake, Identity
 from kinetic.runtime.sockets import connect_socket
 
@@ -85,8 +85,6 @@ class Transport(Generic[M]):
         self._is_closed = False
         self.messages_sent = 0
         self.bytes_sent = 0
-        self.messages_received = 0
-        self.bytes_received = 0
 
     @property
     def address(self) -> str:
@@ -246,8 +244,6 @@ class Transport(Generic[M]):
             message = self._decoder.decode(payload)
         except Exception as error:  # Besides DecodeError: RecursionError, MemoryError and errors from decoding hooks.
             raise PeerError(f"malformed message: {error!r}") from error
-        self.messages_received += 1
-        self.bytes_received += HEADER_BYTES + len(payload)
         if not self._is_closed:
             try:
                 self._on_message(address, message)

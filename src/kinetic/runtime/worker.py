@@ -80,16 +80,16 @@ class Worker:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
         disk = Disk(self._directory, self._identity.worker_id, self._spec.host, record_bytes)
         driver = Driver(self._access, self._job, self._store, disk)
-        await self._listen(driver)
-        training = asyncio.create_task(self._train(driver))
+        await self._open_port(driver)
+        training = asyncio.create_task(self._serve_slot(driver))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
         exit_code = ExitCode.STOPPED
         with suppress(asyncio.CancelledError):
             exit_code = await training
-        await self._leave(driver)
+        await self._leave_job(driver)
         return exit_code
 
-    async def _listen(self, driver: Driver) -> None:
+    async def _open_port(self, driver: Driver) -> None:
         spec = self._spec
         try:
             await driver.transport.listen(spec.bind_host, spec.port or self._identity.port, spec.advertised_host)
@@ -107,7 +107,7 @@ class Worker:
                 logger.warning("%s", error)
                 await asyncio.sleep(self._plan.heartbeat_seconds)
 
-    def _register(self, address: str) -> Member:
+    def _register_worker(self, address: str) -> Member:
         slot = self._slot
         member = Member(self._identity.worker_id, address, self._spec.host, slot.number if slot else 0)
         key = WORKER_PREFIX + member.worker_id
@@ -119,8 +119,8 @@ class Worker:
             if self._store.swap_record(key, record.revision if record else 0, value):
                 return member
 
-    async def _train(self, driver: Driver) -> ExitCode:
-        register = partial(self._register, driver.transport.address)
+    async def _serve_slot(self, driver: Driver) -> ExitCode:
+        register = partial(self._register_worker, driver.transport.address)
         is_registered = False
         while not self._slot:
             if not self._access.run_directory:
@@ -129,9 +129,8 @@ class Worker:
                 if not is_registered:
                     is_registered = bool(await self._call_store(register))
                     logger.info("waiting as a spare")
-                if (
-                    exit_code := _check_control((await self._call_store(partial(read_control, self._store)))[0])
-                ) is not None:
+                control, _ = await self._call_store(partial(read_control, self._store))
+                if (exit_code := _get_exit_code(control)) is not None:
                     return exit_code
                 await asyncio.sleep(self._plan.failure_timeout_seconds)
         member = await self._call_store(register)
@@ -165,11 +164,11 @@ class Worker:
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
             if driver.error.done():
                 return await self._report_failure(slot.stage, driver.error.result())
-            if (exit_code := _check_control(node.get_control())) is not None:
+            if (exit_code := _get_exit_code(node.get_control())) is not None:
                 return exit_code
             if self._access.run_directory:
                 continue
-            # Only a worker that its leader has lost sight of, or that was itself a lost leader, can have been replaced.
+            # A spare can have taken the slot only if the leader was silent, or the term changed, since the last check.
             seen_at = min(checked_at, node.replica.leader.heard_at)
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
             was_absent |= term != node.replica.leader.term
@@ -195,7 +194,7 @@ class Worker:
         )
         return ExitCode.FAILED
 
-    async def _leave(self, driver: Driver) -> None:
+    async def _leave_job(self, driver: Driver) -> None:
         """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
         driver.is_working = False
         deadline = time.monotonic() + 2 * self._plan.failure_timeout_seconds
@@ -210,7 +209,7 @@ class Worker:
         await driver.transport.close()
 
 
-def _check_control(control: Control) -> ExitCode | None:
+def _get_exit_code(control: Control) -> ExitCode | None:
     if control.failure:
         logger.error("the job has failed: %s", control.failure)
         return ExitCode.FAILED
