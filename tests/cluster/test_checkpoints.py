@@ -1,5 +1,6 @@
 """Requested checkpoints under faults, and restores."""
 
+import itertools
 import os
 import signal
 
@@ -101,6 +102,23 @@ def test_two_restores_with_other_replica_counts_skip_and_repeat_no_id(create_job
     for (stage, name), ids in trained_ids.items():
         ids += list_trained_ids(job, stage, job.run.read_heads()[stage].commit, name)
         assert sorted(ids) == list(range(microbatch_count)), (stage, name)
+    job.assert_audit_passes()
+
+
+def test_backprop_restore_finishes_with_a_step_size_that_does_not_divide_the_cut(create_job):
+    first_job = create_job({"training.rule": "backprop", "cluster.replicas": 1})
+    launcher = first_job.start_training()
+    first_job.wait_for_progress()
+    # A checkpoint without outstanding batches would number the restored run's batches from 0.
+    directories = (first_job.export_checkpoint(f"checkpoint{index}") for index in range(20))
+    directory = next(directory for directory in directories if not read_manifest(directory)["is_drained"])
+    launcher.kill_group()
+    cut = read_manifest(directory)["microbatch_count"]
+    step_microbatches = next(count for count in itertools.count(8, 4) if cut % count)
+    settings = {"training.rule": "backprop", "training.microbatches_per_step": step_microbatches}
+    job = create_job(settings, cut + 3 * step_microbatches)
+    result = job.run_training("--from", directory)
+    assert result.returncode == 0, result.stderr
     job.assert_audit_passes()
 
 

@@ -134,7 +134,9 @@ class Stepper:
             return True
         if len(self.accepted_updates) == cut and contains_prefix(self.accepted_updates, cut):
             return True
-        return plan.rule != "backprop" and self._context.now - self._update_accepted_at > 2 * plan.heartbeat_seconds
+        if plan.rule == "backprop":  # after a restore with another step size, the first step is partial
+            return len(self.accepted_updates) % plan.batches_per_step == 0
+        return self._context.now - self._update_accepted_at > 2 * plan.heartbeat_seconds
 
     def _apply_terms(self, *, with_updates: bool) -> None:
         updates, batches = (self._open_updates, self._open_batches) if with_updates else ([], [])
