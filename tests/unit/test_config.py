@@ -4,7 +4,7 @@ import pytest
 
 from kinetic.config import JobConfig, list_differences, load_config, parse_size
 from kinetic.errors import ConfigError
-from kinetic.runtime.job import create_job
+from kinetic.runtime.job import create_job, require_compatible
 
 JOB_TEXT = '[model]\nstages = 3\n[data]\npath = "frames"\n[training]\nlearning_rate = 1e-3 # é\n'
 
@@ -105,3 +105,11 @@ def test_bad_size_is_named(size):
 def test_job_that_cannot_run_is_refused(overrides, expected_text):
     with pytest.raises(ConfigError, match=expected_text):
         create_job(load_config(None, ["model.stages=2", *overrides]), [])
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("override", ["model.width=8", "predictor.hidden_width=8", "predictor.kind=regression"])
+def test_setting_that_changes_a_saved_shape_is_refused(override, is_restore):
+    previous, job = (create_job(load_config(None, ["model.stages=2", *extra]), []) for extra in ([], [override]))
+    with pytest.raises(ConfigError, match=override.partition("=")[0]):
+        require_compatible(previous, job, is_restore=is_restore)

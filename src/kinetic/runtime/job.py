@@ -24,7 +24,15 @@ _BATCH_FRAMES_MAX = 1024
 _WORKER_COUNT_MAX = 4096
 _BUFFER_BYTES_MIN = 1 << 20
 # Settings that saved versions or ledgers depend on, and that a restore from a checkpoint must keep.
-_MODEL_SETTINGS = ("model.stages", "model.width", "model.factory", "model.arguments", "training.rule", "predictor.kind")
+_MODEL_SETTINGS = (
+    "model.stages",
+    "model.width",
+    "model.factory",
+    "model.arguments",
+    "training.rule",
+    "predictor.kind",
+    "predictor.hidden_width",
+)
 _DATA_SETTINGS = ("data.", "training.seed")
 _RUN_SETTINGS = (
     "training.total_frames",
