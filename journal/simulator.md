@@ -71,10 +71,45 @@ simulated seconds to finish):
   a slow leader's handover redoes its unsaved steps. It now allows 1 for the baselines, 1.5 for `synthetic`
   (1 + replicas under tiny limits; K = 2 with four replicas measures 2.9), and one more after a handover.
 
+## Independent review of the two replaced checks
+
+**`backprop` exactness.** The old check required a stage's own forward pass to use the weights of the step before, in
+every run. It was wrong: of 500 `backprop` seeds among 0 to 2,999, 14 break it (seed 592, for one), because a replay made
+with newer weights is retried after a rollback. In 204, a later stage's weights were newer. None used *older* weights.
+The replacement was not as strict, since it checked nothing under faults or with a slow replica. Now older weights at any
+stage are a violation in every run, and newer ones until the first handover of a run without failures. A planted bug
+(no barrier, with lost `Weights` messages) is caught only by the new part.
+
+**The replay bound.** Measured on 4,000 runs without failures, half with a slow replica (`draw_scenario(Random(seed))`,
+a slow replica on odd seeds). The old limit of 3 under `synthetic` was wrong only with four replicas and K of 2 or 3,
+which reach 3.75. The replacement was looser than needed: up to 6, for any K below 100, and at every stage after a
+handover anywhere. It is now per stage, a handover counts only from its stage on, and it exceeds the old 3 only in that
+one case.
+
+| Forward passes per batch | Bound | Highest | Bound after a handover | Highest |
+|---|---|---|---|---|
+| Baselines | 1 | 1 | 2 | **2.13** |
+| Normal limits, one replica / several | 1 / 1.5 | 1 / 1.25 | - / 2.5 | 1.91 |
+| K from 8 to 99, few unsaved steps or a small contribution age | 2 | 1.99 | 3 | 2.70 |
+| K below 8, one replica | 2 | **2.72** | - | |
+| K below 4, four replicas | 5 | 3.75 | 6 | 2.91 |
+| Any other K below 8 | 3 | 2.86 | 3 | 2.79 |
+
+The two bold runs exceed the bound, and exceeded the replacement too. In seed 1479 (one stage, 23 batches, `backprop`),
+six batches ran three times around a handover; it breaks the original bound as well. Seed 2513 has K = 2,
+`max_unsaved_steps` = 1 and one replica, and is within the original 3. Both only repeat work. Neither bound was loosened
+for them, so about one `run_seed` in 25,000 can be expected to report them.
+
+The review also added `Node.check_invariants`, which the simulator calls on every eighth tick of each process. Its
+refactoring was checked by hashing every message and store request of seeds 0 to 299 before and after.
+
+The audit allows two batches and one weights version above `buffer_bytes` under `synthetic`, which is less than the
+protocol's bound. One of 4,500 runs went beyond it (seed 3221: a buffer of one batch, K = 2), by one weights version.
+
 ## Results
 
 Seeds 0 to 19,999 at commit 6e43bf7: **no violation**, in 861 s on six cores. They held 190,458 faults, 56,780
-failovers, 6,924 checkpoints, 3,522 restores and 78 simulated hours. Each of 18 planted bugs is reported by the checker
+failovers, 6,924 checkpoints, 3,522 restores and 78 simulated hours. Each of the planted bugs is reported by the checker
 that it targets (`test_planted_bugs.py`). After later changes to the pacer and to resignation, which brought in bug 11, seeds
 20,000 to 22,499 passed at commit 574fba4.
 

@@ -133,7 +133,10 @@ def _check_buffers(
     get_footprints: Callable[[], Sequence[Footprint]],
     findings: Findings,
 ) -> None:
-    """A replica admits a batch while it is below the limit. Under `backprop` it admits the rest of a step as well."""
+    """A replica admits a batch while it is below the limit, and under `backprop` the rest of a step as well.
+
+    Under the other rules it may also admit a batch that the held ones wait for, which only the tolerance covers.
+    """
     if not excesses:
         return
     try:
