@@ -8,6 +8,7 @@ from benchmarks.quality.harness import Chain, parse_delay
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import Batch
 from kinetic.learning.adamw import compute_schedule_factor
+from kinetic.learning.optimizer import BIAS_MASS_MAX
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.staleness import compute_staleness_weight
 from kinetic.learning.terms import decode_terms
@@ -191,3 +192,16 @@ def test_evaluation_refuses_an_empty_set_and_clips():
     for batches, message in (([], "no frames"), ([clips], "holds clips")):
         with pytest.raises(DataError, match=message):
             chain.model.evaluate(chain.get_parameters(), batches)
+
+
+def test_feedback_without_steps_keeps_the_bias_bounded():
+    chain = train_chain(build_model(2, predictor={"staleness_weighting": "constant"}), 5, 0, 100)
+    stage, optimizer = chain.stages[0], chain.optimizers[0]
+    payload, stash = run_forward(chain, range(1))
+    stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
+    terms = stage.take_feedback(is_remote=False, step_now=5, forward_step=5)
+    for _ in range(1000):
+        optimizer.add_feedback(terms, 0)
+        optimizer.apply_terms(5, 0.05)
+    expected = BIAS_MASS_MAX * decode_terms(terms)[0] / ROW_COUNT
+    np.testing.assert_allclose(optimizer.dump_state()["predictor/late_bias"], expected, rtol=1e-2, atol=1e-5)

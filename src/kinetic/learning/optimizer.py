@@ -22,6 +22,7 @@ from kinetic.learning.terms import TermSum, decode_terms, is_matching_gradients
 from kinetic.learning.wire import check_finite, encode_floats
 
 STATE_VERSION = 4
+BIAS_MASS_MAX = 1.6  # periodic bursts peak at 1 / (1 - 1 / e) while their mean is 1, so a lower limit discards feedback
 _AVERAGE_RATE = 0.02
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -172,9 +173,9 @@ class FlatOptimizer:
             memory_rows = max(total_rows, step_rows * compute_memory_steps(delay_steps))
             self._bias += vector[:size] * (weight / memory_rows)
             averages.bias_mass += row_count / memory_rows
-            if averages.bias_mass > 1:  # without steps nothing decays, and the bias must stay a mean
-                self._bias /= averages.bias_mass
-                averages.bias_mass = 1.0
+            if averages.bias_mass > BIAS_MASS_MAX:  # without steps nothing decays
+                self._bias *= BIAS_MASS_MAX / averages.bias_mass
+                averages.bias_mass = BIAS_MASS_MAX
             if self._match.size:
                 self._match += vector[size:]
                 averages.match_rows += row_count
