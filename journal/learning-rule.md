@@ -71,3 +71,7 @@ The regression predictor's learning rate was chosen at 12 stages and 6,000 steps
 at delay 50 and 3e-5 at delay 500) and divided by 3 to 4 for the long runs. The `delayed` rule was tried at 1e-4, 3e-4
 and 8e-4 at delay 50, and at 2e-5 and 6e-5 at delay 500. Backpropagation was tried at 6e-4, 1.2e-3 and 2.4e-3 (depth
 0.234, 0.229, 0.291; speech 0.785, 0.764, 0.781), and the head-only control at 6e-4 and 1.5e-3.
+
+On the held-back pendulum task at delay 500, the rule gained only 28% of backpropagation's lead over the control
+(0.425, between 0.519 and 0.179). A learning rate of 3e-4 instead of 1e-3 was worse (0.526, between 0.600 and 0.188).
+The cause was not investigated.
