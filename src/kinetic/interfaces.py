@@ -125,6 +125,9 @@ class StageOptimizer(Protocol):
     def get_pause_reason(self) -> str | None:
         """Return why the drift monitor has paused the stage, if it has."""
 
+    def get_warning(self) -> str | None:
+        """Return why the drift monitor is damping the stage, if it is."""
+
 
 class Model(Protocol):
     """A whole chain. `kinetic.learning.models.create_model` builds one from the job's settings."""

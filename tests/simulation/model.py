@@ -159,5 +159,8 @@ class FakeOptimizer:
     def get_pause_reason(self):
         return None
 
+    def get_warning(self):
+        return None
+
     def _set_state(self, state):
         self._state, self._key = state, self._registry.encode_value(state)

@@ -88,6 +88,13 @@ def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
     assert (stage.state, stage.reason) == ("paused", "waiting for a valid copy")
 
 
+def test_drift_warning_is_shown_while_the_stage_runs(run):
+    run.change_head(1, warning="drift at the output of stage 1")
+    status = read_status(run)
+    assert (status.stages[1].state, status.stages[1].reason) == ("running", "drift at the output of stage 1")
+    assert "drift at the output of stage 1" in render_text(status, 120)
+
+
 def test_heads_without_heartbeats_are_unresponsive(run):
     with Run(run.directory) as client:
         observer = Observer(client)

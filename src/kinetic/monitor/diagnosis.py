@@ -84,4 +84,4 @@ def _classify_stage(
     elif pauses["leader"] == len(stage.replicas):
         stage.state, stage.reason = "starting", "the replicas have no weights from the current leader"
     else:
-        stage.state, stage.stage_at_fault = "running", None
+        stage.state, stage.reason, stage.stage_at_fault = "running", head.warning, None

@@ -242,6 +242,7 @@ class Leader:
                 step=stepper.step,
                 feedback_step=stepper.feedback_step,
                 pause_reason=self.committer.describe_stall() or self._pause_reason,
+                warning=stepper.optimizer.get_warning(),
                 metrics=stepper.optimizer.get_metrics(),
             )
         return replace(head, pause_reason=self._loader.describe_wait() if self._loader else None)

@@ -113,6 +113,7 @@ class Head(Struct, frozen=True):
     step: int = 0
     feedback_step: int = 0
     pause_reason: str | None = None
+    warning: str | None = None
     metrics: dict[str, float] = {}
 
     def get_members(self) -> list[Member]:
