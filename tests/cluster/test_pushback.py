@@ -1,6 +1,9 @@
 """A whole stage is stopped with SIGSTOP. Which limit binds decides what the stages before it do."""
 
-from tests.cluster.support import stop_processes
+import time
+
+from kinetic.protocol.ledger import decode_ids
+from tests.cluster.support import stop_processes, wait_until
 
 STOPPED_STAGE = 2
 UPSTREAM_STAGES = range(STOPPED_STAGE)
@@ -20,6 +23,18 @@ def list_upstream_pauses(heads):
 def is_silence_noticed(job, heads):
     timeout_seconds = 2 * job.run.plan.failure_timeout_seconds
     return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[STOPPED_STAGE - 1].replicas)
+
+
+def has_stage_1_caught_up_or_filled_its_buffer(heads):
+    applied = [decode_ids(heads[stage].commit.state.applied) for stage in UPSTREAM_STAGES]
+    return applied[0] <= applied[1] or any(replica.pause == "buffer" for replica in heads[1].replicas)
+
+
+def has_source_stopped(job):
+    """Return whether stage 0 saves no further batch during one failure timeout."""
+    applied = decode_ids(job.run.read_heads()[0].commit.state.applied)
+    time.sleep(job.run.plan.failure_timeout_seconds)
+    return applied == decode_ids(job.run.read_heads()[0].commit.state.applied)
 
 
 def test_upstream_stages_keep_training_within_large_limits(create_job):
@@ -44,6 +59,8 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job):
             job.wait_for_heads(
                 lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["buffer"] * 2
             )
+            wait_until(lambda: has_source_stopped(job), job.describe_state)
+            job.wait_for_heads(has_stage_1_caught_up_or_filled_its_buffer)
             stage = job.get_status()["stages"][0]
             assert "buffer_bytes" in stage["reason"]
             assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stage["replicas"])
