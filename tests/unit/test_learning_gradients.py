@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from kinetic.interfaces import Batch
 from kinetic.learning import predictors
 from kinetic.learning.adamw import AdamW
 from kinetic.learning.kernels import NORM_EPSILON
@@ -151,6 +152,22 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(is_backlogged, match
         assert_close(update, expected_update)
         assert_close(update[: true.size] + feedback[: true.size], true)
         assert feedback.size == (update.size if match_weight else true.size)
+
+
+def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows():
+    class LeadingRows(ToyDataset):
+        def read_microbatches(self, ids):
+            batch = super().read_microbatches(ids)
+            return Batch(batch.features[: ROW_COUNT // 4], batch.labels[: ROW_COUNT // 4])
+
+    sampled = run_product(build_model(4, ToyDataset(), {"feedback_fraction": 0.25}, wire_dtype="float32"))[0]
+    reference = run_product(build_model(4, LeadingRows(), wire_dtype="float32"))[0]
+    for stages in zip(sampled[:-1], reference[:-1], strict=True):
+        actual, expected = (
+            decode_terms(stage.take_feedback(is_remote=False, step_now=0, forward_step=0)) for stage in stages
+        )
+        assert_close(actual[0], 4 * expected[0])
+        assert actual[1][0] == ROW_COUNT
 
 
 def test_adamw_matches_pytorch():

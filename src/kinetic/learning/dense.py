@@ -19,6 +19,7 @@ from kinetic.learning.terms import TermAccumulator
 from kinetic.learning.wire import check_finite, decode_floats, encode_floats
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
+_ALL_ROWS = slice(None)
 _GRADIENT_HEADER = struct.Struct("<d")  # the last stage's mean loss
 _AGREEMENT_ROW_COUNT = 16
 
@@ -68,7 +69,9 @@ class DenseStage:
         *,
         has_predictor: bool,
         wire_dtype: str,
+        feedback_fraction: float,
     ) -> None:
+        self._feedback_fraction = feedback_fraction
         self._terms, self._dataset, self._has_predictor, self._wire_dtype = terms, dataset, has_predictor, wire_dtype
         self._is_last = "output" in layout.shapes
         self._gradients = layout.list_views(terms.stage_gradient)
@@ -105,7 +108,7 @@ class DenseStage:
         gradient_WR = self._add_transport(synthetic, change_WR)
         self._write_gradients(branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
         self._terms.add_update(len(labels))
-        if not (is_backlogged or self._terms.is_matching):
+        if not (is_backlogged or self._terms.is_matching or self._feedback_fraction < 1):
             stash.weight_gradient = encode_floats(b"", self._terms.stage_gradient, self._wire_dtype)
             stash.synthetic_sample = synthetic[:_AGREEMENT_ROW_COUNT].copy("F")
         return stash.output, stash
@@ -113,10 +116,11 @@ class DenseStage:
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool) -> bytes:
         parameters = self._terms.decode_weights(stash.weights).stage
-        features, x_WR, labels = self._read_input(parameters, stash.ids, stash.payload)
-        branch = Branch(parameters[0], parameters[1], x_WR)
         (loss,) = _GRADIENT_HEADER.unpack_from(gradient)
-        true_WR = decode_floats(gradient, _GRADIENT_HEADER.size, self._wire_dtype).reshape(x_WR.shape)
+        true_WR = decode_floats(gradient, _GRADIENT_HEADER.size, self._wire_dtype).reshape(self._width, -1)
+        sample = slice(true_WR.shape[1])  # the leading rows, which are all of them unless feedback is sampled
+        features, x_WR, labels = self._read_input(parameters, stash.ids, stash.payload, sample)
+        branch = Branch(parameters[0], parameters[1], x_WR)
         true_HR = branch.compute_hidden_gradient(true_WR)
         result = self._encode_input_gradient(branch, true_WR, true_HR, loss)
         if not accumulate:
@@ -130,9 +134,10 @@ class DenseStage:
             self._write_gradients(branch, features, true_WR, true_HR)
             self._terms.stage_gradient -= decode_floats(stash.weight_gradient, 0, self._wire_dtype)
         else:
-            output_WR = self._decode_payload(stash.output)[0]
-            error = self._terms.compare_gradients(stash.weights, output_WR.T, labels, true_WR.T, loss)
+            output_WR = self._decode_payload(stash.output)[0][:, sample]
+            error = self._terms.compare_gradients(stash.weights, output_WR.T, labels[sample], true_WR.T, loss)
             error_WR = true_WR - self._add_transport(true_WR.T - error, output_WR - x_WR)
+            error_WR *= len(labels) / true_WR.shape[1]
             self._write_gradients(branch, features, error_WR, branch.compute_hidden_gradient(error_WR))
         self._terms.add_feedback(len(labels))
         return result
@@ -145,14 +150,17 @@ class DenseStage:
         gradient_WR += synthetic.T
         return gradient_WR
 
-    def _read_input(self, parameters: list[Array], ids: range, payload: bytes) -> tuple[Array | None, Array, Array]:
-        """Return the features (at the first stage), the block's input and the labels."""
+    def _read_input(
+        self, parameters: list[Array], ids: range, payload: bytes, rows: slice = _ALL_ROWS
+    ) -> tuple[Array | None, Array, Array]:
+        """Return the features (at the first stage) and the block's input for `rows`, and all labels."""
         if self._dataset is None:
-            return None, *self._decode_payload(payload)
+            x_WR, labels = self._decode_payload(payload)
+            return None, x_WR[:, rows], labels
         batch = self._dataset.read_microbatches(ids)
         require_frames(batch)
         labels = batch.labels.astype(np.float32 if batch.labels.dtype.kind == "f" else np.int32, copy=False)
-        return batch.features, parameters[2] @ batch.features.T, labels
+        return batch.features[rows], parameters[2] @ batch.features[rows].T, labels
 
     def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:
         row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
@@ -187,6 +195,8 @@ class DenseStage:
             return b""
         input_gradient_WR = _compute_input_gradient(branch, gradient_WR, gradient_HR)
         check_finite(input_gradient_WR, "the true gradient")
+        if self._is_last:
+            input_gradient_WR = input_gradient_WR[:, : math.ceil(self._feedback_fraction * gradient_WR.shape[1])]
         return encode_floats(_GRADIENT_HEADER.pack(loss), input_gradient_WR, self._wire_dtype)
 
 

@@ -26,6 +26,8 @@ def create_model(
     if model.factory is None:
         return DenseModel(model, training, predictor, dataset)
     # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
+    if predictor.feedback_fraction < 1:
+        raise ConfigError("predictor.feedback_fraction below 1 needs the built-in dense model.")
     if not importlib.util.find_spec("torch"):
         raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")
     adapter = importlib.import_module("kinetic.learning.pytorch.model")
@@ -48,8 +50,14 @@ class DenseModel:
         layout, predictor = self._create_layout(stage), self._create_predictor(stage)
         terms = TermAccumulator(layout, predictor, self._training, self._predictor)
         dataset = self._dataset if stage == 0 else None
-        has_predictor = predictor is not None
-        return DenseStage(layout, terms, dataset, has_predictor=has_predictor, wire_dtype=self._training.wire_dtype)
+        return DenseStage(
+            layout,
+            terms,
+            dataset,
+            has_predictor=predictor is not None,
+            wire_dtype=self._training.wire_dtype,
+            feedback_fraction=self._predictor.feedback_fraction if self._training.rule == "synthetic" else 1.0,
+        )
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
         layout, predictor = self._create_layout(stage), self._create_predictor(stage)
