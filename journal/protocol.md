@@ -52,3 +52,14 @@ then K steps late. Options:
 At 0.05 s, a 24-stage job wrote about 570 MB/s of version files (computed: 400 KB, 3 copies), and the disk and store
 threads took 20% of a worker's profile samples. The default is 0.1 s on one machine and 0.25 s with etcd. The last
 stage's commit delay is the floor of the feedback delay.
+
+### What the cluster runs changed in the pacer
+
+| Version | Observation | Change |
+|---|---|---|
+| One backlog limit of 5 s | 8 x 3 machines without lag held a standing backlog of 150 steps, because capacity estimates were a few percent high. | The limit applies only while some stage lags. |
+| Pace only once every stage has a sample | 48 x 2 machines: the source ran at twice the chain's rate for 12 s and queued 14 s of work. | Pace from the first samples. |
+| That change alone | Wrong: the first sample included start-up work, and 24 x 4 ramped from 294 to 700 microbatches/s over 12 s. | Skip the first sample, and raise the pace while every stage is idle. |
+
+The stash threshold was also wrong once: recomputing above 8 MiB of buffer was meant to avoid cache misses, but 8 MiB is
+exceeded without any lag, and the recomputation cost about 20% of a replica's time. It is now half the buffer.
