@@ -16,7 +16,7 @@ from other work, so rates are low and noisy. The current figures are in `docs/gu
 | Checkpoints: same ids, bit-identical reload | Export against the pinned files, against a reload, and held-out outputs | checkpoints |
 | Restores skip and repeat no id; interrupted and damaged checkpoints | | checkpoints; `tests/unit/test_checkpoint_format.py` |
 | Gap of at most 1 s (follower) and 3 s (leader); no failover loop | Gaps, terms, replay counts | `scenarios`, since tests assert no timing |
-| Non-finite values are never saved | Sampled version files and checkpoints | training (input and overflow; not an injected gradient) |
+| Non-finite values are never saved | Sampled version files and checkpoints | training (input and overflow); non-finite gradients |
 | Disk and memory level off | Usage over time | |
 | No orphans; refusals lose nothing; spares; TLS; etcd outages | | crashes, training, workers |
 
@@ -37,9 +37,9 @@ The ledgers, tags, staleness bound and buffers were never violated. The serious 
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| Feedback that arrived while a stage made no steps was summed into its bias without decay | Stage 0 stood at one step and got 506 steps' worth of feedback. Its activation scale then went from 0.72 to 9.8, and the held-out loss from 2.34 to 3.13. In one process: 2.30 became 2.33, 3.17 and 3.48 after 100, 500 and 2,000 steps' worth; with the bias capped to a weighted mean, 2.30, 2.32 and 2.32 | Open at 5518034 |
-| The last stage's drift monitor stopped the job for good | It awaits no gradients, so it used its three pauses at once, and its pause cut off the feedback that the others needed. 3 of 4 runs that built a backlog halted | Fixed in a012b91; 0 of 2 runs halted afterwards |
-| A disabled drift monitor changed one saved field on load | Optimizer state differed after a reload under `backprop` and `delayed`; weights did not | Open at 5518034; two tests in `test_checkpoints.py` fail on it |
+| Feedback that arrived while a stage made no steps was summed into its bias without decay | Stage 0 stood at one step and got 506 steps' worth of feedback. Its activation scale then went from 0.72 to 9.8, and the held-out loss from 2.34 to 3.13. In one process: 2.30 became 2.33, 3.17 and 3.48 after 100, 500 and 2,000 steps' worth; with the bias capped to a weighted mean, 2.30, 2.32 and 2.32 | Fixed in 8631101 and 3a5301f. At 9752cf4 the same script gives 2.32, 2.38 and 2.38, and 2.28 to 2.30 after 600 more steps |
+| The last stage's drift monitor stopped the job for good | It awaits no gradients, so it used its three pauses at once, and its pause cut off the feedback that the others needed. 3 of 4 runs that built a backlog halted | Fixed in a012b91; 0 of 2 runs halted afterwards, and 0 of 4 at 9752cf4 |
+| A disabled drift monitor changed one saved field on load | Optimizer state differed after a reload under `backprop` and `delayed`; weights did not | Fixed; at 9752cf4 `test_checkpoints.py` passes |
 | A spare ignored paused stages | A stage that had lost one of its three durable hosts is paused, so it never saved again | Fixed, with a test |
 | Nothing stopped a worker with another job's credentials from taking a slot through the store | By reading the code: TLS refuses it only afterwards, and without a message | The job record names its authority; tested |
 | `status` hid "every copy is corrupt" behind "no answer" | The corruption test | Fixed |
@@ -61,6 +61,30 @@ The ledgers, tags, staleness bound and buffers were never violated. The serious 
 So the cap removes only part of the damage: with 128 frames a step, feedback that is 1,000 to 2,000 steps late still
 costs loss, and K = 200 avoids most of it. Each variant ran once.
 
+## The second check
+
+At 9752cf4, after the last protocol change, by another model that had not written the system. The scenarios ran on
+disjoint cores, with the simulator on 12 others. No scenario violated a promise.
+
+| `random --duration-s 120` | Losses | Replayed passes |
+|---|---|---|
+| Defaults, run 1 | 2.43, 2.74, 2.46, 2.48, 2.50, 2.55, 2.37, 3.03, 2.89, 2.59, 2.48 | 18% |
+| Defaults, run 2 | 2.45, 2.40, 3.24, 3.02, 2.88, 2.72, 2.70, 2.94, 2.82, 2.73, 2.68, 2.51 | 19% |
+| K = 500 | 2.44, 2.61, 2.31, 2.30, 2.94, 2.79, 2.56, 2.66, 2.47, 2.53, 2.48, 2.48, 2.33 | 12% |
+| K = 200 | 2.43, 2.35, 2.34, 2.32, 2.37, 2.28, 2.36, 2.65, 2.34, 2.30, 2.28, 2.40, 2.27, 2.30, 2.25 | 10% |
+
+**Open: the loss spikes remain.** The bias fix holds in its own reproduction, but under the defaults these runs are no
+better than those at 5518034. So the summed bias was not the main cause in this scenario. The spikes shrink with K, which
+points at late feedback; the mechanism was not isolated. K = 200 completed 7% fewer batches than the defaults.
+
+After the three 90 s cut-offs had drained, the held-out losses were 2.34, 2.32 and 2.32; the first had reached a staleness
+of 117,480 steps.
+
+The cut-offs ran twice. In the first attempt, the stopped workers of all three independent jobs were replaced about 10 s
+into the stop, and the scripts failed on the missing process ids. In the one log that was read, this was the second in
+which the shell that had started them in the background exited. The supervisor has no code that kills a stopped worker,
+and with the shell kept open all three stayed stopped for 90 s. The signal's sender was not identified.
+
 ## The 30-minute run
 
 It failed the checker's rule that the second half's peak RSS is within 10% of the first's: 77.3 against 86.2 MiB. The
@@ -81,6 +105,17 @@ off only at the buffer's limit. All 13 checkpoints passed. This run used an earl
 
 - The small-buffer test required every upstream stage to report a full buffer. Stage 1 had simply processed all that
   stage 0's full buffer allowed, at 99% of its own threshold. The promise is that pushback reaches the first stage, and
-  the test now requires that. No second reader has checked this change.
+  the test now requires that. The second reader's review is below.
 - The Ctrl-C test hung when pytest ran as a background job, which ignores SIGINT and passes that on.
 - One test read the heads during an etcd election without a retry.
+
+### Review of the small-buffer test
+
+The old assertion was wrong. Stage 1 receives only what stage 0's buffer admits, so nothing makes its own buffer fill.
+The replacement was not as strict as it should be, in two ways:
+
+- It no longer said anything about stage 1, which could have stopped early for any reason, against P4. Now stage 1 must
+  have saved every batch that stage 0 has, or be paused on its own buffer.
+- It trusted stage 0's reported pause and byte count. Now stage 0's saved ids must also stop growing for a failure timeout.
+
+The stricter test passed in 4 of 4 runs. It was not tried against a planted bug.

@@ -113,6 +113,11 @@ failovers, 6,924 checkpoints, 3,522 restores and 78 simulated hours. Each of the
 that it targets (`test_planted_bugs.py`). After later changes to the pacer and to resignation, which brought in bug 11, seeds
 20,000 to 22,499 passed at commit 574fba4.
 
+Seeds 0 to 19,999 at commit 9752cf4: **2 failed**, in 304 s on 12 cores, with 56,806 failovers, 6,778 checkpoints and
+3,435 restores. Neither broke P1 to P5. Both exceed the replay bound after one handover of stage 0: seed 17180 ran 40
+forward passes for 13 batches, and seed 17455 ran 24 for 11. Both pass with the faster handover (566c6ea) reverted. The
+bound was not changed.
+
 The scale run, one seed a size, at the same commit, with `commit_seconds` 0.25 and `failure_timeout_seconds` 1.5. Rates
 are from 4 fault-free seconds, at about 10 batches a second per replica. Each size then gets a checkpoint request and
 40 faults in 16 s; all finished with the checkpoint and no violation. The 48 x 20 run took 549 s on one core.

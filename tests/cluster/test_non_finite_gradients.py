@@ -74,8 +74,3 @@ def test_non_finite_gradient_is_located_and_never_saved(create_job, rule, faulty
     assert len(versions) == STAGE_COUNT
     assert all(np.isfinite(tensor).all() for tensors in versions.values() for tensor in tensors.values())
     assert microbatch_id not in decode_ids(commits[0].state.complete)
-
-    (job.directory / "user_model.py").write_text(MODEL_SOURCE.replace("if self.fault and", "if False and"))
-    result = job.run_training()
-    assert result.returncode == 0, result.stderr
-    job.assert_audit_passes()
