@@ -12,7 +12,7 @@ import msgspec
 
 from benchmarks.trial import KINETIC_RULES, REPOSITORY_ROOT, TRIAL_TIMEOUT_S, Result, Trial
 
-# MKL, which PyTorch uses for matrix products, selects its AVX-512 kernels only if this function reports an Intel
+# MKL, which PyTorch uses for matrix products, selects its fastest kernels only if this function reports an Intel
 # processor. Overriding it makes them 2.4 times faster on AMD Zen 5 (journal/benchmark-peer.md).
 MKL_OVERRIDE_SOURCE = "int mkl_serv_intel_cpu_true(void) { return 1; }"
 
