@@ -31,17 +31,17 @@ The same data, one epoch, `training.microbatches_per_step=200`, defaults otherwi
 microbatches a second once started), with no audit violation. Its 222 steps reach a held-out loss of 1.559. The automatic
 buffer was 9 MiB, and stages 0 and 1 were paused on it for most of the run.
 
-Target: under 80 MiB a process. **Met by all but 21 of 962 processes while training, and missed by those 21.** From
-`/proc/PID/status`, every 8 s:
+A second run, on the generator, was stopped after 80 s at about 1,040 microbatches a second, with no audit violation.
 
-| Process | RSS, MiB | Anonymous | File-backed |
-|---|---|---|---|
-| Median | 53.6 | | |
-| Largest replicas | 629 | 42 | 587 |
-| Largest process | 644 | 56 | 588 |
-| Launcher | peak 157; 72 to 120 in the samples | up to 88 | 32 |
+Target: under 80 MiB a process. **Met by every worker on the generator. Missed by stage 0's 20 replicas on real shards,
+and by the launcher.** From `/proc/PID/status` of all 962 processes, every 8 s, in MiB:
 
-The 21 match the processes that read the data, stage 0's 20 replicas and the monitor, and their file-backed pages match
-the 572 MiB of memory-mapped shards. (This is inferred from the counts and sizes; the process ids were not looked up.)
-Such pages are shared and reclaimable, but RSS counts them in each process. The whole machine used 21 GiB, or 22 MiB a
-process. A run on the generator, which would show the largest RSS without shards, was not made.
+| | Real speech | Generator |
+|---|---|---|
+| Median RSS | 54 | 49 |
+| Largest worker (stage 0) | 644: 56 anonymous, 588 file-backed | 66 |
+| Workers over 80 MiB | 20 | 0 |
+| Launcher's peak | 157 | 107 |
+
+Stage 0 memory-maps the 572 MiB of shards. Those pages are shared and reclaimable, but RSS counts them in each process
+that touches them. The whole machine used 20 to 21 GiB, about 22 MiB a process.
