@@ -56,7 +56,7 @@ class Followers:
                 del self.by_address[address]
 
     def find_successor(self) -> str | None:
-        """Return the fastest follower's address once this leader has been much slower for a failure timeout."""
+        """Return the fastest follower's address once this leader has been much slower for several timeouts."""
         context = self._context
         seconds = {
             address: follower.report.load.work_seconds
@@ -67,7 +67,7 @@ class Followers:
             self._slow_since = None
         elif self._slow_since is None:
             self._slow_since = context.now
-        elif context.now - self._slow_since > context.plan.failure_timeout_seconds:
+        elif context.now - self._slow_since > 2 * context.plan.failure_timeout_seconds:
             self._slow_since = None
             return min(seconds, key=seconds.__getitem__)
         return None
