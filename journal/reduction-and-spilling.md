@@ -21,6 +21,6 @@ subtree's sum. Sharding becomes necessary for real models (docs/sizing.md), and 
 
 ## Spilling
 
-Spilling gains only where `buffer_bytes` binds before K and memory is short. With 1 GiB, that did not happen under any
-lag schedule of the benchmark at width 64; the 90 s outage on 960 machines fits in memory too (docs/scaling.md). It would
+Spilling gains only where `buffer_bytes` binds before K and memory is short. On 960 machines with 4 GiB each,
+pushback began after 80 s of a cut-off and had not reached the first stage after 128 s (docs/scaling.md). It would
 write about 400 bytes a frame to the disk that commits use.
