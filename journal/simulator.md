@@ -118,6 +118,10 @@ Seeds 0 to 19,999 at commit 9752cf4: **2 failed**, in 304 s on 12 cores, with 56
 forward passes for 13 batches, and seed 17455 ran 24 for 11. Both pass with the faster handover (566c6ea) reverted. The
 bound was not changed.
 
+The faster handover was reverted, and seeds 0 to 19,999 ran again: those two pass, and **1 fails**. Seed 5587 breaks no
+promise, but its slow first leader hands over at step 0, and stage 0 then runs 109 forward passes for 35 batches against a
+bound of 105. This is open.
+
 The scale run, one seed a size, at the same commit, with `commit_seconds` 0.25 and `failure_timeout_seconds` 1.5. Rates
 are from 4 fault-free seconds, at about 10 batches a second per replica. Each size then gets a checkpoint request and
 40 faults in 16 s; all finished with the checkpoint and no violation. The 48 x 20 run took 549 s on one core.
