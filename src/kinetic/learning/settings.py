@@ -51,6 +51,8 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # 0.05. It is off because it costs two more head passes a batch and did not lower the loss. Turn it on for a
     # head whose own loss differs from the model's (journal/learning-rule.md).
     match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.0
-    # The share of each batch's rows that get a true gradient (dense chain only); see journal/sampled-feedback.md.
+    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 gives 18% more frames a second.
+    # It is off because the loss rises by as much as that gains. Turn it on where the gradients' bytes limit the links
+    # (journal/sampled-feedback.md).
     feedback_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     drift_monitor: bool = True  # damp and then pause a stage whose training diverges

@@ -1,0 +1,17 @@
+# True gradients for a declared sample of rows
+
+The late backward pass is about half of a replica's work. Sampling whole batches would need holes in the `fed_back` ledger
+and new cases at K. Sampling the leading rows of every batch needs no change to the protocol, since rows are already
+shuffled: the last stage returns only those columns, and each stage scales its feedback term to the whole batch.
+
+24 x 1, speech, moving 4x lag, the headline's settings, seeds 0, 1 and 2, alternating, on 32 AMD EPYC (Zen 5) vCPUs. Every
+run passed the audit.
+
+| `predictor.feedback_fraction` | Frames/s | Final loss | Seconds to 0.799 |
+|---|---|---|---|
+| 1 | 57,064, 58,758, 64,376 | 0.767, 0.786, 0.791 | 19.3, 19.3, 21.7 |
+| 0.25 | 66,359, 70,395, 75,659 | 0.779, 0.791, 0.807 | 17.8, 19.9, not reached |
+
+The guess was 1.8x the rate; it is 1.18x. The likely reasons are that the first stage, which limits the chain, still reads
+every row twice, and that a sampled pass recomputes the head instead of using the stashed update term. The noisier bias
+costs about 0.01 of loss, which cancels the gain. The default stays 1.
