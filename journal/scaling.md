@@ -1,6 +1,7 @@
 # Climbing to 960 machines
 
-Results are in docs/scaling.md. This is what each step showed, in order.
+Results are in docs/scaling.md. This is what each step showed, in order. The 3 x 20 run and the 24 x 4 tuning runs were not
+audited, and the 3 x 20 run had no held-out evaluation, so their rates only guided decisions.
 
 | Step | Result | Consequence |
 |---|---|---|
