@@ -60,7 +60,7 @@ def measure_numerics_seconds(trial: Trial) -> float:
         stashes.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=False)[1])
         if len(stashes) > STASH_DEPTH:
             stage.backward(stashes.popleft(), payloads[3], accumulate=True)
-            optimizer.add_feedback(stage.take_feedback(is_remote=False, step_now=0, forward_step=0), STASH_DEPTH)
+            optimizer.add_feedback(stage.take_feedback(is_remote=False), STASH_DEPTH)
         optimizer.add_update(stage.take_update(is_remote=False))
         optimizer.apply_terms(0, 0.9999)  # a learning rate near zero keeps the repeated batch from being overfitted
 

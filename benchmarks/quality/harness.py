@@ -70,7 +70,7 @@ class Chain:
             forward_steps.append(forward_step)
         if forward_steps:
             mean_step = sum(forward_steps) / len(forward_steps)
-            terms = stage.take_feedback(is_remote=False, step_now=self.step, forward_step=mean_step)
+            terms = stage.take_feedback(is_remote=False)
             self.optimizers[index].add_feedback(terms, self.step - mean_step)
 
     def get_parameters(self) -> dict[str, Any]:

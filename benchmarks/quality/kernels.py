@@ -61,7 +61,7 @@ def measure_cycle(
         if step >= DELAY_STEPS:
             stage.backward(stashes.popleft(), payloads[3], accumulate=True)
         times.append(time.thread_time())
-        optimizer.add_feedback(stage.take_feedback(is_remote=False, step_now=step, forward_step=0), DELAY_STEPS)
+        optimizer.add_feedback(stage.take_feedback(is_remote=False), DELAY_STEPS)
         optimizer.add_update(stage.take_update(is_remote=False))
         optimizer.apply_terms(step, 0.1)
         samples.append(np.diff([*times, time.thread_time()]))

@@ -90,8 +90,8 @@ class StageModel(Protocol):
     def take_update(self, *, is_remote: bool) -> bytes:
         """Return the summed update terms and reset them. `is_remote` means that they will cross the network."""
 
-    def take_feedback(self, *, is_remote: bool, step_now: int, forward_step: float) -> bytes:
-        """Return the summed feedback terms and reset them. `forward_step` is the mean over their version tags."""
+    def take_feedback(self, *, is_remote: bool) -> bytes:
+        """Return the summed feedback terms and reset them."""
 
 
 class StageOptimizer(Protocol):

@@ -109,7 +109,7 @@ class FakeStageModel:
         terms, self._updates = self._updates, []
         return self._registry.encode_value(terms)
 
-    def take_feedback(self, *, is_remote, step_now, forward_step):
+    def take_feedback(self, *, is_remote):
         terms, self._feedback = self._feedback, []
         return self._registry.encode_value(terms)
 

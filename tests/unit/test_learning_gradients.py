@@ -148,7 +148,7 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(is_backlogged, match
         true = flatten_tensors(torch.autograd.grad(loss, parameters, retain_graph=True))
 
         update = decode_terms(stages[index].take_update(is_remote=False))[0]
-        feedback = decode_terms(stages[index].take_feedback(is_remote=False, step_now=0, forward_step=0))[0]
+        feedback = decode_terms(stages[index].take_feedback(is_remote=False))[0]
         assert_close(update, expected_update)
         assert_close(update[: true.size] + feedback[: true.size], true)
         assert feedback.size == (update.size if match_weight else true.size)
@@ -163,9 +163,7 @@ def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows():
     sampled = run_product(build_model(4, ToyDataset(), {"feedback_fraction": 0.25}, wire_dtype="float32"))[0]
     reference = run_product(build_model(4, LeadingRows(), wire_dtype="float32"))[0]
     for stages in zip(sampled[:-1], reference[:-1], strict=True):
-        actual, expected = (
-            decode_terms(stage.take_feedback(is_remote=False, step_now=0, forward_step=0)) for stage in stages
-        )
+        actual, expected = (decode_terms(stage.take_feedback(is_remote=False)) for stage in stages)
         assert_close(actual[0], 4 * expected[0])
         assert actual[1][0] == ROW_COUNT
 

@@ -89,7 +89,7 @@ def test_feedback_alone_changes_the_predictor_but_not_the_stage():
     payload, stash = run_forward(chain, range(1), is_backlogged=True)
     assert stash.nbytes == 0
     stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
-    optimizer.add_feedback(stage.take_feedback(is_remote=True, step_now=5, forward_step=0), 5)
+    optimizer.add_feedback(stage.take_feedback(is_remote=True), 5)
     optimizer.apply_terms(5, 0.05)
     changed = {name for name, array in optimizer.dump_state().items() if not np.array_equal(array, before[name])}
     assert changed == {"predictor/late_bias", "optimizer/averages", "optimizer/drift"}
@@ -155,7 +155,7 @@ def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
     payload, stash = run_forward(chain, range(1))
     with pytest.raises(NonFiniteError):
         stage.backward(stash, run_forward(chain, range(1), 1, payload)[0][:-2] + b"\xff\xff", accumulate=True)
-    assert decode_terms(stage.take_feedback(is_remote=False, step_now=5, forward_step=5))[1][0] == 0
+    assert decode_terms(stage.take_feedback(is_remote=False))[1][0] == 0
     optimizer.add_update(stage.take_update(is_remote=True)[:-2] + b"\xff\xff")
     with pytest.raises(NonFiniteError):
         optimizer.apply_terms(5, 0.05)
@@ -199,7 +199,7 @@ def test_feedback_without_steps_keeps_the_bias_bounded():
     stage, optimizer = chain.stages[0], chain.optimizers[0]
     payload, stash = run_forward(chain, range(1))
     stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
-    terms = stage.take_feedback(is_remote=False, step_now=5, forward_step=5)
+    terms = stage.take_feedback(is_remote=False)
     for _ in range(1000):
         optimizer.add_feedback(terms, 0)
         optimizer.apply_terms(5, 0.05)

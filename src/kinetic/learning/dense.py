@@ -83,8 +83,8 @@ class DenseStage:
     def take_update(self, *, is_remote: bool) -> bytes:
         return self._terms.take_update(is_remote=is_remote)
 
-    def take_feedback(self, *, is_remote: bool, step_now: int, forward_step: float) -> bytes:
-        return self._terms.take_feedback(is_remote=is_remote, step_now=step_now, forward_step=forward_step)
+    def take_feedback(self, *, is_remote: bool) -> bytes:
+        return self._terms.take_feedback(is_remote=is_remote)
 
     @np.errstate(all="ignore")
     def forward(

@@ -195,7 +195,7 @@ class TermAccumulator:
     def take_update(self, *, is_remote: bool) -> bytes:
         return self._update.take_encoded(self._wire_dtype if is_remote else "float32")
 
-    def take_feedback(self, *, is_remote: bool, step_now: int, forward_step: float) -> bytes:
+    def take_feedback(self, *, is_remote: bool) -> bytes:
         return self._feedback.take_encoded(self._wire_dtype if is_remote else "float32")
 
     def _add_terms(self, total: TermSum, row_count: int) -> None:

@@ -15,10 +15,10 @@ from kinetic.protocol.messages import Contribution, Weights
 class Contributor:
     """The view may lag behind the leader's. That costs a refusal and a recomputation, never a second update."""
 
-    def __init__(self, context: Context, *, is_feedback: bool, take_terms: Callable[[float], bytes]) -> None:
+    def __init__(self, context: Context, *, is_feedback: bool, take_terms: Callable[[], bytes]) -> None:
         self._context = context
         self._is_feedback = is_feedback
-        self._take_terms = take_terms  # takes the mean forward step
+        self._take_terms = take_terms
         self.accepted = BitMap()
         self.saved = BitMap()
         self.open: list[Attempt] = []  # in the model's accumulator
@@ -26,7 +26,6 @@ class Contributor:
         self._pending: deque[tuple[int, list[Attempt]]] = deque()  # sent and not yet settled, by number
         self._claimed: set[int] = set()  # the batches of `open` and `_pending`
         self._tags: list[bytes] = []
-        self._step_sum = 0
         self._oldest_feedback_step = 0
         self._is_retry = False
         self.oldest_step = 0
@@ -47,7 +46,6 @@ class Contributor:
             self.oldest_step, self._oldest_feedback_step = version.step, version.feedback_step
         self.open.append(attempt)
         self._claimed.add(attempt.batch)
-        self._step_sum += version.step
         self._is_retry |= is_retry
         self.added_at = self._context.now
         if self._is_feedback:
@@ -65,10 +63,10 @@ class Contributor:
             self._oldest_feedback_step,
             self._is_retry,
             buffer_bytes,
-            self._take_terms(self._step_sum / len(self.open)),
+            self._take_terms(),
         )
         self._pending.append((number, self.open))
-        self.open, self._tags, self._step_sum, self._is_retry = [], [], 0, False
+        self.open, self._tags, self._is_retry = [], [], False
         return contribution
 
     def settle_contributions(self, accepted: bytes, saved: bytes, contribution_number: int) -> None:

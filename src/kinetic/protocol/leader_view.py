@@ -137,8 +137,8 @@ class LeaderView:
             contribution = contributor.create_contribution(self.synced_term, self._contribution_number, buffer_bytes)
             self._context.send_message(self.address, contribution)
 
-    def _take_update(self, _forward_step: float) -> bytes:
+    def _take_update(self) -> bytes:
         return self._model.take_update(is_remote=self._is_remote)
 
-    def _take_feedback(self, forward_step: float) -> bytes:
-        return self._model.take_feedback(is_remote=self._is_remote, step_now=self.step, forward_step=forward_step)
+    def _take_feedback(self) -> bytes:
+        return self._model.take_feedback(is_remote=self._is_remote)

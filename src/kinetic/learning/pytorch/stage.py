@@ -98,8 +98,8 @@ class PytorchStage:
         buffer_terms, self._buffer_terms = self._buffer_terms, {}
         return append_trailer(self._terms.take_update(is_remote=is_remote), encode_buffer_terms(buffer_terms))
 
-    def take_feedback(self, *, is_remote: bool, step_now: int, forward_step: float) -> bytes:
-        return self._terms.take_feedback(is_remote=is_remote, step_now=step_now, forward_step=forward_step)
+    def take_feedback(self, *, is_remote: bool) -> bytes:
+        return self._terms.take_feedback(is_remote=is_remote)
 
     def forward(
         self, weights: Weights, ids: range, payload: bytes, *, accumulate: bool, is_backlogged: bool
