@@ -31,6 +31,10 @@ _PATH_SETTINGS = (
 class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_staleness_steps: PositiveInt = 2000  # K; under the `delayed` rule, the steps in flight
     buffer_bytes: Size | None = None  # per replica; None: 1 GiB, or less if one machine runs all replicas
+    # Buffered bytes above which a replica holds further batches in files, so that `buffer_bytes` may exceed its memory.
+    # It is off because it gains nothing while the buffer fits in memory, and shares the disk with commits. Turn it on
+    # to train through longer cut-offs than memory allows (journal/spilling.md).
+    spill_threshold_bytes: Size | None = None
     max_unsaved_steps: PositiveInt = 1000
     max_contribution_age_steps: PositiveInt = 16
     # The share of the slowest stage's usual capacity at which batches are issued. Well above 1, buffers always fill.

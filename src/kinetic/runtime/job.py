@@ -188,6 +188,8 @@ def _create_plan(config: JobConfig, microbatch_count: int, previous: Plan | None
     if buffer_bytes < _BUFFER_BYTES_MIN:
         raise ConfigError(f"limits.buffer_bytes={buffer_bytes} is too small to make progress; the minimum is 1MiB")
     parse_size("limits.record_bytes", limits.record_bytes)
+    if limits.spill_threshold_bytes:
+        parse_size("limits.spill_threshold_bytes", limits.spill_threshold_bytes)
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
