@@ -186,10 +186,10 @@ def test_saved_state_of_another_version_is_refused():
         model.create_optimizer(0, state)
 
 
-def test_evaluation_refuses_an_empty_set_and_clips():
+def test_evaluation_refuses_an_empty_set_and_transcripts():
     chain = train_chain(build_model(1), 1, 0)
-    clips = Batch(np.zeros((2, ROW_COUNT, 6), np.float32), np.zeros((2, ROW_COUNT), np.int32), np.array([3, 4]))
-    for batches, message in (([], "no frames"), ([clips], "holds clips")):
+    clips = Batch(np.zeros((2, 4, 6), np.float32), np.ones((2, 2), np.int32), np.array([3, 4]), np.array([1, 2]))
+    for batches, message in (([], "no frames"), ([clips], "has transcripts")):
         with pytest.raises(DataError, match=message):
             chain.model.evaluate(chain.get_parameters(), batches)
 
@@ -205,3 +205,36 @@ def test_feedback_without_steps_keeps_the_bias_bounded():
         optimizer.apply_terms(5, 0.05)
     expected = BIAS_MASS_MAX * decode_terms(terms)[0] / ROW_COUNT
     np.testing.assert_allclose(optimizer.dump_state()["predictor/late_bias"], expected, rtol=1e-2, atol=1e-5)
+
+
+@pytest.mark.parametrize("is_regression", [False, True])
+def test_clips_train_and_evaluate_like_their_valid_frames(is_regression):
+    class Frames(ToyDataset):
+        def read_microbatches(self, ids):
+            batch, row_count = super().read_microbatches(ids), 5 + ids.start % 20
+            return Batch(batch.features[:row_count], batch.labels[:row_count])
+
+    class Clips(Frames):
+        def read_microbatches(self, ids):
+            batch = super().read_microbatches(ids)
+            lengths = np.array([2, len(batch.labels) - 2])
+            features, labels = (np.full((2, 30, *a.shape[1:]), 99, a.dtype) for a in (batch.features, batch.labels))
+            is_valid = np.arange(30) < lengths[:, None]
+            features[is_valid], labels[is_valid] = batch.features, batch.labels
+            return Batch(features, labels, lengths)
+
+    datasets = Frames(is_regression), Clips(is_regression)
+    expected, actual = (evaluate_chain(train_chain(build_model(3, item), 40, 5), item) for item in datasets)
+    assert actual == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("is_backlogged", [False, True])
+def test_payload_and_weights_may_be_read_only_views(is_backlogged):
+    chain, results = train_chain(build_model(3), 5, 0, 100), []
+    payload, stage = run_forward(chain, range(1))[0], chain.stages[1]
+    for convert in (bytes, lambda data: memoryview(b"x" + data)[1:]):
+        weights = stage.load_weights(convert(chain.optimizers[1].dump_weights()))
+        output, stash = stage.forward(weights, range(1), convert(payload), accumulate=True, is_backlogged=is_backlogged)
+        gradient = stage.backward(stash, convert(run_forward(chain, range(1), 2, output)[0]), accumulate=True)
+        results.append((output, gradient, stage.take_update(is_remote=False), stage.take_feedback(is_remote=False)))
+    assert results[0] == results[1]

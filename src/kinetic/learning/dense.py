@@ -37,9 +37,14 @@ def create_layout(stage: int, stage_count: int, width: int, feature_count: int, 
     return Layout(shapes)
 
 
-def require_frames(batch: Batch) -> None:
-    if batch.lengths is not None:
-        raise DataError("The built-in dense model takes frames, but the data set holds clips; set model.factory.")
+def select_frames(batch: Batch) -> Batch:
+    """Return the frames of `batch` as rows, without the padding of clips."""
+    if batch.label_lengths is not None:
+        raise DataError("The built-in dense model needs frame labels, but the data has transcripts; set model.factory.")
+    if batch.lengths is None:
+        return batch
+    is_valid = np.arange(batch.features.shape[1]) < batch.lengths[:, None]
+    return Batch(batch.features[is_valid], batch.labels[is_valid])
 
 
 @dataclass(slots=True)
@@ -49,13 +54,14 @@ class DenseStash:
     weights: bytes
     ids: range
     payload: bytes
-    output: bytes
+    projection: bytes = b""  # the first stage's block input
     weight_gradient: bytes = b""  # the update term of this batch
     synthetic_sample: Array | None = None  # the first rows of the synthetic gradient
 
     @property
     def nbytes(self) -> int:
-        return 0 if self.synthetic_sample is None else self.synthetic_sample.nbytes + len(self.weight_gradient)
+        sample_bytes = 0 if self.synthetic_sample is None else self.synthetic_sample.nbytes
+        return len(self.projection) + len(self.weight_gradient) + sample_bytes
 
 
 class DenseStage:
@@ -98,12 +104,15 @@ class DenseStage:
         if self._is_last:
             check_finite(output_WR, "the stage's output")
             output = self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate)
-            return output, DenseStash(weights, ids, payload, output)
+            return output, DenseStash(weights, ids, payload)
         header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0)
-        stash = DenseStash(weights, ids, payload, encode_floats(header + labels.tobytes(), output_WR, self._wire_dtype))
+        output = encode_floats(header + labels.tobytes(), output_WR, self._wire_dtype)
+        stash = DenseStash(weights, ids, payload)
+        if features is not None and not is_backlogged:
+            stash.projection = x_WR.tobytes()
         if not (self._has_predictor and accumulate):
             check_finite(output_WR, "the stage's output")
-            return stash.output, stash
+            return output, stash
         synthetic = self._terms.predict_gradient(weights, output_WR.T, labels)
         gradient_WR = self._add_transport(synthetic, change_WR)
         self._write_gradients(branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
@@ -111,7 +120,7 @@ class DenseStage:
         if not (is_backlogged or self._terms.is_matching or self._feedback_fraction < 1):
             stash.weight_gradient = encode_floats(b"", self._terms.stage_gradient, self._wire_dtype)
             stash.synthetic_sample = synthetic[:_AGREEMENT_ROW_COUNT].copy("F")
-        return stash.output, stash
+        return output, stash
 
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool) -> bytes:
@@ -119,7 +128,7 @@ class DenseStage:
         (loss,) = _GRADIENT_HEADER.unpack_from(gradient)
         true_WR = decode_floats(gradient, _GRADIENT_HEADER.size, self._wire_dtype).reshape(self._width, -1)
         sample = slice(true_WR.shape[1])  # the leading rows, which are all of them unless feedback is sampled
-        features, x_WR, labels = self._read_input(parameters, stash.ids, stash.payload, sample)
+        features, x_WR, labels = self._read_input(parameters, stash.ids, stash.payload, sample, stash.projection)
         branch = Branch(parameters[0], parameters[1], x_WR)
         true_HR = branch.compute_hidden_gradient(true_WR)
         result = self._encode_input_gradient(branch, true_WR, true_HR, loss)
@@ -134,7 +143,7 @@ class DenseStage:
             self._write_gradients(branch, features, true_WR, true_HR)
             self._terms.stage_gradient -= decode_floats(stash.weight_gradient, 0, self._wire_dtype)
         else:
-            output_WR = self._decode_payload(stash.output)[0][:, sample]
+            output_WR = branch.compute_output(x_WR)
             error = self._terms.compare_gradients(stash.weights, output_WR.T, labels[sample], true_WR.T, loss)
             error_WR = true_WR - self._add_transport(true_WR.T - error, output_WR - x_WR)
             error_WR *= len(labels) / true_WR.shape[1]
@@ -151,15 +160,16 @@ class DenseStage:
         return gradient_WR
 
     def _read_input(
-        self, parameters: list[Array], ids: range, payload: bytes, rows: slice = _ALL_ROWS
+        self, parameters: list[Array], ids: range, payload: bytes, rows: slice = _ALL_ROWS, projection: bytes = b""
     ) -> tuple[Array | None, Array, Array]:
         """Return the features (at the first stage) and the block's input for `rows`, and all labels."""
         if self._dataset is None:
             x_WR, labels = self._decode_payload(payload)
             return None, x_WR[:, rows], labels
-        batch = self._dataset.read_microbatches(ids)
-        require_frames(batch)
+        batch = select_frames(self._dataset.read_microbatches(ids))
         labels = batch.labels.astype(np.float32 if batch.labels.dtype.kind == "f" else np.int32, copy=False)
+        if projection:
+            return batch.features[rows], np.frombuffer(projection, np.float32).reshape(self._width, -1)[:, rows], labels
         return batch.features[rows], parameters[2] @ batch.features[rows].T, labels
 
     def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:

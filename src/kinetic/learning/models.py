@@ -10,7 +10,7 @@ from safetensors import SafetensorError, safe_open
 
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset, Model, Tensors
-from kinetic.learning.dense import DenseStage, create_layout, require_frames
+from kinetic.learning.dense import DenseStage, create_layout, select_frames
 from kinetic.learning.kernels import Branch, normalize_columns
 from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import compute_loss
@@ -71,8 +71,7 @@ class DenseModel:
         for layout in map(self._create_layout, range(self.stage_count)):
             weights |= layout.split_buffer(layout.join_tensors(parameters))
         row_count, totals = 0, {"loss": 0.0}
-        for batch in batches:
-            require_frames(batch)
+        for batch in map(select_frames, batches):
             x_WR = weights["input"] @ batch.features.T
             for stage in range(self.stage_count):
                 x_WR = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR).compute_output(x_WR)
