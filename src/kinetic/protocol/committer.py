@@ -5,7 +5,7 @@ reads the head: another term means that it is fenced; otherwise it swaps again a
 swap can land only before the later one, and both name the same commit.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,12 +13,26 @@ from msgspec.structs import replace
 
 from kinetic.protocol.context import Context, ReadRecords, Records, SwapRecord
 from kinetic.protocol.messages import VersionWritten, WriteVersion
-from kinetic.protocol.records import Commit, CommitId, Head, Member, RecordBlock, StageState, StepRecord, get_head_key
+from kinetic.protocol.records import (
+    Commit,
+    CommitId,
+    Head,
+    Member,
+    RecordBlock,
+    ReplicaReport,
+    StageState,
+    StepRecord,
+    get_head_key,
+)
 from kinetic.protocol.version_format import compute_checksum, encode_block
 
 _PIN_COUNT = 2
 # Commits are spaced so that version files cost each disk about this much, within the heartbeat period times two.
 _COMMIT_BYTES_PER_SECOND = 6e6
+# The processor time of a commit with its copies, and the share of a busy leader's time that commits may take.
+_COMMIT_CPU_SECONDS, _COMMIT_CPU_SECONDS_PER_BYTE = 6e-3, 1e-8
+_COMMIT_CPU_SHARE = 0.025
+_SLOW_DISK_SLOWDOWN = 2.0  # the disk of a worker that is slowed by this factor is asked last
 
 
 @dataclass(slots=True)
@@ -54,20 +68,41 @@ class Committer:
         self._is_revision_known = True
         self._swapped_at = float("-inf")
         self._confirmed_at = context.now  # of the last successful swap
-        self._next_commit_at = float("-inf")
+        self._committed_at = float("-inf")
+        self._version_bytes = 0
         self._copy_seconds = 0.0
         self._failed_at: dict[str, float] = {}  # by address
         self._disk_error: str | None = None
-        self.disks: list[Member] = [context.member]  # in order of preference
+        self._disks: list[Member] = [context.member]  # in order of preference
         self.is_fenced = False
 
-    def is_commit_due(self) -> bool:
-        return not self._replication and not self._proposed and self._context.now >= self._next_commit_at
+    def is_commit_due(self, *, is_urgent: bool) -> bool:
+        """A busy leader commits less often. One whose work waits for commits is idle, and so commits at full rate."""
+        if self._replication or self._proposed:
+            return False
+        plan, load = self._plan, self._context.load
+        period_seconds = min(self._version_bytes / _COMMIT_BYTES_PER_SECOND, 2 * plan.heartbeat_seconds)
+        if not is_urgent:
+            cpu_seconds = _COMMIT_CPU_SECONDS + _COMMIT_CPU_SECONDS_PER_BYTE * self._version_bytes
+            busy_share = min(1.0, load.utilization * load.slowdown)
+            budget_seconds = busy_share * load.slowdown * cpu_seconds / _COMMIT_CPU_SHARE
+            period_seconds = max(period_seconds, min(budget_seconds, 4 * plan.heartbeat_seconds))
+        return self._context.now - self._committed_at >= max(plan.commit_seconds, period_seconds)
+
+    def update_disks(self, replicas: Iterable[ReplicaReport], heads: Mapping[int, Head]) -> None:
+        """Prefer this worker's disk, then its stage's, then those of the following stages, and slow workers' last."""
+        context = self._context
+        loads = {context.member: context.load} | {replica.member: replica.load for replica in replicas}
+        slowdowns = {member: load.slowdown for member, load in loads.items()}
+        for offset in range(1, self._plan.stage_count):
+            if head := heads.get((context.stage + offset) % self._plan.stage_count):
+                slowdowns |= {replica.member: replica.load.slowdown for replica in head.replicas} or {head.leader: 1.0}
+        self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= _SLOW_DISK_SLOWDOWN)
 
     def has_lost_copy(self) -> bool:
         """Return whether a disk that holds the head's version has left, and another could take its place."""
-        worker_ids = {disk.worker_id for disk in self.disks}
-        is_replaceable = len({disk.host for disk in self.disks}) >= self._plan.durable_copies
+        worker_ids = {disk.worker_id for disk in self._disks}
+        is_replaceable = len({disk.host for disk in self._disks}) >= self._plan.durable_copies
         return is_replaceable and bool(self.head.commit) and not worker_ids.issuperset(self._get_locations())
 
     def get_stall_seconds(self) -> float:
@@ -93,8 +128,7 @@ class Committer:
         block = encode_block(RecordBlock(stage, commit_id, parent, before, records, *limits))
         message = WriteVersion(stage, commit_id, data, block, parent, [pin.id for pin in self.head.pins])
         self._replication = _Replication(message, state, compute_checksum(data), now)
-        size_seconds = min(len(data) / _COMMIT_BYTES_PER_SECOND, 2 * self._plan.heartbeat_seconds)
-        self._next_commit_at = now + max(self._plan.commit_seconds, size_seconds)
+        self._committed_at, self._version_bytes = now, len(data)
         self._send_copies(self._replication)
 
     def handle_written(self, sender: str, message: VersionWritten) -> None:
@@ -149,7 +183,7 @@ class Committer:
             return
         retry_seconds = 20 * self._plan.failure_timeout_seconds
         self._failed_at = {address: time for address, time in self._failed_at.items() if now - time < retry_seconds}
-        for disk in sorted(self.disks, key=lambda disk: self._failed_at.get(disk.address, float("-inf"))):
+        for disk in sorted(self._disks, key=lambda disk: self._failed_at.get(disk.address, float("-inf"))):
             has_just_failed = now - self._failed_at.get(disk.address, float("-inf")) < timeout
             is_outstanding = now - replication.sent_at.get(disk, float("-inf")) < 4 * timeout
             if disk.host not in hosts and not has_just_failed and not is_outstanding:

@@ -4,7 +4,7 @@ import statistics
 from dataclasses import dataclass
 
 from kinetic.protocol.context import Context, StallTimer
-from kinetic.protocol.messages import Report
+from kinetic.protocol.messages import Handover, Report
 from kinetic.protocol.records import ReplicaReport
 
 # A leader hands over when its passes take this many times as long as those of the median follower.
@@ -25,6 +25,8 @@ class Followers:
         self._context = context
         self.by_address: dict[str, Follower] = {}
         self._slow_since: float | None = None
+        self._successor: str | None = None  # set during a handover
+        self._handover_at = 0.0
         self._stall_timer = StallTimer(context)
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
@@ -55,8 +57,24 @@ class Followers:
                 self._context.log_event(f"replica {address} is silent and leaves the stage", "warning")
                 del self.by_address[address]
 
-    def find_successor(self) -> str | None:
-        """Return the fastest follower's address once this leader has been much slower for several timeouts."""
+    def describe_handover(self) -> str | None:
+        """Return the reason for which the stage pauses during a handover, so that no step has to be redone."""
+        return f"the leader is slow and hands over to {self._successor}" if self._successor else None
+
+    def advance_handover(self, term: int, *, is_saved: bool) -> None:
+        """Start a handover, offer the term once all steps are saved, or give up after a failure timeout."""
+        now = self._context.now
+        if not self._successor:
+            self._successor, self._handover_at = self._find_successor(), now
+        elif now - self._handover_at > self._context.plan.failure_timeout_seconds:
+            # Steps that this leader could not save in time are better redone than waited for.
+            self._context.send_message(self._successor, Handover(term))
+            self._successor = None
+        elif is_saved:
+            self._context.send_message(self._successor, Handover(term))
+
+    def _find_successor(self) -> str | None:
+        """Return the fastest follower's address once this leader has been much slower for a failure timeout."""
         context = self._context
         seconds = {
             address: follower.report.load.work_seconds
@@ -67,7 +85,7 @@ class Followers:
             self._slow_since = None
         elif self._slow_since is None:
             self._slow_since = context.now
-        elif context.now - self._slow_since > 2 * context.plan.failure_timeout_seconds:
+        elif context.now - self._slow_since > context.plan.failure_timeout_seconds:
             self._slow_since = None
             return min(seconds, key=seconds.__getitem__)
         return None

@@ -126,11 +126,9 @@ class Leader:
         if stepper := self._stepper:
             self._update_pause(stepper)
             self._apply_due_terms(stepper)
-            if self.committer.is_commit_due():
+            if self.committer.is_commit_due(is_urgent=self._is_exiting or self._pause_reason is not None):
                 self._commit_changes(stepper)
-            if successor := self._followers.find_successor():
-                self._context.log_event(f"this leader is slow and hands over to {successor}", "warning")
-                self._context.send_message(successor, Handover(self.term))
+            self._followers.advance_handover(self.term, is_saved=self.saved_step == stepper.step)
         self.committer.handle_tick()
         if self.allocator:
             self.allocator.router.set_members(
@@ -168,7 +166,7 @@ class Leader:
             self._context.send_message(address, weights)
 
     def _update_pause(self, stepper: Stepper) -> None:
-        reason = stepper.optimizer.get_pause_reason()
+        reason = stepper.optimizer.get_pause_reason() or self._followers.describe_handover()
         if not reason and stepper.step - max(self.saved_step, self._start_step) >= self._plan.max_unsaved_steps:
             reason = f"max_unsaved_steps={self._plan.max_unsaved_steps} steps are not yet saved"
         has_changed = (reason is None) != (self._pause_reason is None)
@@ -192,13 +190,7 @@ class Leader:
             self._snapshot, stepper.records = state, []
 
     def _update_disks(self) -> None:
-        own_member = self._context.member
-        stages = sorted(self._heads, key=lambda stage: (stage - self._context.stage) % self._plan.stage_count)
-        members = [report.member for report in self._followers.get_reports() if report.member != own_member]
-        borrowed = [
-            member for stage in stages if stage != self._context.stage for member in self._heads[stage].get_members()
-        ]
-        self.committer.disks = [own_member, *members, *borrowed]
+        self.committer.update_disks(self._followers.get_reports(), self._heads)
 
     def _handle_saved(self) -> None:
         if self.allocator:

@@ -84,6 +84,8 @@ class ProcessLoad(Struct, frozen=True, array_like=True):
     peak_rss_bytes: int = 0
     messages_sent: int = 0
     bytes_sent: int = 0
+    slowdown: float = 1.0  # wall time over runnable time: above 1 if the process is stopped or throttled while it works
+    numerics_share: float = 0.0  # of all threads' processor time, spent in the model and the optimizer
 
 
 class ReplicaReport(Struct, frozen=True, array_like=True):

@@ -42,7 +42,7 @@ class Driver:
         self._pending_write_count = 0
         self._local_messages: deque[messages.Message] = deque()
         self._is_turn_scheduled = False
-        self._meter = LoadMeter()
+        self.meter = LoadMeter()
         self._sampled_at = time.monotonic()
 
     def start_node(self, node: Node) -> None:
@@ -85,7 +85,7 @@ class Driver:
             if time.monotonic() - self._sampled_at >= 3 * self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 counts = node.replica.forward_count, node.replica.backward_count
-                node.context.load = self._meter.take_sample(
+                node.context.load = self.meter.take_sample(
                     *counts, self.transport.messages_sent, self.transport.bytes_sent
                 )
             self._call_node(node.handle_tick)
@@ -100,7 +100,7 @@ class Driver:
             self._deliver_messages(node)
             context.now = time.monotonic()
             has_more = self.is_working and node.run_work()
-            self._meter.work_seconds += time.monotonic() - context.now
+            self.meter.work_seconds += time.monotonic() - context.now
             if self._deliver_messages(node) or has_more:
                 self._schedule_turn()
         except Exception as error:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from kinetic.config import parse_size
 from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
@@ -32,6 +32,7 @@ from kinetic.runtime.disk import Disk, load_identity, write_identity
 from kinetic.runtime.driver import Driver
 from kinetic.runtime.files import create_directory, lock_directory
 from kinetic.runtime.job import Job, create_job_model, open_job_dataset
+from kinetic.runtime.load_meter import LoadMeter
 from kinetic.runtime.logs import configure_logging
 from kinetic.runtime.slots import Slot, SlotFinder
 
@@ -136,13 +137,13 @@ class Worker:
         member = await self._call_store(register)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
         try:
-            node = self._create_node(self._slot.stage, member)
+            node = self._create_node(self._slot.stage, member, driver.meter)
         except Exception as error:
             return await self._report_failure(self._slot.stage, error)
         driver.start_node(node)
         return await self._supervise_node(driver, node, self._slot)
 
-    def _create_node(self, stage: int, member: Member) -> Node:
+    def _create_node(self, stage: int, member: Member, meter: LoadMeter) -> Node:
         job = self._job
         model = create_job_model(job.config, open_job_dataset(job.config), job.import_paths)
         context = Context(job.plan, stage, member, 1 + secrets.randbits(62), time.monotonic())
@@ -155,7 +156,10 @@ class Worker:
                 raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
             return checkpoint.get_stage(stage)
 
-        return Node(context, model.create_stage(stage), partial(model.create_optimizer, stage), read_initial_state)
+        def create_optimizer(tensors: Tensors | None) -> StageOptimizer:
+            return meter.time_numerics(model.create_optimizer(stage, tensors))
+
+        return Node(context, meter.time_numerics(model.create_stage(stage)), create_optimizer, read_initial_state)
 
     async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
         compacted_at = time.monotonic()
