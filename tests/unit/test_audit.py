@@ -171,6 +171,15 @@ def test_buffer_may_exceed_its_limit_by_a_batch_and_its_weights(history):
     assert_violation(history, "P4", 1, f"held {BUFFER_BYTES + 2501} bytes at step 2")
 
 
+def test_buffer_may_hold_one_more_step_of_batches_that_were_fed_back_before_their_update(history):
+    record = history.get_record(1, 6)
+    record.fed_back, record.tags = [*record.fed_back, 10], [*record.tags, record.tags[0]]
+    record.buffer_bytes = BUFFER_BYTES + 3 * 2500
+    assert not [finding for finding in history.run_audit().violations if finding.promise == "P4"]
+    record.buffer_bytes += 1
+    assert_violation(history, "P4", 1, f"held {record.buffer_bytes} bytes at step 6")
+
+
 def test_buffer_excess_is_unverified_without_the_data(history):
     def get_footprints():
         raise DataError("the data set is missing")

@@ -76,7 +76,8 @@ def audit_records(
                     auditor.add_block(block)
             results[stage] = auditor.finish_audit(commits[stage])
             if auditor.buffer_excess[0]:
-                buffer_excesses[stage] = auditor.buffer_excess
+                awaited_count = plan.batches_per_step if auditor.has_awaited_batches else 0
+                buffer_excesses[stage] = (*auditor.buffer_excess, awaited_count)
     complete = decode_ids(commits[0].state.complete) if 0 in commits else BitMap()
     # Upstream stages may train before this one has a version, but none can receive feedback.
     for stage in set(range(plan.stage_count)) - set(commits):
@@ -129,13 +130,14 @@ def _check_heads(plan: Plan, commits: Mapping[int, Commit], complete: BitMap, fi
 
 def _check_buffers(
     plan: Plan,
-    excesses: Mapping[int, tuple[int, int, int]],
+    excesses: Mapping[int, tuple[int, int, int, int]],
     get_footprints: Callable[[], Sequence[Footprint]],
     findings: Findings,
 ) -> None:
     """A replica admits a batch while it is below the limit, and under `backprop` the rest of a step as well.
 
-    Under the other rules it may also admit a batch that the held ones wait for, which only the tolerance covers.
+    Under `synthetic` it also admits up to one step's batches that were fed back before their update, each with its
+    own weights. `excesses` holds the bytes over the limit, the limit, the step and the number of such batches.
     """
     if not excesses:
         return
@@ -146,13 +148,13 @@ def _check_buffers(
         findings.unverified_checks.append(Finding("P4", None, message))
         return
     batch_count = plan.batches_per_step if plan.rule == "backprop" else 1
-    for stage, (excess_bytes, limit, step) in excesses.items():
-        allowance = (
-            _BATCH_SIZE_TOLERANCE * batch_count * footprints[stage].batch_bytes + footprints[stage].weights_bytes
-        )
+    for stage, (excess_bytes, limit, step, awaited_count) in excesses.items():
+        batch_bytes, weights_bytes = footprints[stage]
+        allowance = _BATCH_SIZE_TOLERANCE * (batch_count + awaited_count) * batch_bytes
+        allowance += (1 + awaited_count) * weights_bytes
         if excess_bytes > allowance:
             message = f"a buffer held {limit + excess_bytes} bytes at step {step}; buffer_bytes={limit}"
-            findings.add_violation("P4", stage, f"{message}, plus {allowance} for the last batch and its weights")
+            findings.add_violation("P4", stage, f"{message}, plus {allowance} for the last batches and their weights")
 
 
 def _check_checkpoints(

@@ -49,6 +49,9 @@ class _Ledger:
                 self._report_batches(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
         self._batches = saved
 
+    def contains_any(self, batches: list[int]) -> bool:
+        return self._batches.intersect(BitMap(batches))
+
     def count_recorded(self) -> int:
         return count_microbatches(self._plan, self._recorded_batches) - self._plan.first_microbatch
 
@@ -75,6 +78,7 @@ class StageAuditor:
         self._step = self._sequence = self._weights_term = 0
         self._result = StageAudit(stage=stage)
         self.buffer_excess = (0, 0, 0)  # the most bytes over the limit, that limit, and the step
+        self.has_awaited_batches = False  # from the first excess on, some batch was applied only after its feedback
 
     def add_block(self, block: RecordBlock) -> None:
         self._check_state(block.parent, block.before)
@@ -95,6 +99,9 @@ class StageAuditor:
                 self._result.peak_buffer_bytes = record.buffer_bytes
             if record.buffer_bytes - block.buffer_bytes > self.buffer_excess[0]:
                 self.buffer_excess = record.buffer_bytes - block.buffer_bytes, block.buffer_bytes, record.step
+            if self.buffer_excess[0] and not self.has_awaited_batches:
+                is_in_block = not set(record.applied).isdisjoint(fed_back)
+                self.has_awaited_batches = is_in_block or self._fed_back.contains_any(record.applied)
         self._applied.add_batches(applied, block.id)
         self._fed_back.add_batches(fed_back, block.id)
         self._last_id = block.id
