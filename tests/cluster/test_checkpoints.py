@@ -12,10 +12,12 @@ from kinetic import api
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.version_format import decode_block, decode_version
 from kinetic.runtime.checkpoint_format import Checkpoint
+from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.disk import split_segment
 from tests.cluster.support import (
     MICROBATCH_FRAMES,
     THROTTLED,
+    TIMEOUT_SECONDS,
     assert_refusal,
     corrupt_file,
     hash_files,
@@ -81,6 +83,24 @@ def test_request_behind_a_stopped_stage_says_why_and_leaves_nothing_when_interru
     restored_job = create_job(job.settings)
     assert_refusal(restored_job.run_training("--from", directory), "optimizer.safetensors is damaged")
     assert not restored_job.run_directory.exists()
+
+
+def test_export_requests_a_new_cut_when_every_copy_of_a_pin_is_lost(create_job):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    job.start_training()
+    job.wait_for_progress()
+    lost_cuts = []
+
+    def delete_first_pin(_reason):
+        if not lost_cuts:
+            pin = job.wait_for_heads(lambda heads: heads[1].pins)[1].pins[0]
+            for path in job.run_directory.glob(f"workers/*/versions/0001/{pin.id.term}-{pin.id.number}.safetensors"):
+                path.unlink()
+            lost_cuts.append(pin.state.pinned_cut)
+
+    export_checkpoint(job.run, job.directory / "checkpoint", timeout_seconds=TIMEOUT_SECONDS, on_wait=delete_first_pin)
+    lost_microbatch_count = lost_cuts[0] * job.run.plan.batch_microbatches
+    assert read_manifest(job.directory / "checkpoint")["microbatch_count"] > lost_microbatch_count
 
 
 def test_two_restores_with_other_replica_counts_skip_and_repeat_no_id(create_job):

@@ -1,5 +1,6 @@
 """Requests, awaits and exports checkpoints."""
 
+import math
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -32,7 +33,7 @@ def export_checkpoint(
     """
     require_unused(output_directory)
     started_at = time.monotonic()
-    request = 0
+    request, unreadable_since = 0, math.inf
     commits: dict[int, Commit] = {}
     versions: dict[int, Tensors] = {}
     revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first seen
@@ -63,6 +64,10 @@ def export_checkpoint(
                     write_checkpoint(output_directory, run.job, commits, versions)
                     return
                 reason = f"a valid copy of the pinned version of stage {min(set(commits) - set(versions))}"
+                # A pin is written once, so one whose disks are all gone is replaced by a new cut.
+                unreadable_since = min(unreadable_since, time.monotonic())
+                if time.monotonic() - unreadable_since > 4 * run.plan.failure_timeout_seconds:
+                    request, unreadable_since = 0, math.inf
         except StoreUnavailableError as error:
             reason = f"the store ({error})"
         if timeout_seconds is not None and time.monotonic() - started_at > timeout_seconds:
