@@ -2,6 +2,8 @@
 
 import time
 
+import psutil
+
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import stop_processes, wait_until
 
@@ -82,3 +84,17 @@ def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
                 assert expected_text in stage["reason"]
         job.wait_for_progress()
     assert 40 < report["staleness_steps_max"] <= 57
+
+
+def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failover(create_job):
+    job = create_job({"limits.spill_threshold_bytes": "64KiB", "limits.buffer_bytes": "4MiB"})
+    job.start_training()
+    with job.check_promises():
+        job.wait_for_replicas()
+        with stop_processes(job.get_pids(STOPPED_STAGE)):
+            job.wait_for_heads(lambda heads: all(replica.buffer_bytes > 2**20 for replica in heads[1].replicas))
+            leader = psutil.Process(job.get_pids(1)[0])
+            assert any(region.path.startswith(str(job.run_directory)) for region in leader.memory_maps())
+            leader.kill()
+        job.wait_for_progress()
+    job.assert_audit_passes()

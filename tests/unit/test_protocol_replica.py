@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, Spill
 from kinetic.protocol.ledger import EMPTY_IDS
 from kinetic.protocol.messages import Backward, Forward, Sync, Weights
 from kinetic.protocol.records import TAG, Member
 from kinetic.protocol.replica import Replica
-from tests.simulation.model import FakeStageModel, Registry, State
+from tests.simulation.model import STASH_BYTES, FakeStageModel, Registry, State
 from tests.simulation.scenario import DEFAULT_PLAN
 
 SESSION = 7
@@ -61,3 +61,17 @@ def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedbac
         replica.handle_sync("leader", replace(FIRST_SYNC, number=number, contribution_number=100, saved_step=2))
 
     assert [forward.batch for forward in forwards] == [0]
+
+
+def test_replica_pushes_back_when_its_disk_cannot_take_spilled_batches():
+    plan, registry = replace(DEFAULT_PLAN, replica_count=1), Registry()
+    spill = Spill(int(2.5 * STASH_BYTES), lambda data: None)
+    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0, spill=spill)
+    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
+    replica.handle_sync("leader", FIRST_SYNC)
+    replica.leader.handle_weights(Weights(1, 0, 1, 0, 0, 0, registry.encode_value(State(1))))
+    for batch in range(10):
+        payload = registry.encode_value((0, plan.get_microbatch_ids(batch)))
+        replica.inbox.handle_forward("upstream", Forward(1, batch, batch, 0, payload))
+    assert [forward.batch for forward in run_replica(replica, context, Forward)] == [0, 1, 2, 3]
+    assert replica.create_report().pause == "buffer"

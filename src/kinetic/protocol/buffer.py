@@ -7,6 +7,7 @@ the batches that the held attempts may be waiting for are admitted, and those ar
 from collections import Counter
 
 from kinetic.protocol.attempt import Attempt, Version
+from kinetic.protocol.context import Spill
 from kinetic.protocol.invariants import require_equal
 from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.plan import Plan
@@ -22,8 +23,10 @@ def count_attempt_bytes(payload: bytes, output: bytes, stash_bytes: int) -> int:
 
 
 class Buffer:
-    def __init__(self, plan: Plan, leader: LeaderView) -> None:
+    def __init__(self, plan: Plan, leader: LeaderView, spill: Spill | None) -> None:
         self._plan = plan
+        self._spill = spill
+        self._limit_bytes = plan.buffer_bytes  # lower while the disk cannot take spilled batches
         self._leader = leader
         self.attempts: dict[int, Attempt] = {}  # by ticket
         self.byte_count = 0  # of the attempts, and once for each weights version that they used
@@ -31,13 +34,26 @@ class Buffer:
 
     @property
     def is_backlogged(self) -> bool:
-        return 2 * self.byte_count > self._plan.buffer_bytes
+        return 2 * self.byte_count > self._plan.buffer_bytes or self.is_spilling
+
+    @property
+    def is_spilling(self) -> bool:
+        return self._spill is not None and self.byte_count > self._spill.threshold_bytes
+
+    def spill_bytes(self, data: bytes) -> bytes:
+        """Return `data` on disk. If that fails, return it as it is, and push back until the buffer has drained."""
+        if not self._spill or not data:
+            return data
+        spilled = self._spill.spill_bytes(data)
+        if spilled is None:
+            self._limit_bytes = min(self._limit_bytes, self.byte_count)
+        return spilled or data
 
     def get_hold_reason(self, attempt: Attempt) -> str | None:
         """Return why the attempt cannot be forwarded even without an update."""
         if attempt.cut > self._leader.pinned_cut:
             return "checkpoint"
-        limit: float = self._plan.buffer_bytes
+        limit: float = self._limit_bytes
         if self._plan.rule == "backprop":
             if self._plan.get_epoch(attempt.batch, attempt.cut) > self._leader.get_barrier_epoch():
                 return "barrier"
@@ -51,7 +67,7 @@ class Buffer:
         Under `backprop` only one step may exceed the limit, and the later steps cannot finish before this one.
         """
         plan = self._plan
-        if plan.rule != "backprop" or self.byte_count < plan.buffer_bytes:
+        if plan.rule != "backprop" or self.byte_count < self._limit_bytes:
             return []
         step_end = (plan.get_epoch(attempt.batch, attempt.cut) + 1) * plan.batches_per_step
         return [other for other in self.attempts.values() if other.batch >= step_end]
@@ -73,6 +89,8 @@ class Buffer:
             version.reference_count -= 1
             if not version.reference_count:
                 self.byte_count -= len(version.message.data)
+        if not self.is_spilling:
+            self._limit_bytes = self._plan.buffer_bytes
         attempt.version = attempt.stash = attempt.gradient = None
         attempt.output = b""
         attempt.is_returned = attempt.is_complete_downstream = False

@@ -38,6 +38,12 @@ class LogEvent:
 Action = ReadRecords | SwapRecord | LogEvent
 
 
+@dataclass(frozen=True, slots=True)
+class Spill:
+    threshold_bytes: int  # of the buffer, above which further batches are held on disk
+    spill_bytes: Callable[[bytes], bytes | None]  # returns a view of a copy on disk, or None if there is no space
+
+
 @dataclass(slots=True)
 class Context:
     """The driver sets `now` before each call into a `Node`, and afterwards empties `outgoing` and `actions`.
@@ -50,6 +56,7 @@ class Context:
     member: Member
     session: int  # positive, and different in every process
     now: float
+    spill: Spill | None = None
     load: ProcessLoad = field(default_factory=ProcessLoad)
     outgoing: list[tuple[str, Message]] = field(default_factory=list)
     actions: list[Action] = field(default_factory=list)

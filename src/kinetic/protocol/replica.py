@@ -41,7 +41,7 @@ class Replica:
         self.leader = LeaderView(context, model)
         self._updates, self._feedback = self.leader.updates, self.leader.feedback
         self._tickets = itertools.count()
-        self._buffer = Buffer(plan, self.leader)
+        self._buffer = Buffer(plan, self.leader, context.spill)
         self._awaiting: dict[int, Attempt] = {}  # forwarded and not returned, by ticket
         self._unsaved: list[Attempt] = []  # has its gradient; its forward version is not saved yet
         self._returnable: deque[Attempt] = deque()
@@ -182,7 +182,11 @@ class Replica:
         version = self.leader.get_version()
         needs_update = self._updates.needs_batch(attempt.batch)
         accumulate = needs_update and self._updates_on_forward and not self.leader.get_update_pause(attempt.batch)
+        if is_spilling := self._buffer.is_spilling:
+            self._spill_inputs(attempt, version)
         self._call_forward(attempt, version, accumulate=accumulate)
+        if is_spilling:
+            attempt.output = self._buffer.spill_bytes(attempt.output)
         if accumulate:
             self._updates.add_attempt(attempt, version.message)
         elif not needs_update:
@@ -200,6 +204,13 @@ class Replica:
             self._receive_gradient(attempt, attempt.output, b"")
         else:
             self.router.submit_transfer(attempt)
+
+    def _spill_inputs(self, attempt: Attempt, version: Version) -> None:
+        """Replace what the stash will refer to, before the forward pass."""
+        attempt.payload = self._buffer.spill_bytes(attempt.payload)
+        if not version.reference_count:
+            version.message.data = self._buffer.spill_bytes(version.message.data)
+            version.weights = self._model.load_weights(version.message.data)
 
     def _receive_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes) -> None:
         if attempt.version:

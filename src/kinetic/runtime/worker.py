@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from kinetic.config import parse_size
 from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, Spill
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
 from kinetic.runtime.access import Access, read_control, update_control
@@ -35,6 +35,7 @@ from kinetic.runtime.job import Job, create_job_model, open_job_dataset
 from kinetic.runtime.load_meter import LoadMeter
 from kinetic.runtime.logs import configure_logging
 from kinetic.runtime.slots import Slot, SlotFinder
+from kinetic.runtime.spill import SpillFiles
 
 _COMPACTION_SECONDS = 30.0
 
@@ -147,6 +148,9 @@ class Worker:
         job = self._job
         model = create_job_model(job.config, open_job_dataset(job.config), job.import_paths)
         context = Context(job.plan, stage, member, 1 + secrets.randbits(62), time.monotonic())
+        if threshold := job.config.limits.spill_threshold_bytes:
+            threshold_bytes = parse_size("limits.spill_threshold_bytes", threshold)
+            context.spill = Spill(threshold_bytes, SpillFiles(self._directory).spill_bytes)
 
         def read_initial_state() -> tuple[StageState, Tensors | None]:
             if not job.checkpoint_path:
