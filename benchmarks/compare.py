@@ -16,10 +16,11 @@ import msgspec
 
 from benchmarks.report import format_table, plot_curves, read_results
 from benchmarks.runner import run_trial
-from benchmarks.trial import TRIAL_TIMEOUT_S, Trial, parse_grid
+from benchmarks.trial import TRIAL_TIMEOUT_S, Result, Trial, parse_grid
 from kinetic.errors import ConfigError
 
 SUITES_PATH = Path(__file__).with_name("suites.toml")
+RESULTS_NAME = "results.jsonl"
 
 
 class Suite(msgspec.Struct, forbid_unknown_fields=True):
@@ -38,27 +39,10 @@ def expand_suite(suite: Suite, settings: str = "") -> list[tuple[str, Trial]]:
     return [(label, trial) for label, grid in grids.items() for trial in parse_grid(grid)]
 
 
-def run_trials(trials: list[tuple[str, Trial]], repeat_count: int, results_path: Path, timeout_s: float) -> None:
-    finished = [result.trial for result in read_results(results_path) if result.error is None]
-    for repeat in range(repeat_count):
-        for index, (label, base_trial) in enumerate(trials):
-            trial = msgspec.structs.replace(base_trial, seed=base_trial.seed + repeat)
-            if trial in finished:
-                continue
-            result = run_trial(trial, timeout_s)
-            result.label = label
-            with results_path.open("ab") as file:
-                file.write(msgspec.json.encode(result) + b"\n")
-            outcome = result.error or f"{result.frames_per_second:,.0f} frames/s, held-out loss {result.final_loss}"
-            position = f"{repeat * len(trials) + index + 1}/{repeat_count * len(trials)}"
-            print(f"[{position}] {label or trial.system}, lag {trial.lag}: {outcome}", file=sys.stderr)
-
-
-def main() -> None:
-    suites = load_suites()
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument(
-        "suite", nargs="?", choices=suites, help="a suite of suites.toml (default without --grid: quick)"
+        "suite", nargs="?", choices=load_suites(), help="a suite of suites.toml (default without --grid: quick)"
     )
     parser.add_argument("--grid", action="append", default=[], help="'key=value,value ...' over the fields of Trial")
     parser.add_argument("--set", default="", dest="settings", help="a grid that applies to every trial")
@@ -69,30 +53,59 @@ def main() -> None:
     )
     parser.add_argument("--timeout-s", type=float, default=TRIAL_TIMEOUT_S, help="limit on one trial")
     parser.add_argument("--output-directory", type=Path, help="default: runs/benchmark-SUITE")
-    options = parser.parse_args()
+    return parser
+
+
+def expand_options(
+    parser: argparse.ArgumentParser, options: argparse.Namespace
+) -> tuple[list[tuple[str, Trial]], float | None, Path]:
+    """Return the (label, trial) pairs of all repeats in the order of execution, the target and the output directory."""
     suite_name = options.suite or (None if options.grid else "quick")
-    suite = suites[suite_name] if suite_name else Suite({})
+    suite = load_suites()[suite_name] if suite_name else Suite({})
     try:
         trials = expand_suite(suite, options.settings)
         trials += [("", trial) for grid in options.grid for trial in parse_grid(f"{grid} {options.settings}")]
     except ConfigError as error:
         parser.error(str(error))
-    if options.data:
-        data_path = str(options.data.resolve())
-        trials = [(label, msgspec.structs.replace(trial, data_path=data_path)) for label, trial in trials]
+    data = {"data_path": str(options.data.resolve())} if options.data else {}
+    repeated = [
+        (label, msgspec.structs.replace(trial, seed=trial.seed + repeat, **data))
+        for repeat in range(options.repeats)
+        for label, trial in trials
+    ]
     output_directory = options.output_directory or Path("runs") / f"benchmark-{suite_name or 'grid'}"
     output_directory.mkdir(parents=True, exist_ok=True)
-    results_path = output_directory / "results.jsonl"
-    results_path.touch()
-    run_trials(trials, options.repeats, results_path, options.timeout_s)
+    (output_directory / RESULTS_NAME).touch()
+    return repeated, options.target_loss or (suite.target_loss if options.data else None), output_directory
 
-    results = read_results(results_path)
-    target_loss = options.target_loss or (suite.target_loss if options.data else None)
+
+def record_result(result: Result, label: str, position: str, output_directory: Path) -> None:
+    result.label = label
+    with (output_directory / RESULTS_NAME).open("ab") as file:
+        file.write(msgspec.json.encode(result) + b"\n")
+    outcome = result.error or f"{result.frames_per_second:,.0f} frames/s, held-out loss {result.final_loss}"
+    print(f"[{position}] {label or result.trial.system}, lag {result.trial.lag}: {outcome}", file=sys.stderr)
+
+
+def write_report(output_directory: Path, target_loss: float | None) -> None:
+    """Write the table and the plot, print the table and exit, with status 1 if a trial failed."""
+    results = read_results(output_directory / RESULTS_NAME)
     table = format_table(results, target_loss)
     (output_directory / "table.md").write_text(table + "\n", encoding="utf-8")
-    plot_curves(results, target_loss, output_directory / "loss.png")
     print(table)
+    plot_curves(results, target_loss, output_directory / "loss.png")
     sys.exit(any(result.error for result in results))
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    options = parser.parse_args()
+    trials, target_loss, output_directory = expand_options(parser, options)
+    finished = [result.trial for result in read_results(output_directory / RESULTS_NAME) if result.error is None]
+    for index, (label, trial) in enumerate(trials):
+        if trial not in finished:
+            record_result(run_trial(trial, options.timeout_s), label, f"{index + 1}/{len(trials)}", output_directory)
+    write_report(output_directory, target_loss)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ last microbatch's update is saved at every stage. Snapshots hold saved weights o
 """
 
 import os
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -15,45 +14,66 @@ import msgspec
 import numpy as np
 import psutil
 
-from benchmarks.lag import Slot
+from benchmarks.clips import write_pareto_clips
+from benchmarks.lag import CLIP_LENGTHS, Slot
+from benchmarks.snapshots import SnapshotRecorder
 from benchmarks.trial import (
-    SNAPSHOT_COUNT,
     Result,
+    Snapshot,
     Trial,
     build_job,
     evaluate_snapshots,
     open_job,
     run_injector,
+    run_trial_process,
     split_cores,
 )
 from kinetic import api
-from kinetic.interfaces import Tensors
-from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.records import Head
+from kinetic.protocol.records import Head, WorkerRecord
+from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.launcher import launch_local_run
 from kinetic.runtime.run import Run
 
 POLL_INTERVAL_S = 0.02
 
 
-def get_pids(run: Run, heads: Mapping[int, Head]) -> dict[Slot, int]:
-    """Return the process id of each (stage, replica index), where replica 0 is the stage's leader."""
-    pids, workers = {}, run.read_workers()
+def get_workers(run: Run, heads: Mapping[int, Head]) -> dict[Slot, WorkerRecord]:
+    """Return the worker of each (stage, replica index), where replica 0 is the stage's leader."""
+    slots, workers = {}, run.read_workers()
     for stage, head in heads.items():
-        stage_pids = {worker_id: worker.pid for worker_id, worker in workers.items() if worker.stage == stage}
-        ordered_pids = [stage_pids.pop(head.leader.worker_id), *stage_pids.values()]
-        pids |= {(stage, replica): pid for replica, pid in enumerate(ordered_pids)}
-    return pids
+        stage_workers = {worker_id: worker for worker_id, worker in workers.items() if worker.stage == stage}
+        ordered = [stage_workers.pop(head.leader.worker_id), *stage_workers.values()]
+        slots |= {(stage, replica): worker for replica, worker in enumerate(ordered)}
+    return slots
+
+
+def get_pids(run: Run) -> dict[Slot, int]:
+    return {slot: worker.pid for slot, worker in get_workers(run, run.read_heads()).items()}
 
 
 def read_cpu_seconds(pids: Mapping[Slot, int]) -> dict[int, float]:
-    return {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids.values()}
+    """A killed worker that has not restarted yet is left out."""
+    return {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids.values() if psutil.pid_exists(pid)}
 
 
-def wait_for_heads(run: Run, check_health: Callable[[], None], predicate: Callable[[dict[int, Head]], bool]) -> None:
-    while not predicate(run.read_heads()):
+def wait_for_heads(run: Run, check_health: Callable[[], None], predicate: Callable[[dict[int, Head]], bool]) -> float:
+    """Return the last Unix time at which `predicate` is known to have been false, or else the time of the call."""
+    false_at = time.time()
+    while True:
+        read_at = time.time()
+        if predicate(run.read_heads()):
+            return false_at
+        false_at = read_at
         check_health()
         time.sleep(POLL_INTERVAL_S / 4)
+
+
+def wait_for_start(run: Run, check_health: Callable[[], None]) -> float:
+    """Wait until every stage has saved its initial weights. Return the Unix time at which the clock starts."""
+    stage_count = run.plan.stage_count
+    return wait_for_heads(
+        run, check_health, lambda heads: sum(bool(head.commit) for head in heads.values()) == stage_count
+    )
 
 
 def compute_window_frames(trial: Trial, run: Run) -> float:
@@ -76,61 +96,76 @@ def compute_round_trip_metrics(head: Head) -> dict[str, float]:
     }
 
 
-def record_snapshots(run: Run, check_health: Callable[[], None], start_time: float) -> list[tuple[float, Tensors]]:
-    """Poll until every batch is saved at every stage. Return (seconds since `start_time`, parameters)."""
-    snapshots, snapshot_index, saved_count = [], 0, 0
-    while saved_count < run.plan.batch_count:
+def record_snapshots(
+    trial: Trial, run: Run, check_health: Callable[[], None], start_time: float, interval_s: float = POLL_INTERVAL_S
+) -> list[Snapshot]:
+    """Poll until every batch is saved at every stage."""
+    recorder = SnapshotRecorder(run, start_time, trial.snapshot_count)
+    while not recorder.is_finished:
         check_health()
-        time.sleep(POLL_INTERVAL_S)
-        heads = run.read_heads().values()
-        ledgers = [decode_ids(head.commit.state.applied) for head in heads]
-        saved_count = len(ledgers[0].intersection(*ledgers))
-        if (index := SNAPSHOT_COUNT * saved_count // run.plan.batch_count) > snapshot_index:
-            snapshot_index, parameters = index, run.fetch_saved_parameters()
-            snapshots.append((time.time() - start_time, parameters))
-    return snapshots
+        time.sleep(interval_s)
+        recorder.record_heads(run.read_heads())
+    return recorder.snapshots
 
 
-def run_trial(trial: Trial, directory: Path) -> Result:
-    config, run_directory = msgspec.convert(build_job(trial), api.JobConfig), directory / "run"
-    all_cores, (system_cores, other_cores) = os.sched_getaffinity(0), split_cores(trial)
-    os.sched_setaffinity(0, system_cores)  # inherited by the workers, including restarted ones
-    with launch_local_run(config, run_directory, [], None) as (run, check_health):
-        os.sched_setaffinity(0, all_cores)
-        wait_for_heads(
-            run, check_health, lambda heads: sum(bool(head.commit) for head in heads.values()) == trial.stages
-        )
-        start_time = time.time()
-        while len(pids := get_pids(run, run.read_heads())) < trial.process_count:
-            check_health()
-        start_cpu_s = read_cpu_seconds(pids)
-        with run_injector(trial, pids, start_time):
-            os.sched_setaffinity(0, other_cores)
-            snapshots = record_snapshots(run, check_health, start_time)
-            pids = get_pids(run, run.read_heads())
-            end_cpu_s = read_cpu_seconds(pids)
-        wait_for_heads(run, check_health, run.is_complete)
-        metrics = compute_round_trip_metrics(run.read_heads()[0])
-        if trial.system == "synthetic":
-            metrics["window_frames"] = compute_window_frames(trial, run)
-        frame_count = run.plan.microbatch_count * trial.microbatch_frames
-    os.sched_setaffinity(0, all_cores)
-    if not (audit := api.audit_run(run_directory)).is_verified:
+def count_frames(run: Run) -> int:
+    if run.config.data.unit != "clips":
+        return run.plan.microbatch_count * run.config.data.microbatch_frames
+    dataset = open_job_dataset(run.config)
+    batches = (dataset.read_microbatches(range(index, index + 1)) for index in range(run.plan.microbatch_count))
+    return sum(int(batch.lengths.sum()) for batch in batches)
+
+
+def build_result(trial: Trial, run: Run, snapshots: list[Snapshot], metrics: dict[str, float]) -> Result:
+    """Audit and evaluate a complete run. On a cluster, its workers must still be running."""
+    if not (audit := api.audit_run(run.location)).is_verified:
         findings = (audit.violations, audit.unverified_ranges, audit.unverified_checks)
         return Result(trial, error=f"the audit failed: {msgspec.json.encode(findings).decode()}")
-    duration_s = snapshots[-1][0]
-    cpu_s = np.array([end_cpu_s[pid] - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])
     return Result(
         trial,
-        duration_s=duration_s,
-        frame_count=frame_count,
+        duration_s=snapshots[-1][0],
+        frame_count=count_frames(run),
         curve=evaluate_snapshots(trial, snapshots),
-        busy_fractions=(cpu_s.reshape(trial.stages, -1).mean(axis=1) / duration_s).round(3).tolist(),
         metrics=metrics,
     )
 
 
+def create_config(trial: Trial, directory: Path) -> api.JobConfig:
+    job = build_job(trial)
+    if trial.lag == CLIP_LENGTHS:
+        if trial.data_path is None:
+            raise ValueError(f"lag={CLIP_LENGTHS} needs data_path, because the built-in generator has no clips")
+        write_pareto_clips(Path(trial.data_path), directory / "clips", trial.microbatch_frames, trial.seed)
+        job["data"] |= {"path": str(directory / "clips"), "unit": "clips"}
+    return msgspec.convert(job, api.JobConfig)
+
+
+def run_trial(trial: Trial, directory: Path) -> Result:
+    config, run_directory = create_config(trial, directory), directory / "run"
+    all_cores, (system_cores, other_cores) = os.sched_getaffinity(0), split_cores(trial)
+    os.sched_setaffinity(0, system_cores)  # inherited by the workers, including restarted ones
+    with launch_local_run(config, run_directory, [], None) as (run, check_health):
+        os.sched_setaffinity(0, all_cores)
+        start_time = wait_for_start(run, check_health)
+        while len(pids := get_pids(run)) < trial.process_count:
+            check_health()
+        start_cpu_s = read_cpu_seconds(pids)
+        with run_injector(trial, pids, start_time):
+            os.sched_setaffinity(0, other_cores)
+            snapshots = record_snapshots(trial, run, check_health, start_time)
+            pids = get_pids(run)
+            end_cpu_s = read_cpu_seconds(pids)
+        wait_for_heads(run, check_health, run.is_complete)
+        round_trip_metrics = compute_round_trip_metrics(run.read_heads()[0])
+    os.sched_setaffinity(0, all_cores)
+    with Run(run_directory) as run:
+        result = build_result(trial, run, snapshots, round_trip_metrics)
+        if not result.error and trial.system == "synthetic":
+            result.metrics["window_frames"] = compute_window_frames(trial, run)
+    cpu_s = np.array([end_cpu_s.get(pid, 0.0) - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])
+    result.busy_fractions = (cpu_s.reshape(trial.stages, -1).mean(axis=1) / snapshots[-1][0]).round(3).tolist()
+    return result
+
+
 if __name__ == "__main__":
-    output_directory = Path(sys.argv[2])
-    trial_result = run_trial(msgspec.json.decode(sys.argv[1], type=Trial), output_directory)
-    (output_directory / "result.json").write_bytes(msgspec.json.encode(trial_result))
+    run_trial_process(run_trial)

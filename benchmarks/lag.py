@@ -21,7 +21,11 @@ from dataclasses import dataclass
 
 Slot = tuple[int, int]  # (stage index, replica index); replica 0 is the stage's leader at the start
 
-SCHEDULE_NAMES = ("none", "moving", "mild", "heavy_tailed", "slow_stage", "slow_leader", "slow_follower", "restart")
+CLIP_LENGTHS = "clip_lengths"  # injects nothing: the trial trains on clips of heavy-tailed lengths (benchmarks.clips)
+SCHEDULE_NAMES = (
+    *("none", "moving", "mild", "heavy_tailed", "slow_stage", "slow_leader", "slow_follower", "restart"),
+    CLIP_LENGTHS,
+)
 DEFAULT_PERIOD_S = 0.01
 MOVE_INTERVAL_S = 2.0
 RESTART_INTERVAL_S = 15.0
@@ -62,7 +66,7 @@ def _generate_intervals(name: str, stage_count: int, replica_count: int, rng: ra
         for index, slot in enumerate(rng.sample(slots, len(slots))):
             start_s = (index + 0.5) * RESTART_INTERVAL_S
             yield LagInterval(start_s, start_s, (slot,), math.inf)
-    elif name != "none":
+    elif name not in ("none", CLIP_LENGTHS):
         start_s, stage = 0.0, None
         while True:
             stage = rng.choice([other for other in range(stage_count) if other != stage] or [0])

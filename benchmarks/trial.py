@@ -6,7 +6,7 @@ import os
 import re
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal
@@ -25,7 +25,9 @@ from kinetic.learning.settings import ModelSettings, PredictorSettings, Training
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 KINETIC_RULES = ("synthetic", "backprop", "delayed")
 TRIAL_TIMEOUT_S = 600.0
-SNAPSHOT_COUNT = 40
+RESULT_NAME = "result.json"
+
+Snapshot = tuple[float, Tensors]  # seconds since the start, and the whole model's parameters
 
 
 class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -43,6 +45,7 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     lag: str = "none"
     lag_period_s: float = DEFAULT_PERIOD_S
     data_path: str | None = None
+    snapshot_count: int = 40  # points of the held-out loss curve
     pipeline_schedule: str = "GPipe"  # a name that torch.distributed.pipelining.schedules.get_schedule_class accepts
     is_compiled: bool = False  # apply torch.compile to the PyTorch model
     overrides: dict[str, Any] = {}  # job settings such as limits.max_staleness_steps; PyTorch reads only training.*
@@ -59,6 +62,16 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     @property
     def microbatches_per_step(self) -> int:
         return self.step_frames // self.microbatch_frames
+
+
+class Placement(msgspec.Struct, frozen=True):
+    """One machine's part in a trial on a cluster."""
+
+    rank: int  # `Trial.process_count` on the observer, which does not train
+    observer_host: str
+    port: int  # of PyTorch's key-value store on the observer
+    store: str  # the URL of a Kinetic job that does not exist yet
+    credentials: str
 
 
 class Result(msgspec.Struct, omit_defaults=True):
@@ -157,10 +170,18 @@ def run_injector(trial: Trial, pids: Mapping[Slot, int], start_time: float) -> I
             injector.terminate()
 
 
-def evaluate_snapshots(trial: Trial, snapshots: Sequence[tuple[float, Tensors]]) -> list[tuple[float, float]]:
+def evaluate_snapshots(trial: Trial, snapshots: Sequence[Snapshot]) -> list[tuple[float, float]]:
     """Return (time, loss on the whole held-out set) for each (time, parameters). Call it after the timed run."""
     model, dataset, _ = open_job(trial)
     batches = list(dataset.iterate_validation())
-    with threadpool_limits(1), ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         losses = pool.map(lambda snapshot: model.evaluate(snapshot[1], batches)["loss"], snapshots)
         return [(round(time_s, 3), round(loss, 4)) for (time_s, _), loss in zip(snapshots, losses, strict=True)]
+
+
+def run_trial_process(run_trial: Callable[..., Result | None]) -> None:
+    """The entry point of a trial's module, whose arguments are TRIAL_JSON DIRECTORY [PLACEMENT_JSON]."""
+    trial, directory = msgspec.json.decode(sys.argv[1], type=Trial), Path(sys.argv[2])
+    placements = [msgspec.json.decode(text, type=Placement) for text in sys.argv[3:]]
+    if result := run_trial(trial, directory, *placements):
+        (directory / RESULT_NAME).write_bytes(msgspec.json.encode(result))

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from benchmarks.snapshots import SnapshotRecorder
 from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.runtime.evaluation import create_evaluator
@@ -65,25 +66,24 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=float("inf"))
     parser.add_argument("--snapshots", type=int, default=0, help="saved weights to evaluate after the run")
     options = parser.parse_args()
-    deadline, snapshots, snapshot_index = time.monotonic() + options.duration_s, [], 0
+    deadline = time.monotonic() + options.duration_s
     with open_run(options.job_file) as run, options.output.open("w", buffering=1) as output:
+        recorder = SnapshotRecorder(run, 0.0, options.snapshots)
         while time.monotonic() < deadline:
             try:
                 sample = read_sample(run)
                 print(json.dumps(sample), file=output)
-                index = options.snapshots * sample["saved_microbatches"] // run.plan.microbatch_count
-                if index > snapshot_index:
-                    snapshots.append((run.fetch_saved_parameters(), time.time()))
-                    snapshot_index = index
+                if options.snapshots:
+                    recorder.record_heads(run.read_heads())
                 if sample["is_complete"]:
                     break
             except KineticError as error:
                 print(error)
             time.sleep(options.period_s)
         evaluate = create_evaluator(run.config, run.import_paths)
-        for parameters, fetched_at in snapshots:
+        for saved_at, parameters in recorder.snapshots:
             loss = evaluate(parameters, None)["loss"]
-            print(json.dumps({"time": round(fetched_at, 2), "held_out_loss": loss}), file=output)
+            print(json.dumps({"time": round(saved_at, 2), "held_out_loss": loss}), file=output)
 
 
 if __name__ == "__main__":

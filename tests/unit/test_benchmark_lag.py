@@ -29,7 +29,7 @@ def wait_until(predicate, timeout_s=60):
 def test_longer_schedule_extends_shorter_schedule(name):
     shorter, longer = build_schedule(name, 6, 2, 20, seed=3), build_schedule(name, 6, 2, 60, seed=3)
     assert longer[: len(shorter)] == shorter
-    assert bool(shorter) == (name != "none")
+    assert bool(shorter) == (name not in ("none", "clip_lengths"))
 
 
 def test_moving_lag_changes_stage_every_two_seconds():

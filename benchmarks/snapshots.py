@@ -1,0 +1,43 @@
+"""Collect a running Kinetic job's saved weights for evaluation after the run."""
+
+import time
+from collections.abc import Mapping
+
+from benchmarks.trial import Snapshot
+from kinetic.interfaces import Tensors
+from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.records import Head
+from kinetic.runtime.run import Run, select_parameters
+
+
+class SnapshotRecorder:
+    """Snapshot i holds each stage's first saved version that has applied i / `snapshot_count` of the job's batches.
+
+    That is the model which `kinetic monitor` evaluates. A snapshot's time is that of the read of the heads in which the
+    last of its versions appeared, so it counts only once all of it is saved. The last snapshot is the final model.
+    """
+
+    def __init__(self, run: Run, start_time: float, snapshot_count: int) -> None:
+        self._run, self._start_time, self._snapshot_count = run, start_time, snapshot_count
+        self._parameters: list[list[Tensors]] = [[] for _ in range(run.plan.stage_count)]
+        self.snapshots: list[Snapshot] = []
+
+    @property
+    def is_finished(self) -> bool:
+        return len(self.snapshots) == self._snapshot_count
+
+    def record_heads(self, heads: Mapping[int, Head]) -> None:
+        """Fetch the versions that are due. One that cannot be fetched is replaced by a newer one in the next call."""
+        time_s = time.time() - self._start_time
+        commits = {stage: head.commit for stage, head in heads.items() if head.commit}
+        due_counts = {
+            stage: self._snapshot_count * len(decode_ids(commit.state.applied)) // self._run.plan.batch_count
+            - len(self._parameters[stage])
+            for stage, commit in commits.items()
+        }
+        if due := {stage: commits[stage] for stage, count in due_counts.items() if count > 0}:
+            for stage, version in self._run.fetch_versions(due).items():
+                self._parameters[stage] += [select_parameters([version])] * due_counts[stage]
+        for index in range(len(self.snapshots), min(map(len, self._parameters))):
+            parameters = {name: value for versions in self._parameters for name, value in versions[index].items()}
+            self.snapshots.append((time_s, parameters))
