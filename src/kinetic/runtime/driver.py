@@ -20,6 +20,8 @@ from kinetic.runtime.load_meter import LoadMeter
 from kinetic.runtime.store import Store
 
 _PENDING_WRITES_MAX = 12
+# Passes that fit in this time share one poll and one write for each peer. The baseline rules wait for each message.
+_TURN_SECONDS = 0.004
 _DISK_REQUEST_TYPES = frozenset((messages.WriteVersion, messages.ReadVersion, messages.ReadSegment))
 _DROPPABLE_TYPES = frozenset((messages.Weights, messages.Sync, messages.Report, messages.Probe))
 
@@ -40,6 +42,7 @@ class Driver:
         self._store_threads = ThreadPoolExecutor(3)
         self._disk_thread = ThreadPoolExecutor(1)
         self._pending_write_count = 0
+        self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" else 0.0
         self._local_messages: deque[messages.Message] = deque()
         self._is_turn_scheduled = False
         self.meter = LoadMeter()
@@ -91,17 +94,24 @@ class Driver:
             self._call_node(node.handle_tick)
 
     def _run_turn(self) -> None:
-        """Do one unit of work. The event loop polls the sockets between turns."""
+        """Work for up to `_turn_seconds` and one more unit. The event loop polls the sockets between turns."""
         self._is_turn_scheduled = False
         if not (node := self.node):
             return
         context = node.context
         try:
             self._deliver_messages(node)
-            context.now = time.monotonic()
-            has_more = self.is_working and node.run_work()
-            self.meter.work_seconds += time.monotonic() - context.now
-            if self._deliver_messages(node) or has_more:
+            self.transport.flush()
+            context.now = started_at = time.monotonic()
+            while True:
+                has_more = self.is_working and node.run_work()
+                has_more = self._deliver_messages(node) or has_more
+                context.now = time.monotonic()
+                if not has_more or context.now - started_at >= self._turn_seconds:
+                    break
+            self.transport.flush()
+            self.meter.work_seconds += context.now - started_at
+            if has_more:
                 self._schedule_turn()
         except Exception as error:
             self._stop_node(error)
@@ -112,7 +122,7 @@ class Driver:
                 self._start_action(action)
 
     def _deliver_messages(self, node: Node) -> bool:
-        """Send the node's messages, remote ones first. Return whether the node itself received one."""
+        """Queue the node's remote messages and deliver its local ones. Return whether the node itself received one."""
         context, transport, local_messages = node.context, self.transport, self._local_messages
         own_address, has_delivered = context.member.address, False
         while context.outgoing:
@@ -122,7 +132,8 @@ class Driver:
                     local_messages.append(message)
                 else:
                     transport.send(address, message, is_droppable=type(message) in _DROPPABLE_TYPES)
-            transport.flush()
+            if not self._turn_seconds:
+                transport.flush()
             while local_messages:
                 local_message: Any = local_messages.popleft()
                 if type(local_message) in _DISK_REQUEST_TYPES:
