@@ -12,8 +12,8 @@ from kinetic.learning.settings import TrainingSettings
 Fault = Literal["none", "dead_units", "large_bias", "rising_rate"]
 
 
-def _add_bias_everywhere(self: Any, gradient: Array) -> None:
-    gradient += self._bias
+def _add_bias_everywhere(self: Any, update: Array, scale: float, out: Array) -> None:
+    out[:] = scale * update + self._bias
     self._bias *= 1 - 1 / self._averages.memory_steps
 
 

@@ -51,10 +51,10 @@ def assert_close(actual, expected, tolerance=1e-4):
 
 def draw_case(predictor, is_regression):
     generator = np.random.default_rng(0)
-    parameters = predictor.layout.list_views(0.3 * generator.standard_normal(predictor.layout.size))
-    activations, true_gradient = generator.standard_normal((2, ROW_COUNT, WIDTH))
+    parameters = predictor.layout.list_views(0.3 * generator.standard_normal(predictor.layout.size, np.float32))
+    activations, true_gradient = generator.standard_normal((2, ROW_COUNT, WIDTH), np.float32)
     labels = ToyDataset(is_regression).read_microbatches(range(1)).labels
-    return parameters, activations, labels, true_gradient, np.empty(predictor.layout.size)
+    return parameters, activations, labels, true_gradient, np.empty(predictor.layout.size, np.float32)
 
 
 @pytest.mark.parametrize("is_regression", [False, True])
@@ -82,7 +82,7 @@ def test_regression_predictor_gradients_match_autograd(is_regression):
     parameters, activations, labels, true_gradient, flat = draw_case(predictor, is_regression)
     up, down, linear = tensors = convert_arrays(parameters)
     targets = torch.tensor(labels if is_regression else np.eye(CLASS_COUNT)[labels])
-    inputs = torch.cat([normalize_rows(torch.tensor(activations)), targets, torch.ones(ROW_COUNT, 1)], dim=1)
+    inputs = torch.cat([normalize_rows(torch.tensor(activations)), targets, torch.ones(ROW_COUNT, 1)], dim=1).double()
     expected = inputs @ linear.T + (inputs @ up.T).relu() @ down.T
 
     synthetic = predictor.predict_gradient(parameters, activations, labels, None)[1]
@@ -133,9 +133,11 @@ def test_true_weight_gradients_match_autograd(rule, stage_count, is_regression):
 
 @pytest.mark.parametrize("is_backlogged", [False, True])
 @pytest.mark.parametrize("match_weight", [0.0, 0.1])
-def test_update_and_feedback_terms_sum_to_the_true_gradient(is_backlogged, match_weight):
+@pytest.mark.parametrize("stash_activations", [False, True])
+def test_update_and_feedback_terms_sum_to_the_true_gradient(is_backlogged, match_weight, stash_activations):
     dataset, settings = ToyDataset(), {"match_weight": match_weight, "transport_weight": 5.0}
-    stages, states = run_product(build_model(4, dataset, settings, wire_dtype="float32"), is_backlogged)
+    model = build_model(4, dataset, settings, wire_dtype="float32", stash_activations=stash_activations)
+    stages, states = run_product(model, is_backlogged)
     batch = dataset.read_microbatches(range(1))
     references, loss = run_reference(states, batch)
     for index, (parameters, x, output) in enumerate(references[:-1]):
@@ -154,14 +156,19 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(is_backlogged, match
         assert feedback.size == (update.size if match_weight else true.size)
 
 
-def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows():
+@pytest.mark.parametrize("is_backlogged", [False, True])
+@pytest.mark.parametrize("stash_activations", [False, True])
+def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows(is_backlogged, stash_activations):
     class LeadingRows(ToyDataset):
         def read_microbatches(self, ids):
             batch = super().read_microbatches(ids)
             return Batch(batch.features[: ROW_COUNT // 4], batch.labels[: ROW_COUNT // 4])
 
-    sampled = run_product(build_model(4, ToyDataset(), {"feedback_fraction": 0.25}, wire_dtype="float32"))[0]
-    reference = run_product(build_model(4, LeadingRows(), wire_dtype="float32"))[0]
+    # The transport penalty's curvature is a mean over all rows of a batch, so it differs between the two.
+    settings, training = {"transport_weight": 0.0}, {"wire_dtype": "float32", "stash_activations": stash_activations}
+    model = build_model(4, ToyDataset(), settings | {"feedback_fraction": 0.25}, **training)
+    sampled = run_product(model, is_backlogged)[0]
+    reference = run_product(build_model(4, LeadingRows(), settings, wire_dtype="float32"))[0]
     for stages in zip(sampled[:-1], reference[:-1], strict=True):
         actual, expected = (decode_terms(stage.take_feedback(is_remote=False)) for stage in stages)
         assert_close(actual[0], 4 * expected[0])
@@ -170,17 +177,17 @@ def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows():
 
 def test_adamw_matches_pytorch():
     generator, layout = np.random.default_rng(0), Layout({"matrix": (3, 4), "vector": (5,)})
-    weights = generator.standard_normal(layout.size)
+    weights = generator.standard_normal(layout.size, np.float32)
     matrix, vector = tensors = convert_arrays(layout.list_views(weights))
     groups = [{"params": [matrix]}, {"params": [vector], "weight_decay": 0.0}]
     reference = torch.optim.AdamW(groups, lr=0.01, betas=(0.9, 0.99), weight_decay=0.3)
     adamw = AdamW(layout, weights, (0.9, 0.99), 0.3)
     for update_count in range(1, 300):
-        gradient = generator.standard_normal(layout.size)
-        matrix.grad, vector.grad = map(torch.tensor, layout.list_views(gradient))
+        gradient = generator.standard_normal(layout.size, np.float32)
+        matrix.grad, vector.grad = map(torch.tensor, layout.list_views(gradient.astype(np.float64)))
         reference.step()
         adamw.apply_gradient(gradient, 0.01, update_count)
-    assert_close(weights, flatten_tensors(tensors), 1e-9)
+    assert_close(weights, flatten_tensors(tensors), 1e-5)
 
 
 def test_bfloat16_conversion_matches_pytorch():

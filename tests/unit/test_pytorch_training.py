@@ -16,6 +16,7 @@ from kinetic.interfaces import Batch
 from kinetic.learning.pytorch.boundary import Targets
 from kinetic.learning.pytorch.heads import ModuleHead
 from kinetic.learning.pytorch.losses import compute_edit_distance
+from kinetic.learning.terms import decode_terms
 from kinetic.pytorch import Pipeline, compute_ctc_loss, split_sequential
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, convert_to_tensors, create_model
 
@@ -347,11 +348,13 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(kind, is_backlogged)
     synthetic, backprop = (Chain(lambda: build_task(kind), kind, rule=rule) for rule in ("synthetic", "backprop"))
     backprop.run_backward(*backprop.run_forward(1))
     result = synthetic.run_forward(1, is_backlogged=is_backlogged)
-    updates = [stage._terms.stage_gradient.copy() for stage in synthetic.stages[:-1]]
     synthetic.run_backward(*result)
-    for update, stage, reference in zip(updates, synthetic.stages, backprop.stages, strict=False):
+    for stage, reference in zip(synthetic.stages[:-1], backprop.stages, strict=False):
+        expected = decode_terms(reference._terms.take_update(is_remote=False))[0]
+        update = decode_terms(stage._terms.take_update(is_remote=False))[0][: expected.size]
+        feedback = decode_terms(stage.take_feedback(is_remote=False))[0][: expected.size]
         assert np.abs(update).max() > 1e-3
-        np.testing.assert_allclose(update + stage._terms.stage_gradient, reference._terms.stage_gradient, atol=1e-4)
+        np.testing.assert_allclose(update + feedback, expected, atol=1e-4)
 
 
 def test_weights_that_reach_only_a_second_output_learn_from_late_true_gradients():

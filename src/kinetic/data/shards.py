@@ -13,6 +13,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from kinetic import native
 from kinetic.data.metadata import Task
 from kinetic.data.shuffle import Indices
 from kinetic.errors import DataError
@@ -149,12 +150,16 @@ class Shard:
 
     def open_features(self) -> RowReader:
         features = map_array(self.features_path)
-        if not self.is_padded:
-            return partial(_take_rows, features)
-        starts = map_array(self._starts_path)
-        window_size = self._window_rows * self.feature_count
-        windows = sliding_window_view(features.ravel(), window_size)[:: self.feature_count]
-        return lambda frames: windows[starts.take(frames)]
+        window_rows = self._window_rows if self.is_padded else 1
+        starts = map_array(self._starts_path) if self.is_padded else None
+        if features.dtype == np.float32 and features.flags.c_contiguous and features.flags.aligned:
+            read_windows: RowReader = partial(_gather_windows, features, window_rows)
+        elif self.is_padded:
+            windows = sliding_window_view(features.ravel(), window_rows * self.feature_count)[:: self.feature_count]
+            read_windows = windows.__getitem__
+        else:
+            read_windows = partial(_take_rows, features)
+        return read_windows if starts is None else lambda frames: read_windows(starts.take(frames))
 
     def open_labels(self) -> RowReader:
         return partial(_take_rows, map_array(self.labels_path))
@@ -262,6 +267,13 @@ class _ShardedArray:
         result = np.empty((len(rows), *parts[0].shape[1:]), dtype)
         result[order] = np.concatenate(parts)
         return result
+
+
+def _gather_windows(features: NDArray[Any], window_rows: int, starts: Indices) -> NDArray[Any]:
+    """Return `window_rows` consecutive rows from each start, flattened."""
+    windows = np.empty((len(starts), window_rows * features.shape[1]), np.float32)
+    native.gather_windows(features.ravel(), np.ascontiguousarray(starts, np.int64), features.shape[1], windows)
+    return windows
 
 
 def _take_rows(array: NDArray[Any], rows: Indices) -> NDArray[Any]:

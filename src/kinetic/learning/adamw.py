@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from kinetic import native
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.settings import TrainingSettings
 
@@ -31,30 +32,20 @@ class AdamW:
         self.weights = weights
         self.moments = np.zeros((2, layout.size), weights.dtype)
         self._betas, self._weight_decay = betas, weight_decay
-        self._decayed: list[slice] = []
+        self._runs: list[tuple[slice, bool]] = []  # adjacent parameters that all decay, or of which none does
         for name, part in layout.slices.items():
-            if len(layout.shapes[name]) > 1:
-                is_adjacent = bool(self._decayed) and self._decayed[-1].stop == part.start
-                self._decayed.append(slice(self._decayed.pop().start, part.stop) if is_adjacent else part)
+            is_decayed = len(layout.shapes[name]) > 1
+            start = self._runs.pop()[0].start if self._runs and self._runs[-1][1] == is_decayed else part.start
+            self._runs.append((slice(start, part.stop), is_decayed))
 
     def apply_gradient(self, gradient: Array, learning_rate: float, update_count: int) -> None:
-        """Make update number `update_count`, counted from 1. Overwrites `gradient`.
-
-        The moments are stored without their factors of 1 - beta, which saves two passes over the buffer.
-        """
+        """Make update number `update_count`, counted from 1. The moments lack their factors of 1 - beta."""
         beta1, beta2 = self._betas
-        first, second = self.moments
-        first *= beta1
-        first += gradient
-        gradient *= gradient
-        second *= beta2
-        second += gradient
         second_correction = math.sqrt((1 - beta2**update_count) / (1 - beta2))
-        np.sqrt(second, out=gradient)
-        gradient += EPSILON * second_correction
-        np.divide(first, gradient, out=gradient)
-        gradient *= learning_rate * second_correction * (1 - beta1) / (1 - beta1**update_count)
-        for part in self._decayed:
-            self.weights[part] *= 1 - learning_rate * self._weight_decay
-        self.weights -= gradient
+        epsilon = EPSILON * second_correction
+        step_size = learning_rate * second_correction * (1 - beta1) / (1 - beta1**update_count)
+        for part, is_decayed in self._runs:
+            weights, first, second = self.weights[part], self.moments[0, part], self.moments[1, part]
+            retention = 1 - learning_rate * self._weight_decay if is_decayed else 1.0
+            native.step_adamw(weights, first, second, gradient[part], beta1, beta2, epsilon, step_size, retention)
         flush_small_values(self.moments, update_count)

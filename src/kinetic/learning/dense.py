@@ -1,7 +1,7 @@
 """One stage of the built-in dense chain: a pre-norm residual block of hidden size 2 * width.
 
 The first stage also projects the features, and the last one normalizes and applies the output layer. Array names end
-in their dimensions, as in `kernels`.
+in their dimensions, as in `kernels`; F is the feature count.
 """
 
 import math
@@ -12,14 +12,21 @@ import numpy as np
 
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import Batch, Dataset
-from kinetic.learning.kernels import Branch, backpropagate_norm, normalize_columns
+from kinetic.learning.kernels import (
+    Branch,
+    OutputLayer,
+    add_scaled,
+    backpropagate_norm,
+    multiply_matrices,
+    transpose_matrix,
+)
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.losses import compute_loss
+from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.terms import TermAccumulator
-from kinetic.learning.wire import check_finite, decode_floats, encode_floats
+from kinetic.learning.wire import add_items, check_finite, decode_matrix, encode_floats, view_items
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
-_ALL_ROWS = slice(None)
 _GRADIENT_HEADER = struct.Struct("<d")  # the last stage's mean loss
 _AGREEMENT_ROW_COUNT = 16
 
@@ -47,21 +54,29 @@ def select_frames(batch: Batch) -> Batch:
     return Batch(batch.features[is_valid], batch.labels[is_valid])
 
 
+def project_features(input_WF: Array, features_RF: Array) -> Array:
+    """Return `input @ features.T`. OpenBLAS is faster if the transposed operand is the small one."""
+    product_RW = multiply_matrices(features_RF, transpose_matrix(input_WF, "transposed"), "projection")
+    return transpose_matrix(product_RW, "x")
+
+
 @dataclass(slots=True)
 class DenseStash:
-    """References to what the protocol already holds, and what saves the backward pass from running the predictor."""
+    """References to what the protocol already holds, and encoded results that the backward pass need not recompute."""
 
     weights: bytes
     ids: range
     payload: bytes
-    projection: bytes = b""  # the first stage's block input
-    weight_gradient: bytes = b""  # the update term of this batch
+    projection: bytes = b""  # the first stage's labels and block input, encoded like a payload
+    hidden: bytes = b""  # of the rows that get a true gradient
+    weight_gradient: bytes = b""  # the update term of this batch, unless feedback is sampled
+    descended_gradient: bytes = b""  # the output's gradient in the update term, if feedback is sampled
     synthetic_sample: Array | None = None  # the first rows of the synthetic gradient
 
     @property
     def nbytes(self) -> int:
-        sample_bytes = 0 if self.synthetic_sample is None else self.synthetic_sample.nbytes
-        return len(self.projection) + len(self.weight_gradient) + sample_bytes
+        encoded = (self.projection, self.hidden, self.weight_gradient, self.descended_gradient)
+        return sum(map(len, encoded)) + (0 if self.synthetic_sample is None else self.synthetic_sample.nbytes)
 
 
 class DenseStage:
@@ -72,16 +87,16 @@ class DenseStage:
         layout: Layout,
         terms: TermAccumulator,
         dataset: Dataset | None,
+        training: TrainingSettings,
         *,
         has_predictor: bool,
-        wire_dtype: str,
         feedback_fraction: float,
     ) -> None:
-        self._feedback_fraction = feedback_fraction
-        self._terms, self._dataset, self._has_predictor, self._wire_dtype = terms, dataset, has_predictor, wire_dtype
+        self._terms, self._dataset, self._training = terms, dataset, training
+        self._has_predictor, self._feedback_fraction = has_predictor, feedback_fraction
+        self._wire_dtype = training.wire_dtype
         self._is_last = "output" in layout.shapes
-        self._gradients = layout.list_views(terms.stage_gradient)
-        self._width = len(self._gradients[1])
+        self._width = list(layout.shapes.values())[1][0]
 
     def load_weights(self, data: bytes) -> bytes:
         return self._terms.load_weights(data)
@@ -96,121 +111,161 @@ class DenseStage:
     def forward(
         self, weights: bytes, ids: range, payload: bytes, *, accumulate: bool, is_backlogged: bool
     ) -> tuple[bytes, DenseStash]:
-        parameters = self._terms.decode_weights(weights).stage
-        features, x_WR, labels = self._read_input(parameters, ids, payload)
-        branch = Branch(parameters[0], parameters[1], x_WR)
-        change_WR = parameters[1] @ branch.hidden_HR
-        output_WR = x_WR + change_WR
+        parameters, stash, features = self._terms.decode_weights(weights).stage, DenseStash(weights, ids, payload), None
+        if self._dataset is not None:
+            batch = select_frames(self._dataset.read_microbatches(ids))
+            features, payload = batch.features, self._encode_projection(parameters[2], batch)
+            stash.projection = b"" if is_backlogged or self._is_last else payload
+        x_WR, labels = self._decode_payload(payload)
+        branch = Branch(parameters[0], parameters[1], x_WR, "block")
+        change_WR, output_WR = branch.compute_output("change"), x_WR
+        add_scaled(output_WR, change_WR)
+        is_predicting = self._has_predictor and accumulate
+        if not is_predicting:  # the predictor's caller makes the same check
+            check_finite(output_WR, "the stage's output")
         if self._is_last:
-            check_finite(output_WR, "the stage's output")
-            output = self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate)
-            return output, DenseStash(weights, ids, payload)
-        header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0)
-        output = encode_floats(header + labels.tobytes(), output_WR, self._wire_dtype)
-        stash = DenseStash(weights, ids, payload)
-        if features is not None and not is_backlogged:
-            stash.projection = x_WR.tobytes()
-        if not (self._has_predictor and accumulate):
-            check_finite(output_WR, "the stage's output")
+            return self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate), stash
+        output, sample_count = self._encode_payload(output_WR, labels), self._count_sampled_rows(len(labels))
+        if self._training.stash_activations and not is_backlogged:
+            stash.hidden = encode_floats(b"", branch.hidden_HR[:, :sample_count], self._wire_dtype)
+        if not is_predicting:
             return output, stash
         synthetic = self._terms.predict_gradient(weights, output_WR.T, labels)
-        gradient_WR = self._add_transport(synthetic, change_WR)
-        self._write_gradients(branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
+        if not (is_backlogged or self._terms.is_matching):
+            stash.synthetic_sample = synthetic[: min(sample_count, _AGREEMENT_ROW_COUNT)].copy("F")
+        gradient_WR = self._add_transport(synthetic.T, change_WR)
+        term = self._terms.get_next_update()
+        self._write_gradients(term.stage, branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
         self._terms.add_update(len(labels))
-        if not (is_backlogged or self._terms.is_matching or self._feedback_fraction < 1):
-            stash.weight_gradient = encode_floats(b"", self._terms.stage_gradient, self._wire_dtype)
-            stash.synthetic_sample = synthetic[:_AGREEMENT_ROW_COUNT].copy("F")
+        if stash.synthetic_sample is not None and sample_count < len(labels):
+            stash.descended_gradient = encode_floats(b"", gradient_WR[:, :sample_count], self._wire_dtype)
+        elif stash.synthetic_sample is not None:
+            stash.weight_gradient = encode_floats(b"", term.stage_buffer, self._wire_dtype)
         return output, stash
 
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool) -> bytes:
-        parameters = self._terms.decode_weights(stash.weights).stage
+        if self._dataset is not None and not accumulate:
+            return b""
         (loss,) = _GRADIENT_HEADER.unpack_from(gradient)
-        true_WR = decode_floats(gradient, _GRADIENT_HEADER.size, self._wire_dtype).reshape(self._width, -1)
-        sample = slice(true_WR.shape[1])  # the leading rows, which are all of them unless feedback is sampled
-        features, x_WR, labels = self._read_input(parameters, stash.ids, stash.payload, sample, stash.projection)
-        branch = Branch(parameters[0], parameters[1], x_WR)
-        true_HR = branch.compute_hidden_gradient(true_WR)
-        result = self._encode_input_gradient(branch, true_WR, true_HR, loss)
+        true_WR = self._decode_matrix(gradient, _GRADIENT_HEADER.size, self._width, "true_gradient")
+        sample_count = true_WR.shape[1]  # the leading rows, which are all of them unless feedback is sampled
+        features, x_WR, labels, branch = self._restore_forward_pass(stash, sample_count)
+        if self._dataset is None or stash.weight_gradient or not self._has_predictor:
+            true_HR = branch.compute_hidden_gradient(true_WR)
+        result = b"" if self._dataset is not None else self._encode_input_gradient(branch, true_WR, true_HR, loss)
         if not accumulate:
             return result
         if not self._has_predictor:
-            self._write_gradients(branch, features, true_WR, true_HR)
+            self._write_gradients(self._terms.get_next_update().stage, branch, features, true_WR, true_HR)
             self._terms.add_update(len(labels), loss)
             return result
+        term = self._terms.get_next_feedback()
         if stash.synthetic_sample is not None:
-            self._terms.record_agreement(stash.weights, true_WR.T[:_AGREEMENT_ROW_COUNT], stash.synthetic_sample, loss)
-            self._write_gradients(branch, features, true_WR, true_HR)
-            self._terms.stage_gradient -= decode_floats(stash.weight_gradient, 0, self._wire_dtype)
+            true_sample = true_WR.T[: len(stash.synthetic_sample)]
+            self._terms.record_agreement(stash.weights, true_sample, stash.synthetic_sample, loss)
+        if stash.weight_gradient:
+            self._write_gradients(term.stage, branch, features, true_WR, true_HR)
+            add_items(term.stage_buffer, view_items(stash.weight_gradient, 0, self._wire_dtype), -1.0)
         else:
-            output_WR = branch.compute_output(x_WR)
-            error = self._terms.compare_gradients(stash.weights, output_WR.T, labels[sample], true_WR.T, loss)
-            error_WR = true_WR - self._add_transport(true_WR.T - error, output_WR - x_WR)
-            error_WR *= len(labels) / true_WR.shape[1]
-            self._write_gradients(branch, features, error_WR, branch.compute_hidden_gradient(error_WR))
+            error_WR = self._subtract_descended_gradient(stash, branch, x_WR, labels[:sample_count], true_WR, loss)
+            error_WR *= len(labels) / sample_count
+            self._write_gradients(term.stage, branch, features, error_WR, branch.compute_hidden_gradient(error_WR))
         self._terms.add_feedback(len(labels))
         return result
 
-    def _add_transport(self, synthetic: Array, change_WR: Array) -> Array:
-        """Return the gradient that the stage descends. The first stage is not residual, so it has no penalty."""
+    def _restore_forward_pass(self, stash: DenseStash, row_count: int) -> tuple[Array | None, Array, Array, Branch]:
+        """Return the features (at the first stage), the block's input, all labels and the branch, for leading rows."""
+        is_current = self._training.backward_weights == "current"
+        parameters = self._terms.decode_weights(self._terms.newest_weights if is_current else stash.weights).stage
+        features, payload = None, stash.payload
         if self._dataset is not None:
-            return synthetic.T
-        gradient_WR = self._terms.compute_transport_gradient(synthetic, change_WR.T).T
-        gradient_WR += synthetic.T
-        return gradient_WR
+            # With the projection at hand, the leading microbatches usually hold all sampled rows.
+            ids = stash.ids[: self._count_sampled_rows(len(stash.ids))] if stash.projection else stash.ids
+            batch = select_frames(self._dataset.read_microbatches(ids))
+            if len(batch.labels) < row_count:
+                batch = select_frames(self._dataset.read_microbatches(stash.ids))
+            features = batch.features[:row_count]
+            payload = stash.projection or self._encode_projection(parameters[2], batch)
+        x_WR, labels = self._decode_payload(payload, row_count)
+        hidden_HR = self._decode_matrix(stash.hidden, 0, 2 * self._width, "block.hidden") if stash.hidden else None
+        return features, x_WR, labels, Branch(parameters[0], parameters[1], x_WR, "block", hidden_HR)
 
-    def _read_input(
-        self, parameters: list[Array], ids: range, payload: bytes, rows: slice = _ALL_ROWS, projection: bytes = b""
-    ) -> tuple[Array | None, Array, Array]:
-        """Return the features (at the first stage) and the block's input for `rows`, and all labels."""
-        if self._dataset is None:
-            x_WR, labels = self._decode_payload(payload)
-            return None, x_WR[:, rows], labels
-        batch = select_frames(self._dataset.read_microbatches(ids))
-        labels = batch.labels.astype(np.float32 if batch.labels.dtype.kind == "f" else np.int32, copy=False)
-        if projection:
-            return batch.features[rows], np.frombuffer(projection, np.float32).reshape(self._width, -1)[:, rows], labels
-        return batch.features[rows], parameters[2] @ batch.features[rows].T, labels
+    def _subtract_descended_gradient(
+        self, stash: DenseStash, branch: Branch, x_WR: Array, labels: Array, true_WR: Array, loss: float
+    ) -> Array:
+        """Overwrite the true gradient with its difference from the one in the update term, and return that."""
+        if stash.descended_gradient:
+            add_items(true_WR.ravel(), view_items(stash.descended_gradient, 0, self._wire_dtype), -1.0)
+            return true_WR
+        change_WR, output_WR = branch.compute_output("change"), x_WR
+        add_scaled(output_WR, change_WR)
+        error = self._terms.compare_gradients(stash.weights, output_WR.T, labels, true_WR.T, loss)
+        add_scaled(true_WR, self._add_transport(true_WR - error.T, change_WR), -1.0)
+        return true_WR
 
-    def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:
+    def _add_transport(self, synthetic_WR: Array, change_WR: Array) -> Array:
+        """Overwrite `synthetic_WR` with the gradient that the stage descends, and return it."""
+        if self._dataset is None:  # the first stage is not residual, so it has no penalty
+            add_scaled(synthetic_WR, change_WR, self._terms.compute_transport_factor(synthetic_WR))
+        return synthetic_WR
+
+    def _count_sampled_rows(self, row_count: int) -> int:
+        return math.ceil(self._feedback_fraction * row_count)
+
+    def _encode_projection(self, input_WF: Array, batch: Batch) -> bytes:
+        x_WR = project_features(input_WF, batch.features)
+        check_finite(x_WR, "the projected features")
+        return self._encode_payload(x_WR, batch.labels)
+
+    def _encode_payload(self, x_WR: Array, labels: Array) -> bytes:
+        is_regression = labels.dtype.kind == "f"
+        header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if is_regression else 0)
+        header += labels.astype(np.float32 if is_regression else np.int32, copy=False).tobytes()
+        return encode_floats(header, x_WR, self._wire_dtype)
+
+    def _decode_payload(self, payload: bytes, row_count_max: int | None = None) -> tuple[Array, Array]:
+        """Return the leading rows of the activations, and all labels."""
         row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
         shape, dtype = ((row_count, target_count), np.float32) if target_count else ((row_count,), np.int32)
         labels: Array = np.ndarray(shape, dtype, payload, _PAYLOAD_HEADER.size)
-        x_WR = decode_floats(payload, _PAYLOAD_HEADER.size + labels.nbytes, self._wire_dtype)
-        return x_WR.reshape(self._width, row_count), labels
+        items = view_items(payload, _PAYLOAD_HEADER.size + labels.nbytes, self._wire_dtype)
+        return decode_matrix(items.reshape(self._width, row_count)[:, :row_count_max], "x"), labels
+
+    def _decode_matrix(self, data: bytes, offset: int, unit_count: int, name: str) -> Array:
+        return decode_matrix(view_items(data, offset, self._wire_dtype).reshape(unit_count, -1), name)
 
     def _backpropagate_loss(
         self, out_CW: Array, branch: Branch, features: Array | None, output_WR: Array, labels: Array, accumulate: bool
     ) -> bytes:
-        normalized_WR, scale_R = normalize_columns(output_WR)
-        loss_sum, gradient_RC = compute_loss((out_CW @ normalized_WR).T, labels)
+        layer, gradients = OutputLayer(out_CW, output_WR), self._terms.get_next_update().stage
+        loss_sum, gradient_RC = compute_loss(layer.logits_CR.T, labels)
         if not math.isfinite(loss_sum):
             raise NonFiniteError(f"The loss is {loss_sum}.")
-        true_WR = backpropagate_norm(out_CW.T @ gradient_RC.T, normalized_WR, scale_R)
-        true_HR = branch.compute_hidden_gradient(true_WR)
-        result = self._encode_input_gradient(branch, true_WR, true_HR, loss_sum / len(labels))
+        true_WR = layer.backpropagate(gradient_RC.T, gradients[-1] if accumulate else None)
+        true_HR, loss = branch.compute_hidden_gradient(true_WR), loss_sum / len(labels)
+        result = b"" if self._dataset is not None else self._encode_input_gradient(branch, true_WR, true_HR, loss)
         if accumulate:
-            np.matmul(gradient_RC.T, normalized_WR.T, out=self._gradients[-1])
-            self._write_gradients(branch, features, true_WR, true_HR)
-            self._terms.add_update(len(labels), loss_sum / len(labels))
+            self._write_gradients(gradients, branch, features, true_WR, true_HR)
+            self._terms.add_update(len(labels), loss)
         return result
 
-    def _write_gradients(self, branch: Branch, features: Array | None, gradient_WR: Array, gradient_HR: Array) -> None:
-        branch.write_weight_gradients(gradient_WR, gradient_HR, self._gradients[0], self._gradients[1])
+    def _write_gradients(
+        self, out: list[Array], branch: Branch, features: Array | None, gradient_WR: Array, gradient_HR: Array
+    ) -> None:
+        branch.write_weight_gradients(gradient_WR, gradient_HR, out[0], out[1])
         if features is not None:
-            np.matmul(_compute_input_gradient(branch, gradient_WR, gradient_HR), features, out=self._gradients[2])
+            np.matmul(_compute_input_gradient(branch, gradient_WR, gradient_HR), features, out[2])
 
     def _encode_input_gradient(self, branch: Branch, gradient_WR: Array, gradient_HR: Array, loss: float) -> bytes:
-        if self._dataset is not None:
-            return b""
         input_gradient_WR = _compute_input_gradient(branch, gradient_WR, gradient_HR)
         check_finite(input_gradient_WR, "the true gradient")
         if self._is_last:
-            input_gradient_WR = input_gradient_WR[:, : math.ceil(self._feedback_fraction * gradient_WR.shape[1])]
+            input_gradient_WR = input_gradient_WR[:, : self._count_sampled_rows(gradient_WR.shape[1])]
         return encode_floats(_GRADIENT_HEADER.pack(loss), input_gradient_WR, self._wire_dtype)
 
 
 def _compute_input_gradient(branch: Branch, gradient_WR: Array, gradient_HR: Array) -> Array:
     result = backpropagate_norm(branch.compute_normalized_gradient(gradient_HR), branch.normalized_WR, branch.scale_R)
-    result += gradient_WR
+    add_scaled(result, gradient_WR)
     return result

@@ -5,7 +5,10 @@ from typing import Any
 
 import numpy as np
 
+from kinetic import native
+from kinetic.errors import DataError
 from kinetic.learning.layout import Array
+from kinetic.learning.workspace import get_scratch
 
 LossFunction = Callable[[Array, Any], tuple[float, Array]]
 
@@ -17,12 +20,14 @@ def compute_loss(outputs: Array, labels: Array) -> tuple[float, Array]:
         loss = float(np.square(outputs).sum()) / outputs.shape[1]
         outputs *= 2 / outputs.shape[1]
         return loss, outputs
-    logits_CR = outputs.T
-    logits_CR -= logits_CR.max(axis=0)
-    label_indices = (labels, np.arange(len(labels)))
-    label_logits_R = logits_CR[label_indices]
-    np.exp(logits_CR, out=logits_CR)
-    total_R = logits_CR.sum(axis=0)
-    logits_CR /= total_R
-    logits_CR[label_indices] -= 1
-    return float((np.log(total_R) - label_logits_R).sum()), outputs
+    logits_CR, labels = np.ascontiguousarray(outputs.T), labels.astype(np.int64)
+    scratch_R = get_scratch("column_sums", len(outputs))
+    try:
+        label_logit_sum = native.shift_logits(logits_CR, labels, scratch_R)
+    except ValueError:
+        raise DataError(
+            f"Expected {len(outputs)} labels from 0 to {len(logits_CR) - 1}; "
+            f"got {len(labels)} from {labels.min(initial=0)} to {labels.max(initial=0)}."
+        ) from None
+    np.exp(logits_CR, logits_CR)
+    return native.backpropagate_softmax(logits_CR, labels, scratch_R) - label_logit_sum, logits_CR.T

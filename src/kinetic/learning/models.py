@@ -10,8 +10,8 @@ from safetensors import SafetensorError, safe_open
 
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset, Model, Tensors
-from kinetic.learning.dense import DenseStage, create_layout, select_frames
-from kinetic.learning.kernels import Branch, normalize_columns
+from kinetic.learning.dense import DenseStage, create_layout, project_features, select_frames
+from kinetic.learning.kernels import Branch, OutputLayer, add_scaled
 from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import compute_loss
 from kinetic.learning.optimizer import FlatOptimizer
@@ -25,8 +25,12 @@ def create_model(
 ) -> Model:
     if model.factory is None:
         return DenseModel(model, training, predictor, dataset)
-    if predictor.feedback_fraction < 1:
-        raise ConfigError("predictor.feedback_fraction below 1 needs the built-in dense model.")
+    for setting, is_set in (
+        ("predictor.feedback_fraction below 1", predictor.feedback_fraction < 1),
+        ('training.backward_weights = "current"', training.backward_weights == "current"),
+    ):
+        if is_set:
+            raise ConfigError(f"{setting} needs the built-in dense model.")
     # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
     if not importlib.util.find_spec("torch"):
         raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")
@@ -54,8 +58,8 @@ class DenseModel:
             layout,
             terms,
             dataset,
+            self._training,
             has_predictor=predictor is not None,
-            wire_dtype=self._training.wire_dtype,
             feedback_fraction=self._predictor.feedback_fraction if self._training.rule == "synthetic" else 1.0,
         )
 
@@ -72,10 +76,11 @@ class DenseModel:
             weights |= layout.split_buffer(layout.join_tensors(parameters))
         row_count, totals = 0, {"loss": 0.0}
         for batch in map(select_frames, batches):
-            x_WR = weights["input"] @ batch.features.T
+            x_WR = project_features(weights["input"], batch.features)
             for stage in range(self.stage_count):
-                x_WR = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR).compute_output(x_WR)
-            logits = (weights["output"] @ normalize_columns(x_WR)[0]).T
+                branch = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR, "block")
+                add_scaled(x_WR, branch.compute_output("change"))
+            logits = OutputLayer(weights["output"], x_WR).logits_CR.T
             if batch.labels.dtype.kind != "f":
                 totals["accuracy"] = totals.get("accuracy", 0) + int((logits.argmax(axis=1) == batch.labels).sum())
             totals["loss"] += compute_loss(logits, batch.labels)[0]

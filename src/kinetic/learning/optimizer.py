@@ -10,6 +10,7 @@ from dataclasses import astuple, dataclass
 
 import numpy as np
 
+from kinetic import native
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import Tensors
 from kinetic.learning.adamw import AdamW, compute_schedule_factor, flush_small_values
@@ -20,6 +21,7 @@ from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.staleness import compute_memory_steps, compute_staleness_weight
 from kinetic.learning.terms import TermSum, decode_terms, is_matching_gradients
 from kinetic.learning.wire import check_finite, encode_floats
+from kinetic.learning.workspace import get_scratch
 
 STATE_VERSION = 4
 BIAS_MASS_MAX = 1.6  # periodic bursts peak at 1 / (1 - 1 / e) while their mean is 1, so a lower limit discards feedback
@@ -82,7 +84,7 @@ class FlatOptimizer:
         )
 
     def add_update(self, terms: bytes) -> None:
-        self._update.add_vector(*decode_terms(terms))
+        self._update.add_encoded(terms)
 
     def add_feedback(self, terms: bytes, delay_steps: float) -> None:
         self._feedback.append((terms, delay_steps))
@@ -171,7 +173,7 @@ class FlatOptimizer:
         for vector, (row_count, loss_sum, drift_sum, product, synthetic_square, true_square), delay_steps in feedback:
             weight = compute_staleness_weight(self._settings, delay_steps, averages.update_count, drift_sum / row_count)
             memory_rows = max(total_rows, step_rows * compute_memory_steps(delay_steps))
-            self._bias += vector[:size] * (weight / memory_rows)
+            native.add_scaled(self._bias, vector[:size], weight / memory_rows)
             averages.bias_mass += row_count / memory_rows
             if averages.bias_mass > BIAS_MASS_MAX:  # without steps nothing decays
                 self._bias *= BIAS_MASS_MAX / averages.bias_mass
@@ -189,30 +191,30 @@ class FlatOptimizer:
         if 0 < limit < norm * scale:
             scale = limit / norm
         averages.gradient_norm += max(_AVERAGE_RATE, 1 / update_count) * (norm * scale - averages.gradient_norm)
-        self._update.vector *= scale
-        stage_gradient, predictor_gradient = self._update.vector[:size], self._update.vector[size:]
+        update, stage_gradient = self._update.vector, get_scratch("step_gradient", size)
         if update_count % CHECK_STEPS == 0:
             self._check_drift()
         learning_rate = self._training.learning_rate * schedule_factor * self._monitor.state.damping
         if self._predictor:
-            self._add_bias(stage_gradient)
+            predictor_gradient = update[size:] * scale
             self._add_match(predictor_gradient)
             predictor_rate = learning_rate * self._settings.learning_rate_ratio
             self._predictor_adamw.apply_gradient(predictor_gradient, predictor_rate, update_count)
+            self._add_bias(update[:size], scale, stage_gradient)
+        else:
+            np.multiply(update, scale, stage_gradient)
         self._stage_adamw.apply_gradient(stage_gradient, learning_rate, update_count)
 
-    def _add_bias(self, gradient: Array) -> None:
-        """Add the bias where the update term is not zero.
+    def _add_bias(self, update: Array, scale: float, out: Array) -> None:
+        """Write `scale * update`, plus the bias where `update` is not zero.
 
         A dead unit has no update term, so AdamW would scale its leftover bias up to the full learning rate for
         thousands of steps. The weights that this grows wreck the model when the unit revives.
         """
-        if isinstance(self._predictor, RegressionPredictor):  # starts with an update term of zero everywhere
-            gradient += self._bias
-        else:
-            gradient += self._bias * (gradient != 0)
-        self._bias *= 1 - 1 / self._averages.memory_steps
-        self._averages.bias_mass *= 1 - 1 / self._averages.memory_steps
+        is_masked = not isinstance(self._predictor, RegressionPredictor)  # whose update term starts at zero everywhere
+        retention = 1 - 1 / self._averages.memory_steps
+        native.add_bias(update, scale, self._bias, retention, is_masked, out)
+        self._averages.bias_mass *= retention
         flush_small_values(self._bias, int(self._averages.update_count))
 
     def _add_match(self, gradient: Array) -> None:

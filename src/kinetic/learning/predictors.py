@@ -10,7 +10,14 @@ from typing import Any, Protocol
 import numpy as np
 
 from kinetic.errors import ConfigError
-from kinetic.learning.kernels import Branch, backpropagate_norm, normalize_columns
+from kinetic.learning.kernels import (
+    Branch,
+    OutputLayer,
+    add_scaled,
+    backpropagate_norm,
+    normalize_columns,
+    transpose_matrix,
+)
 from kinetic.learning.layout import Array, Layout, draw_matrix
 from kinetic.learning.losses import LossFunction, compute_loss
 from kinetic.learning.settings import PredictorSettings
@@ -38,7 +45,10 @@ class Predictor(Protocol):
     def predict_gradient(
         self, parameters: Sequence[Array], activations: Array, labels: Any, gradients: Sequence[Array] | None
     ) -> tuple[float, Array]:
-        """Return the predictor's loss and the synthetic gradient, and write that loss's gradient to `gradients`."""
+        """Return the predictor's loss and the synthetic gradient, and write that loss's gradient to `gradients`.
+
+        The synthetic gradient is valid until this thread's next call of any predictor or stage.
+        """
 
     def match_gradient(
         self, parameters: Sequence[Array], activations: Array, labels: Any, error: Array, gradients: Sequence[Array]
@@ -73,15 +83,16 @@ class HeadPredictor:
         self, parameters: Sequence[Array], activations: Array, labels: Any, gradients: Sequence[Array] | None
     ) -> tuple[float, Array]:
         up, down, out = parameters
-        branch = Branch(up, down, activations.T)
-        features_WR, scale_R = normalize_columns(branch.compute_output(branch.normalized_WR))
-        loss, gradient_RC = self._loss_function((out @ features_WR).T, labels)
-        gradient_WR = backpropagate_norm(out.T @ gradient_RC.T, features_WR, scale_R)
+        branch = Branch(up, down, transpose_matrix(activations, "temporary"), "head")
+        features_WR = branch.compute_output("temporary")
+        add_scaled(features_WR, branch.normalized_WR)
+        layer = OutputLayer(out, features_WR)
+        loss, gradient_RC = self._loss_function(layer.logits_CR.T, labels)
+        gradient_WR = layer.backpropagate(gradient_RC.T, None if gradients is None else gradients[2])
         gradient_HR = branch.compute_hidden_gradient(gradient_WR)
         if gradients is not None:
             branch.write_weight_gradients(gradient_WR, gradient_HR, gradients[0], gradients[1])
-            np.matmul(gradient_RC.T, features_WR.T, out=gradients[2])
-        gradient_WR += branch.compute_normalized_gradient(gradient_HR)
+        add_scaled(gradient_WR, branch.compute_normalized_gradient(gradient_HR))
         return loss, backpropagate_norm(gradient_WR, branch.normalized_WR, branch.scale_R).T
 
     def match_gradient(
@@ -141,7 +152,7 @@ class RegressionPredictor:
             raise ConfigError('predictor.kind = "regression" needs cross-entropy or squared error on frame labels.')
         row_count, width = activations.shape
         inputs = np.zeros((width + self._class_count + 1, row_count), activations.dtype)
-        normalize_columns(activations.T, inputs[:width])
+        normalize_columns(transpose_matrix(activations, "temporary"), inputs[:width])
         if labels.dtype.kind == "f":
             inputs[width:-1] = labels.reshape(row_count, -1).T
         else:

@@ -32,6 +32,13 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
     # Type of activations, gradients, replicas' weights and remote terms. The leader's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
+    # Keep the dense block's hidden activations for the late backward pass, which otherwise recomputes them
+    # (journal/learning-kernels.md).
+    stash_activations: bool = False
+    # "current" backpropagates late gradients through the newest weights (dense chain only), which saves decoding an old
+    # version. It is off because the loss rises, and the gradients no longer match their version tags. Use it for
+    # comparisons (journal/learning-kernels.md).
+    backward_weights: Literal["stashed", "current"] = "stashed"
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,41 +1,65 @@
-"""Conversion of float32 arrays to and from the bytes that replicas exchange.
+"""Conversion of float32 arrays to and from the bytes that replicas exchange. A bfloat16 is the upper half of a float32.
 
-A bfloat16 is the upper half of a float32. Integer operations convert it about three times faster than `ml_dtypes`.
+Encoded data may be any bytes-like object, at any alignment.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
+from kinetic import native
 from kinetic.errors import NonFiniteError
 from kinetic.learning.layout import Array
+from kinetic.learning.workspace import get_scratch
 
-_HALF_UNIT, _SHIFT = np.uint32(0x8000), np.uint32(16)
+_ITEM_TYPES: dict[str, np.dtype[Any]] = {"float32": np.dtype(np.float32), "bfloat16": np.dtype(np.uint16)}
 
 
 def encode_floats(header: bytes, values: Array, dtype_name: str) -> bytes:
     """Return `header` followed by the finite `values` in C order, rounded to nearest with ties away from zero."""
-    values = np.ascontiguousarray(values, np.float32)
+    values = np.ascontiguousarray(values, np.float32).ravel()
     if dtype_name == "bfloat16":
-        bits = values.view(np.uint32) + _HALF_UNIT
-        bits >>= _SHIFT
-        values = bits.astype(np.uint16)
+        bits = np.empty(len(values), np.uint16)
+        native.encode_bfloat16(values, bits)
+        values = bits
     return b"".join((header, values.data))
+
+
+def view_items(data: bytes, offset: int, dtype_name: str) -> Array:
+    """Return the encoded values from byte `offset` on: float32, or the bits of bfloat16 as uint16."""
+    items = np.frombuffer(data, _ITEM_TYPES[dtype_name], -1, offset)
+    return items if items.flags.aligned else items.copy()
 
 
 def decode_floats(data: bytes, offset: int, dtype_name: str) -> Array:
     """Return `data` from byte `offset` on as a flat float32 array, which may be read-only."""
+    items = view_items(data, offset, dtype_name)
     if dtype_name == "float32":
-        return np.frombuffer(data, np.float32, offset=offset)
-    bits = np.frombuffer(data, np.uint16, offset=offset).astype(np.uint32)
-    bits <<= _SHIFT
-    return bits.view(np.float32)
+        return items
+    values = np.empty(len(items), np.float32)
+    native.decode_bfloat16(items, values)
+    return values
+
+
+def decode_matrix(items: Array, name: str) -> Array:
+    """Return a two-dimensional part of a `view_items` result in the scratch array `name`."""
+    values = get_scratch(name, *items.shape)
+    if items.itemsize == 2:
+        native.decode_bfloat16(items.ravel(), values.ravel())
+    else:
+        values[...] = items
+    return values
+
+
+def add_items(total: Array, items: Array, factor: float = 1.0) -> None:
+    """Add `factor` times a `view_items` result to the vector `total`."""
+    (native.add_scaled_bfloat16 if items.itemsize == 2 else native.add_scaled)(total, items, factor)
 
 
 def check_finite(values: Array, description: str) -> float:
-    """Return the sum of squares of `values`, or raise `NonFiniteError` if that sum is NaN or overflows."""
-    flat = values.ravel("K")
-    square_sum = float(np.vdot(flat, flat))
+    """Return the sum of squares of float32 `values`, or raise `NonFiniteError` if that sum is NaN or overflows."""
+    square_sum: float = native.sum_squares(values.ravel("K"))
     if not math.isfinite(square_sum):
         raise NonFiniteError(f"NaN, infinity or float32 overflow in {description}.")
     return square_sum

@@ -121,19 +121,20 @@ class PytorchStage:
             synthetic = self._terms.predict_gradient(weights.trainable, rows.select_rows(rows.tensors[0]), labels)
             first, *others = get_differentiable(outputs)
             placeholders = [torch.full_like(tensor, _PLACEHOLDER_GRADIENT) for tensor in others]
-            self._write_weight_gradient([first, *others], [rows.restore_tensor(synthetic), *placeholders])
+            term = self._terms.get_next_update().stage_buffer
+            self._write_weight_gradient([first, *others], [rows.restore_tensor(synthetic), *placeholders], term)
             self._terms.add_update(targets.label_count)
             add_buffer_terms(self._buffer_terms, forward_pass.buffer_terms)
             if not is_backlogged:
-                forward_pass.synthetic = synthetic
-                forward_pass.synthetic_weight_gradient = self._terms.stage_gradient.copy()
+                forward_pass.synthetic = synthetic.copy("K")
+                forward_pass.synthetic_weight_gradient = term.copy()
         if saved_sizes is None:
             return result, PytorchStash(weights, ids, payload, None, 0)
         for tensor in (*forward_pass.inputs, *outputs, targets.labels):
             _record_size(saved_sizes, tensor)
         nbytes = sum(size for address, size in saved_sizes.items() if address not in self._weight_addresses)
         if forward_pass.synthetic is not None:
-            nbytes += forward_pass.synthetic.nbytes + self._terms.stage_gradient.nbytes
+            nbytes += forward_pass.synthetic.nbytes + term.nbytes
         return result, PytorchStash(weights, ids, payload, forward_pass, nbytes)
 
     def backward(self, stash: PytorchStash, gradient: bytes, *, accumulate: bool) -> bytes:
@@ -149,20 +150,21 @@ class PytorchStage:
         # The feedback term is the weight gradient of (true - synthetic). With the synthetic part stashed, the pass
         # that yields the input gradient also yields the rest. Otherwise it takes a second pass.
         has_synthetic_part = forward_pass.synthetic_weight_gradient is not None
-        result = self._backpropagate(forward_pass, gradients, loss, has_synthetic_part)
+        term = self._terms.get_next_feedback().stage_buffer
+        result = self._backpropagate(forward_pass, gradients, loss, term if has_synthetic_part else None)
         rows, labels = self._describe_boundary(forward_pass)
         activations, true_rows = rows.select_rows(rows.tensors[0]), rows.select_rows(gradients[0])
         error = self._terms.compare_gradients(
             stash.weights.trainable, activations, labels, true_rows, loss, forward_pass.synthetic
         )
         if forward_pass.synthetic_weight_gradient is not None:
-            self._terms.stage_gradient -= forward_pass.synthetic_weight_gradient
+            term -= forward_pass.synthetic_weight_gradient
         else:
             # The synthetic gradient of padding is zero, and that of all further tensors is negligible.
             first_error = rows.restore_tensor(error)
             if rows.is_valid is not None:
                 first_error[~rows.is_valid] = gradients[0][~rows.is_valid]
-            self._write_weight_gradient(get_differentiable(forward_pass.outputs), [first_error, *gradients[1:]])
+            self._write_weight_gradient(get_differentiable(forward_pass.outputs), [first_error, *gradients[1:]], term)
         self._terms.add_feedback(forward_pass.targets.label_count)
         return result
 
@@ -197,27 +199,29 @@ class PytorchStage:
         tensors = [tensor.detach() for tensor in forward_pass.outputs]
         return self._head.describe_boundary(tensors, forward_pass.targets, forward_pass.seed)
 
-    def _write_weight_gradient(self, outputs: list[Tensor], gradients: list[Tensor]) -> None:
-        write_flat(compute_gradients(outputs, gradients, self._weights.parameters), self._terms.stage_gradient)
+    def _write_weight_gradient(self, outputs: list[Tensor], gradients: list[Tensor], out: Array) -> None:
+        write_flat(compute_gradients(outputs, gradients, self._weights.parameters), out)
 
     def _apply_true_gradient(
         self, forward_pass: ForwardPass, gradients: list[Tensor], loss: float, accumulate: bool
     ) -> bytes:
         """Return the encoded input gradients, and if `accumulate`, add the weight gradient as an update term."""
-        encoded = self._backpropagate(forward_pass, gradients, loss, accumulate)
+        term = self._terms.get_next_update().stage_buffer if accumulate else None
+        encoded = self._backpropagate(forward_pass, gradients, loss, term)
         if accumulate:
             self._terms.add_update(forward_pass.targets.label_count, loss)
             add_buffer_terms(self._buffer_terms, forward_pass.buffer_terms)
         return encoded
 
     def _backpropagate(
-        self, forward_pass: ForwardPass, gradients: list[Tensor], loss: float, include_weights: bool
+        self, forward_pass: ForwardPass, gradients: list[Tensor], loss: float, out: Array | None
     ) -> bytes:
-        """Return the encoded input gradients, and if `include_weights`, write the weight gradient."""
+        """Return the encoded input gradients, and write the weight gradient to `out` unless that is None."""
         input_count = len(forward_pass.inputs)
-        sources = [*forward_pass.inputs, *(self._weights.parameters if include_weights else [])]
+        sources = [*forward_pass.inputs, *([] if out is None else self._weights.parameters)]
         results = compute_gradients(get_differentiable(forward_pass.outputs), gradients, sources)
-        write_flat(results[input_count:], self._terms.stage_gradient)
+        if out is not None:
+            write_flat(results[input_count:], out)
         check_finite(results[:input_count], "true gradient")
         return boundary.encode_gradients(loss, results[:input_count], self._wire_dtype) if input_count else b""
 

@@ -1,0 +1,18 @@
+"""The functions of `kinetic.native.kernels` as machine code, for example `native.apply_relu(values)`.
+
+Importing Numba would add about 160 MiB to every worker. A subprocess therefore compiles the kernels once to a cached
+object file, and the first use of a kernel loads that file with llvmlite. The kernels hold the GIL.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from kinetic.native.loader import load_kernels
+
+
+def __getattr__(name: str) -> Callable[..., Any]:
+    # The import system probes for these names, which must not start the compiler.
+    if name.startswith("_") or name in ("compiler", "intrinsics", "kernels") or name not in load_kernels():
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    globals().update(load_kernels())
+    return load_kernels()[name]

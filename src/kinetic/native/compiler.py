@@ -1,0 +1,156 @@
+"""Writes the object code of `kernels` for this processor to standard output: python -m kinetic.native.compiler
+
+Each kernel gets an entry point with CPython's METH_FASTCALL convention, which uses only the stable C API. It checks
+the type, the dimension count, the contiguity and the writability of every array, and the kernel checks the sizes.
+"""
+
+import inspect
+import sys
+from collections.abc import Callable
+from typing import Any, get_args
+
+import llvmlite.binding as llvm
+import numba
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.core.registry import cpu_target
+
+from kinetic.native import kernels
+from kinetic.native.loader import METHOD_TABLE_NAME
+
+# Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
+_FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
+_METH_FASTCALL = 0x80
+_PYBUF_WRITABLE, _PYBUF_FORMAT, _PYBUF_C_CONTIGUOUS = 0x1, 0x4, 0x38
+_BYTE, _INT, _SIZE, _DOUBLE = ir.IntType(8), ir.IntType(32), ir.IntType(64), ir.DoubleType()
+_POINTER = _BYTE.as_pointer()
+_ENTRY_POINT = ir.FunctionType(_POINTER, [_POINTER, _POINTER.as_pointer(), _SIZE])
+_METHOD = ir.LiteralStructType([_POINTER, _ENTRY_POINT.as_pointer(), _INT, _POINTER])  # PyMethodDef
+_BUFFER = ir.LiteralStructType(  # Py_buffer
+    [_POINTER, _POINTER, _SIZE, _SIZE, _INT, _INT, _POINTER, _SIZE.as_pointer(), _POINTER, _POINTER, _POINTER]
+)
+_BUFFER_DATA, _BUFFER_NDIM, _BUFFER_FORMAT, _BUFFER_SHAPE = 0, 5, 6, 7
+_SCALAR_TYPES = {float: types.float32, int: types.int64, bool: types.int64}
+
+
+class _EntryPointBuilder:
+    """Builds `function`, which converts the Python arguments, calls `kernel` and returns its result as a float."""
+
+    def __init__(self, module: Any, kernel: Callable[..., Any]) -> None:
+        self._context, self._module, self._name = cpu_target.target_context, module, kernel.__name__
+        self._types = {
+            name: _SCALAR_TYPES.get(parameter.annotation) or get_args(parameter.annotation)[1]
+            for name, parameter in inspect.signature(kernel).parameters.items()
+        }
+        options = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+        dispatcher = numba.njit(tuple(self._types.values()), fastmath=_FAST_MATH_FLAGS, **options)(kernel)
+        (self.compiled,) = dispatcher.overloads.values()
+        self.function = ir.Function(module, _ENTRY_POINT, f"kinetic_{self._name}")
+        self._builder = ir.IRBuilder(self.function.append_basic_block())
+        self._buffers: list[Any] = []  # acquired so far
+        self._build_body()
+
+    def _build_body(self) -> None:
+        builder, signature, (_, objects, count) = self._builder, self.compiled.signature, self.function.args
+        is_wrong_count = builder.icmp_signed("!=", count, _SIZE(len(self._types)))
+        self._return_error_if(is_wrong_count, "TypeError", f"expected {len(self._types)} arguments")
+        arguments = []
+        for index, (name, value_type) in enumerate(self._types.items()):
+            value = builder.load(builder.gep(objects, [_SIZE(index)]))
+            is_array = isinstance(value_type, types.Array)
+            arguments.append(
+                self._convert_array(name, value, value_type) if is_array else self._convert_scalar(value, value_type)
+            )
+        callee = self._context.declare_function(self._module, self.compiled.fndesc)
+        status, result = self._context.call_conv.call_function(
+            builder, callee, signature.return_type, signature.args, arguments
+        )
+        self._return_error_if(status.is_error, "ValueError", "the sizes of the arrays differ or an index is invalid")
+        self._release_buffers()
+        if signature.return_type == types.none:
+            result = _DOUBLE(0)
+        else:
+            result = self._context.cast(builder, result, signature.return_type, types.float64)
+        builder.ret(self._call_function("PyFloat_FromDouble", _POINTER, result))
+
+    def _convert_scalar(self, value: Any, value_type: Any) -> Any:
+        if value_type == types.float32:
+            result = self._builder.fptrunc(self._call_function("PyFloat_AsDouble", _DOUBLE, value), ir.FloatType())
+        else:
+            result = self._call_function("PyLong_AsLongLong", _SIZE, value)
+        self._return_error_if(cgutils.is_not_null(self._builder, self._call_function("PyErr_Occurred", _POINTER)))
+        return result
+
+    def _convert_array(self, name: str, value: Any, array_type: Any) -> Any:
+        builder, dtype = self._builder, np.dtype(array_type.dtype.name)
+        buffer = cgutils.alloca_once(builder, _BUFFER)
+        flags = _PYBUF_C_CONTIGUOUS | _PYBUF_FORMAT | (_PYBUF_WRITABLE if array_type.mutable else 0)
+        status = self._call_function("PyObject_GetBuffer", _INT, value, buffer, _INT(flags))
+        self._return_error_if(cgutils.is_not_null(builder, status))
+        self._buffers.append(buffer)
+        data, ndim, text, shape_pointer = (
+            builder.extract_value(builder.load(buffer), index)
+            for index in (_BUFFER_DATA, _BUFFER_NDIM, _BUFFER_FORMAT, _BUFFER_SHAPE)
+        )
+        # NumPy adds a prefix to the format of an array that is unaligned or has the other byte order.
+        is_invalid = builder.or_(
+            builder.icmp_signed("!=", builder.load(text), _BYTE(ord(dtype.char))),
+            builder.icmp_signed("!=", ndim, _INT(array_type.ndim)),
+        )
+        message = f"{name} must be an aligned {array_type.ndim}-dimensional array of {dtype}"
+        self._return_error_if(is_invalid, "TypeError", message)
+        shape = [builder.load(builder.gep(shape_pointer, [_SIZE(axis)])) for axis in range(array_type.ndim)]
+        strides = [_SIZE(dtype.itemsize)]
+        for size in shape[:0:-1]:
+            strides.insert(0, builder.mul(strides[0], size))
+        array = self._context.make_array(array_type)(self._context, builder)
+        data = builder.bitcast(data, array.data.type)
+        self._context.populate_array(array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None)
+        return array._getvalue()
+
+    def _return_error_if(self, condition: Any, exception_name: str | None = None, message: str = "") -> None:
+        """Without `exception_name`, the C API has already set the exception."""
+        with self._builder.if_then(condition, likely=False):
+            self._release_buffers()
+            if exception_name:
+                symbol = f"PyExc_{exception_name}"
+                exception = self._module.globals.get(symbol) or ir.GlobalVariable(self._module, _POINTER, symbol)
+                text = self._context.insert_const_string(self._module, f"{self._name}: {message}")
+                self._call_function("PyErr_SetString", ir.VoidType(), self._builder.load(exception), text)
+            self._builder.ret(_POINTER(None))
+
+    def _release_buffers(self) -> None:
+        for buffer in self._buffers:
+            self._call_function("PyBuffer_Release", ir.VoidType(), buffer)
+
+    def _call_function(self, name: str, return_type: Any, *arguments: Any) -> Any:
+        function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
+        return self._builder.call(cgutils.get_or_insert_function(self._module, function_type, name), arguments)
+
+
+def compile_kernels() -> bytes:
+    """Return an object file with a PyMethodDef table of the public functions of `kernels`."""
+    context = cpu_target.target_context
+    module, libraries, methods = context.create_module("entry_points"), [], []
+    for name, kernel in inspect.getmembers(kernels, inspect.isfunction):
+        if kernel.__module__ == kernels.__name__ and not name.startswith("_"):
+            entry_point = _EntryPointBuilder(module, kernel)
+            libraries.append(entry_point.compiled.library)
+            text = context.insert_const_string(module, name)
+            methods.append(_METHOD([text, entry_point.function, _INT(_METH_FASTCALL), _POINTER(None)]))
+    table = ir.Constant.literal_array([*methods, _METHOD(None)])
+    ir.GlobalVariable(module, table.type, METHOD_TABLE_NAME).initializer = table
+    linked = llvm.parse_assembly(str(module))
+    for library in libraries:  # each is already optimized for this processor
+        linked.link_in(llvm.parse_assembly(library.get_llvm_str()))
+    linked.verify()
+    machine = llvm.Target.from_default_triple().create_target_machine(
+        cpu=llvm.get_host_cpu_name(), features=llvm.get_host_cpu_features().flatten(), opt=3, jit=True
+    )
+    return bytes(machine.emit_object(linked))
+
+
+if __name__ == "__main__":
+    sys.stdout.buffer.write(compile_kernels())

@@ -1,0 +1,225 @@
+"""The source of the compiled kernels. Only `compiler` imports it; other modules call `kinetic.native.NAME`.
+
+The annotations are the signatures. Arrays are C-contiguous, and a `float` is a float32. Indexing is unchecked, so each
+kernel first raises `ValueError` unless every size and index is valid. Kernels cannot allocate arrays.
+"""
+
+import math
+from typing import Annotated, Any
+
+import numpy as np
+from numba import types
+from numba.extending import register_jitable
+from numpy.typing import NDArray
+
+from kinetic.native.intrinsics import TILE_SIZE, prefetch_item, transpose_tile
+
+Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=True)]
+Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
+Bfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C", readonly=True)]
+Indices = Annotated[NDArray[Any], types.Array(types.int64, 1, "C", readonly=True)]
+MutableVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C")]
+MutableMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C")]
+MutableBfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C")]
+
+_ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the arithmetic to float64
+_PREFETCH_ROW_COUNT = 4
+
+
+@register_jitable(_nrt=False, inline="always")
+def _convert_bfloat16(bits: Any) -> Any:
+    return np.uint32(np.uint32(bits) << 16).view(np.float32)
+
+
+def encode_bfloat16(values: Vector, out: MutableBfloat16Vector) -> None:
+    """Round finite values to nearest, with ties away from zero."""
+    if len(values) != len(out):
+        raise ValueError
+    for index in range(len(values)):
+        out[index] = (np.float32(values[index]).view(np.uint32) + 0x8000) >> 16
+
+
+def decode_bfloat16(values: Bfloat16Vector, out: MutableVector) -> None:
+    if len(values) != len(out):
+        raise ValueError
+    for index in range(len(values)):
+        out[index] = _convert_bfloat16(values[index])
+
+
+def add_scaled_bfloat16(total: MutableVector, values: Bfloat16Vector, factor: float) -> None:
+    if len(values) != len(total):
+        raise ValueError
+    for index in range(len(values)):
+        total[index] += factor * _convert_bfloat16(values[index])
+
+
+def add_scaled(total: MutableVector, values: Vector, factor: float) -> None:
+    if len(values) != len(total):
+        raise ValueError
+    for index in range(len(values)):
+        total[index] += factor * values[index]
+
+
+def sum_squares(values: Vector) -> Any:
+    total = _ZERO
+    for index in range(len(values)):
+        total += values[index] * values[index]
+    return total
+
+
+def apply_relu(values: MutableVector) -> None:
+    """NaN stays NaN."""
+    for index in range(len(values)):
+        values[index] = _ZERO if values[index] < _ZERO else values[index]
+
+
+def backpropagate_relu(gradient: MutableVector, outputs: Vector) -> None:
+    if len(gradient) != len(outputs):
+        raise ValueError
+    for index in range(len(gradient)):
+        gradient[index] *= _ONE if outputs[index] > _ZERO else _ZERO
+
+
+def normalize_columns(x_WR: Matrix, out_WR: MutableMatrix, scale_R: MutableVector, epsilon: float) -> None:
+    """Write the RMS-normalized columns, and the factor that was applied to each."""
+    width, row_count = x_WR.shape
+    if out_WR.shape != x_WR.shape or len(scale_R) != row_count:
+        raise ValueError
+    for row in range(row_count):
+        scale_R[row] = _ZERO
+    for unit in range(width):
+        for row in range(row_count):
+            scale_R[row] += x_WR[unit, row] * x_WR[unit, row]
+    for row in range(row_count):
+        scale_R[row] = _ONE / np.sqrt(scale_R[row] / np.float32(width) + epsilon)
+    for unit in range(width):
+        for row in range(row_count):
+            out_WR[unit, row] = x_WR[unit, row] * scale_R[row]
+
+
+def backpropagate_norm(
+    gradient_WR: MutableMatrix, normalized_WR: Matrix, scale_R: Vector, scratch_R: MutableVector
+) -> None:
+    width, row_count = gradient_WR.shape
+    if normalized_WR.shape != gradient_WR.shape or len(scale_R) != row_count or len(scratch_R) != row_count:
+        raise ValueError
+    for row in range(row_count):
+        scratch_R[row] = _ZERO
+    for unit in range(width):
+        for row in range(row_count):
+            scratch_R[row] += gradient_WR[unit, row] * normalized_WR[unit, row]
+    for row in range(row_count):
+        scratch_R[row] /= np.float32(width)
+    for unit in range(width):
+        for row in range(row_count):
+            gradient_WR[unit, row] = (gradient_WR[unit, row] - normalized_WR[unit, row] * scratch_R[row]) * scale_R[row]
+
+
+def shift_logits(logits_CR: MutableMatrix, labels_R: Indices, scratch_R: MutableVector) -> Any:
+    """Subtract each column's maximum, and return the sum of the labels' shifted logits."""
+    class_count, row_count = logits_CR.shape
+    if len(labels_R) != row_count or len(scratch_R) != row_count:
+        raise ValueError
+    for row in range(row_count):
+        if not 0 <= labels_R[row] < class_count:
+            raise ValueError
+        scratch_R[row] = logits_CR[0, row]
+    for label in range(class_count):
+        for row in range(row_count):
+            scratch_R[row] = logits_CR[label, row] if logits_CR[label, row] > scratch_R[row] else scratch_R[row]
+    for label in range(class_count):
+        for row in range(row_count):
+            logits_CR[label, row] -= scratch_R[row]
+    total = 0.0
+    for row in range(row_count):
+        total += logits_CR[labels_R[row], row]
+    return total
+
+
+def backpropagate_softmax(exponentials_CR: MutableMatrix, labels_R: Indices, scratch_R: MutableVector) -> Any:
+    """Overwrite the exponentials with the cross-entropy's gradient, and return the sum of the log column sums."""
+    class_count, row_count = exponentials_CR.shape
+    if len(labels_R) != row_count or len(scratch_R) != row_count:
+        raise ValueError
+    for row in range(row_count):
+        if not 0 <= labels_R[row] < class_count:
+            raise ValueError
+        scratch_R[row] = _ZERO
+    for label in range(class_count):
+        for row in range(row_count):
+            scratch_R[row] += exponentials_CR[label, row]
+    total = 0.0
+    for row in range(row_count):
+        total += math.log(scratch_R[row])
+        scratch_R[row] = _ONE / scratch_R[row]
+    for label in range(class_count):
+        for row in range(row_count):
+            exponentials_CR[label, row] *= scratch_R[row]
+    for row in range(row_count):
+        exponentials_CR[labels_R[row], row] -= _ONE
+    return total
+
+
+def add_bias(
+    update: Vector, scale: float, bias: MutableVector, retention: float, is_masked: bool, out: MutableVector
+) -> None:
+    """Write `scale * update + bias`, or 0 where `is_masked` and `update` is 0. Then multiply `bias` by `retention`."""
+    if len(bias) != len(update) or len(out) != len(update):
+        raise ValueError
+    masked_weight = _ZERO if is_masked else _ONE
+    for index in range(len(update)):
+        out[index] = scale * update[index] + bias[index] * (masked_weight if update[index] == _ZERO else _ONE)
+        bias[index] *= retention
+
+
+def step_adamw(
+    weights: MutableVector,
+    first: MutableVector,
+    second: MutableVector,
+    gradient: Vector,
+    beta1: float,
+    beta2: float,
+    epsilon: float,
+    step_size: float,
+    retention: float,
+) -> None:
+    """The moments `first` and `second` lack their factors of 1 - beta. `retention` is the weight decay's factor."""
+    if not len(weights) == len(first) == len(second) == len(gradient):
+        raise ValueError
+    for index in range(len(weights)):
+        mean = beta1 * first[index] + gradient[index]
+        square = beta2 * second[index] + gradient[index] * gradient[index]
+        first[index], second[index] = mean, square
+        weights[index] = retention * weights[index] - step_size * mean / (np.sqrt(square) + epsilon)
+
+
+def transpose_matrix(source: Matrix, out: MutableMatrix) -> None:
+    row_count, column_count = source.shape
+    if out.shape != (column_count, row_count):
+        raise ValueError
+    if min(row_count, column_count) < TILE_SIZE:
+        for row in range(row_count):
+            for column in range(column_count):
+                out[column, row] = source[row, column]
+        return
+    for column in range(0, column_count, TILE_SIZE):
+        for row in range(0, row_count, TILE_SIZE):  # the last tile of each axis overlaps the one before it
+            transpose_tile(source, out, min(row, row_count - TILE_SIZE), min(column, column_count - TILE_SIZE))
+
+
+def gather_windows(source: Vector, starts: Indices, stride: int, out: MutableMatrix) -> None:
+    """Fill row i of `out` from `source[stride * starts[i]]` on. Prefetching overlaps the cache misses of rows."""
+    row_count, size = out.shape
+    if len(starts) != row_count or stride < 1 or size > len(source):
+        raise ValueError
+    start_max = (len(source) - size) // stride
+    for row in range(row_count):
+        if not 0 <= starts[row] <= start_max:
+            raise ValueError
+    for row in range(row_count):
+        later_start = stride * starts[min(row + _PREFETCH_ROW_COUNT, row_count - 1)]
+        for column in range(0, size, TILE_SIZE):
+            prefetch_item(source, later_start + column)
+        window = source[stride * starts[row] :]
+        for column in range(size):
+            out[row, column] = window[column]
