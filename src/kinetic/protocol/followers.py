@@ -74,7 +74,7 @@ class Followers:
             self._context.send_message(self._successor, Handover(term))
 
     def _find_successor(self) -> str | None:
-        """Return the fastest follower's address once this leader has been much slower for a failure timeout."""
+        """Return the fastest follower's address once this leader has been much slower for half a failure timeout."""
         context = self._context
         seconds = {
             address: follower.report.load.work_seconds
@@ -85,7 +85,7 @@ class Followers:
             self._slow_since = None
         elif self._slow_since is None:
             self._slow_since = context.now
-        elif context.now - self._slow_since > context.plan.failure_timeout_seconds:
+        elif context.now - self._slow_since > 3 * context.plan.heartbeat_seconds:
             self._slow_since = None
             return min(seconds, key=seconds.__getitem__)
         return None

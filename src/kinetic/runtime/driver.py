@@ -85,7 +85,7 @@ class Driver:
     def _handle_tick(self) -> None:
         if node := self.node:
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
-            if time.monotonic() - self._sampled_at >= 3 * self._plan.heartbeat_seconds:
+            if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 counts = node.replica.forward_count, node.replica.backward_count
                 node.context.load = self.meter.take_sample(

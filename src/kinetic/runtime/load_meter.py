@@ -1,5 +1,6 @@
-"""Measures a worker process's capacity, speed and memory, for pacing, handover and status."""
+"""Measures a worker process's capacity, speed and memory, for pacing, commits, handover and status."""
 
+import math
 import resource
 import time
 from collections.abc import Callable
@@ -7,6 +8,10 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from kinetic.protocol.records import ProcessLoad
+
+# The time constant of the capacity's average, in busy time: the samples of an idle process overstate its costs.
+_CAPACITY_SECONDS = 0.5
+_BACKWARD_COST_RATIO = 0.5  # to a forward pass and its step; assumed until the first gradient arrives
 
 T = TypeVar("T")
 
@@ -21,18 +26,18 @@ def _read_runnable_seconds() -> float:
 
 
 class _TimedProxy:
-    """Forwards method calls, and adds their processor time to the meter's `numerics_seconds`."""
+    """Forwards method calls, and adds their processor time to `seconds[1]` for `backward` and else to `seconds[0]`."""
 
-    def __init__(self, target: object, meter: "LoadMeter") -> None:
-        self._target, self._meter = target, meter
+    def __init__(self, target: object, seconds: list[float]) -> None:
+        self._target, self._seconds = target, seconds
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
-        method, meter = getattr(self._target, name), self._meter
+        method, seconds, index = getattr(self._target, name), self._seconds, name == "backward"
 
         def call_method(*arguments: Any, **options: Any) -> Any:
             start_seconds = time.thread_time()
             result = method(*arguments, **options)
-            meter.numerics_seconds += time.thread_time() - start_seconds
+            seconds[index] += time.thread_time() - start_seconds
             return result
 
         setattr(self, name, call_method)
@@ -41,37 +46,50 @@ class _TimedProxy:
 
 class LoadMeter:
     def __init__(self) -> None:
-        self.numerics_seconds, self._process_seconds = 0.0, time.process_time()
         self.work_seconds = 0.0  # wall time in forward and backward passes since the last sample
+        self._numerics_seconds = [0.0, 0.0]
         self._sampled_at, self._runnable_seconds = time.monotonic(), _read_runnable_seconds()
+        self._process_seconds = time.process_time()
         self._forward_count = self._backward_count = 0
+        self._backward_ratio = _BACKWARD_COST_RATIO
+        self._batch_sum = self._busy_seconds_sum = 0.0  # decaying sums, whose ratio is the capacity
         self._load = ProcessLoad()
 
     def time_numerics(self, target: T) -> T:
-        """Return a stand-in for a stage model or an optimizer whose calls count as numerics."""
-        return cast(T, _TimedProxy(target, self))
+        """Return a proxy for a stage model or an optimizer whose calls count as numerics."""
+        return cast(T, _TimedProxy(target, self._numerics_seconds))
 
     def take_sample(self, forward_count: int, backward_count: int, messages_sent: int, bytes_sent: int) -> ProcessLoad:
         now, runnable_seconds, process_seconds = time.monotonic(), _read_runnable_seconds(), time.process_time()
         forwards, backwards = forward_count - self._forward_count, backward_count - self._backward_count
         busy_seconds = runnable_seconds - self._runnable_seconds
-        # Capacity is defined for the steady state, in which the two kinds of pass are equally frequent. Until the first
-        # gradient arrives, a backward pass is assumed to cost as much as a forward pass.
-        is_warm = self._forward_count > 0  # the first passes share their sample with start-up work
-        is_balanced = is_warm and forwards > 0 and (not backward_count or abs(forwards - backwards) <= forwards / 4)
+        pass_seconds = self._load.work_seconds
+        if self._forward_count and forwards + backwards:  # the first passes share their sample with start-up work
+            self._update_capacity(forwards, backwards, busy_seconds)
+            pass_seconds = self.work_seconds / (forwards + backwards)
         rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
         self._load = ProcessLoad(
-            capacity=(forwards + backwards) / 2 / busy_seconds if is_balanced else self._load.capacity,
-            work_seconds=self.work_seconds / (forwards + backwards) if forwards else self._load.work_seconds,
+            capacity=self._batch_sum / self._busy_seconds_sum if self._batch_sum else 0.0,
+            work_seconds=pass_seconds,
             utilization=round(busy_seconds / (now - self._sampled_at), 3),
             rss_bytes=rss_bytes,
             peak_rss_bytes=max(rss_bytes, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024),
             messages_sent=messages_sent,
             bytes_sent=bytes_sent,
             slowdown=round(max(1.0, self.work_seconds / busy_seconds), 2),
-            numerics_share=round(self.numerics_seconds / (process_seconds - self._process_seconds), 3),
+            numerics_share=round(sum(self._numerics_seconds) / (process_seconds - self._process_seconds), 3),
         )
-        self.numerics_seconds, self._process_seconds = 0.0, process_seconds
+        self._numerics_seconds[:] = 0.0, 0.0
         self.work_seconds, self._sampled_at, self._runnable_seconds = 0.0, now, runnable_seconds
         self._forward_count, self._backward_count = forward_count, backward_count
+        self._process_seconds = process_seconds
         return self._load
+
+    def _update_capacity(self, forwards: int, backwards: int, busy_seconds: float) -> None:
+        """Count the sample's passes as the number of whole batches that would take the same numerical work."""
+        forward_seconds, backward_seconds = self._numerics_seconds
+        if forwards and backwards and forward_seconds:
+            self._backward_ratio = backward_seconds / backwards / (forward_seconds / forwards)
+        ratio, decay = self._backward_ratio, math.exp(-busy_seconds / _CAPACITY_SECONDS)
+        self._batch_sum = decay * self._batch_sum + (forwards + ratio * backwards) / (1 + ratio)
+        self._busy_seconds_sum = decay * self._busy_seconds_sum + busy_seconds
