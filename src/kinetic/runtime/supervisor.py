@@ -22,6 +22,7 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.errors import KineticError
+from kinetic.native.loader import load_kernels
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
 from kinetic.runtime.worker import ExitCode, WorkerSpec, run_worker
@@ -141,6 +142,7 @@ def main() -> ExitCode:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if assignment.job.config.model.factory:
         importlib.import_module("torch")
+    load_kernels()  # once, so that no worker loads LLVM
     # A full collection would touch every shared page, and later every buffered batch.
     gc.freeze()
     gc.set_threshold(20_000, 20, 100)
