@@ -35,6 +35,10 @@ class Contributor:
     def is_settled(self) -> bool:
         return not self._claimed
 
+    @property
+    def pending_count(self) -> int:
+        return len(self._pending)
+
     def needs_batch(self, batch: int) -> bool:
         return batch not in self._claimed and batch not in self.accepted
 

@@ -1,5 +1,6 @@
 """One term of a stage's leader: loads the head, then steps, publishes and commits until it is fenced."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -13,6 +14,7 @@ from kinetic.protocol.followers import Followers
 from kinetic.protocol.ledger import EMPTY_IDS, contains_prefix, encode_ids
 from kinetic.protocol.loader import Loader
 from kinetic.protocol.messages import Contribution, Handover, Report, Sync, VersionRead
+from kinetic.protocol.plan import UNSETTLED_UPDATES_MAX
 from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
 from kinetic.protocol.stepper import Stepper
 from kinetic.protocol.version_format import decode_version, encode_version
@@ -48,6 +50,7 @@ class Leader:
         self._start_step = 0
         self._running_since = self._checked_at = context.now
         self._sync_number = 0
+        self._unsettled_counts: Counter[str] = Counter()  # updates received since the last Sync, by address
         self._cut = 0
         self._pause_reason: str | None = None
         if not head.commit:
@@ -115,6 +118,10 @@ class Leader:
         follower.heard_at = self._context.now
         if self._stepper.accept_contribution(message):
             self._apply_due_terms(self._stepper)
+            if not message.is_feedback and self._plan.rule == "synthetic" and sender != self._context.member.address:
+                self._unsettled_counts[sender] += 1
+                if self._unsettled_counts[sender] >= UNSETTLED_UPDATES_MAX // 2:
+                    self._send_sync([sender])
         else:
             self._send_sync([sender])
 
@@ -222,6 +229,7 @@ class Leader:
         )
         for address in addresses:
             follower = self._followers.by_address[address]
+            self._unsettled_counts.pop(address, None)
             self._context.send_message(
                 address, replace(sync, session=follower.session, contribution_number=follower.contribution_number)
             )

@@ -5,6 +5,7 @@ from kinetic.protocol.attempt import Version
 from kinetic.protocol.context import Context
 from kinetic.protocol.contributor import Contributor
 from kinetic.protocol.messages import Report, Sync, Weights
+from kinetic.protocol.plan import UNSETTLED_UPDATES_MAX
 from kinetic.protocol.records import ReplicaReport
 
 
@@ -33,6 +34,13 @@ class LeaderView:
     @property
     def step(self) -> int:
         return self._weights.step if self._weights else 0
+
+    @property
+    def is_leader_behind(self) -> bool:
+        """Whether further updates would only queue in a slow leader's sockets, ahead of this replica's reports."""
+        return (
+            self.updates.pending_count >= UNSETTLED_UPDATES_MAX and self._plan.rule == "synthetic" and self._is_remote
+        )
 
     @property
     def _is_remote(self) -> bool:

@@ -5,6 +5,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+# The updates that a replica may have sent and not seen settled. Its leader settles them after half as many.
+UNSETTLED_UPDATES_MAX = 16
+
 
 class Plan(Struct, frozen=True, kw_only=True):
     stage_count: int
