@@ -5,7 +5,7 @@ import tomllib
 from collections.abc import Iterable
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -46,6 +46,8 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
+    # How terms reach the leader and weights leave it (journal/reduction.md).
+    reduction: Literal["leader", "tree", "sharded"] = "leader"
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores

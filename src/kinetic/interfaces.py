@@ -4,7 +4,7 @@ The protocol sees tensors only as opaque bytes. A *batch* is a fixed range of co
 travels through the chain as one message and one matrix product.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -92,6 +92,21 @@ class StageModel(Protocol):
 
     def take_feedback(self, *, is_remote: bool) -> bytes:
         """Return the summed feedback terms and reset them."""
+
+
+class TermReducer(Protocol):
+    """The numerics of tree and sharded reduction, on results of `take_update` or `take_feedback` with `is_remote`.
+
+    To split several terms, sum each slice over them and join the sums is to sum the terms, up to rounding.
+    """
+
+    def split_terms(self, terms: bytes, count: int, *, is_feedback: bool) -> list[bytes]: ...
+
+    def sum_terms(self, slices: Sequence[bytes], *, is_feedback: bool) -> bytes:
+        """Return the sum of slices that have the same index and count."""
+
+    def join_terms(self, slices: Sequence[bytes], *, is_feedback: bool) -> bytes:
+        """Return terms for `add_update` or `add_feedback` from every slice of one sum, in order."""
 
 
 class StageOptimizer(Protocol):

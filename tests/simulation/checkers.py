@@ -289,6 +289,8 @@ class Checkers:
             held = (process.model.usage.stash_count, report.buffer_bytes, report.inbox_batches, report.outbox_batches)
             if any(held):
                 return f"{process.address} holds (stashes, buffer bytes, inbox, outbox) = {held}"
+            if (exchange := process.node.replica.leader.exchange) and exchange.count_slices():
+                return f"{process.address} holds {exchange.count_slices()} slices of terms"
         return None
 
     def check_repeated_work(self, max_term):

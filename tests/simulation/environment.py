@@ -38,10 +38,12 @@ class Network:
         self.processes = {}  # by address
         self.refusing_addresses = set()  # the host is up and no process listens; any other unknown address is silent
         self.filters = []  # functions of (sender, receiver, message) that return None or the extra delay of each copy
+        self.sum_count = 0  # the replies of slice owners
         self._arrival_times = {}
 
     def send_message(self, process, address, message, delay_seconds):
         process.sent_count += 1
+        self.sum_count += type(message) is messages.SumReply
         link, now = (process.address, address), self._scheduler.now
         data = _ENCODER.encode(message)
         delay_seconds += self._latency_seconds * (0.5 + self._random.random())

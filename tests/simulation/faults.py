@@ -16,6 +16,7 @@ _MESSAGE_TYPES = [
     messages.Sync,
     messages.VersionWritten,
 ]
+_REDUCTION_MESSAGE_TYPES = [messages.TermsSlice, messages.SumRequest, messages.SumReply, messages.WeightsSlice]
 
 
 class Faults:
@@ -50,7 +51,8 @@ class Faults:
 
     def inject_message_type_faults(self, seconds):
         """Drop or delay most messages of one type, which separates messages that normally arrive together."""
-        random, message_type = self._random, self._random.choice(_MESSAGE_TYPES)
+        extra_types = [] if self._cluster.plan.reduction == "leader" else 2 * _REDUCTION_MESSAGE_TYPES
+        random, message_type = self._random, self._random.choice(_MESSAGE_TYPES + extra_types)
         share, copy_count = random.choice([0.5, 1]), random.choice([0, 1])
 
         def select_delays(sender, receiver, message):

@@ -80,6 +80,8 @@ class FakeStageModel:
         self.usage = Usage()
 
     def load_weights(self, data):
+        if data not in (data[:8], data[:8] * (WEIGHTS_BYTES // 8)):  # a bare key, or a result of `dump_weights`
+            raise Violation("P1", f"stage {self._stage} loaded weights that are incomplete or mix several versions")
         return self._registry.decode_value(data)
 
     def forward(self, weights, ids, payload, *, accumulate, is_backlogged):
@@ -111,6 +113,30 @@ class FakeStageModel:
 
     def take_feedback(self, *, is_remote):
         terms, self._feedback = self._feedback, []
+        return self._registry.encode_value(terms)
+
+
+class FakeReducer:
+    """A slice is (index, count, terms). A sum can be joined only if all its slices hold the same terms."""
+
+    def __init__(self, registry):
+        self._registry = registry
+
+    def split_terms(self, terms, count, *, is_feedback):
+        terms = self._registry.decode_value(terms)
+        return [self._registry.encode_value((index, count, terms)) for index in range(count)]
+
+    def sum_terms(self, slices, *, is_feedback):
+        slices = [self._registry.decode_value(data) for data in slices]
+        if len({(index, count) for index, count, _ in slices}) != 1:
+            raise Violation("P1", "an owner summed slices of different indices or counts")
+        return self._registry.encode_value((*slices[0][:2], [term for _, _, terms in slices for term in terms]))
+
+    def join_terms(self, slices, *, is_feedback):
+        slices = [self._registry.decode_value(data) for data in slices]
+        terms = slices[0][2]
+        if slices != [(index, len(slices), terms) for index in range(len(slices))]:
+            raise Violation("P1", "a leader joined slices that are out of order, incomplete or of different sums")
         return self._registry.encode_value(terms)
 
 
@@ -148,7 +174,7 @@ class FakeOptimizer:
         self._on_step(state)
 
     def dump_weights(self):
-        return self._key.ljust(WEIGHTS_BYTES)
+        return self._key * (WEIGHTS_BYTES // 8)
 
     def dump_state(self):
         return {"model/state": np.frombuffer(self._key, np.uint8)}

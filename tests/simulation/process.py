@@ -8,7 +8,7 @@ from kinetic.protocol.messages import ReadVersion, Sync, VersionRead, VersionWri
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import Member, ProcessLoad, StageState
 from kinetic.protocol.version_format import decode_version
-from tests.simulation.model import FakeOptimizer, FakeStageModel, State, Violation, get_state
+from tests.simulation.model import FakeOptimizer, FakeReducer, FakeStageModel, State, Violation, get_state
 
 _MAX_IDLE_ITERATIONS = 10_000
 _INVARIANT_PERIOD_TICKS = 8
@@ -33,7 +33,9 @@ class Process:
             cluster.plan, machine.stage, member, cluster.random.getrandbits(62) + 1, self._get_time()
         )
         self.model = FakeStageModel(cluster.registry, cluster.plan, machine.stage, cluster.checkers.count_forward)
-        self.node = Node(self.context, self.model, self._create_optimizer, self._read_initial_state)
+        self.node = Node(
+            self.context, self.model, self._create_optimizer, self._read_initial_state, FakeReducer(cluster.registry)
+        )
         self._tick_seconds = cluster.plan.tick_seconds / self._clock_rate
         self.update_load()
         self._scheduler.call_later(self._tick_seconds * cluster.random.random(), self._tick)

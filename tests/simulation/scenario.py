@@ -50,8 +50,10 @@ def create_cluster(seed=0, *, pass_seconds=0.02, **plan_changes):
     return Cluster(Scenario(replace(DEFAULT_PLAN, **plan_changes), pass_seconds=pass_seconds), Random(seed))
 
 
-def draw_scenario(random):
+def draw_scenario(random, reduction="leader"):
     stage_count, replica_count = random.choice([1, 2, 2, 3, 3, 3, 4, 5]), random.choice([1, 1, 2, 2, 3, 4])
+    if reduction != "leader":  # a group needs two followers, and a tree has two groups from four followers on
+        stage_count, replica_count = min(stage_count, 3), random.choice([3, 3, 4, 5, 6])
     rule = random.choice(["synthetic"] * 4 + ["backprop", "delayed"])
     host_count = random.choice([stage_count * replica_count] * 2 + [random.randint(1, stage_count * replica_count)])
     batches_per_step, batch_microbatches = random.choice([1, 2, 3, 4, 8]), random.randint(1, 4)
@@ -76,6 +78,7 @@ def draw_scenario(random):
         buffer_bytes=buffer_batches * STASH_BYTES,
         durable_copies=min(host_count, random.choice([1, 2, 3, 3])),
         commit_seconds=random.choice([0.1, 0.25, 0.25, 0.25]),
+        reduction=reduction,
     )
     return Scenario(
         plan,
@@ -189,10 +192,10 @@ def run_with_broken_leader(cluster, stage, fault_name):
     finish_job(cluster)
 
 
-def run_seed(seed, *, is_tracing=False):
+def run_seed(seed, *, reduction="leader", is_tracing=False):
     """Raise `Violation` if the seed breaks a promise. Return counts of what the seed exercised."""
     random, statistics = Random(seed), Counter()
-    scenario, draw = draw_scenario(random), random.random()
+    scenario, draw = draw_scenario(random, reduction), random.random()
     plan = scenario.plan
     if draw < 0.08:
         cluster = Cluster(scenario, random, is_tracing=is_tracing)
@@ -217,6 +220,7 @@ def run_seed(seed, *, is_tracing=False):
         statistics["checkpoints"] += len(cluster.checkpoints)
         statistics["failovers"] += sum(head.term - 1 for head in cluster.heads.values())
         statistics["simulated seconds"] += round(cluster.scheduler.now)
+        statistics["sums"] += cluster.network.sum_count
         if not cluster.checkpoints or random.random() < 0.3:
             return statistics
         statistics["restores"] += 1

@@ -6,14 +6,15 @@ from collections.abc import Callable, Iterable
 import msgspec
 from msgspec.structs import replace
 
-from kinetic.interfaces import StageOptimizer, Tensors
+from kinetic.interfaces import StageOptimizer, Tensors, TermReducer
 from kinetic.protocol.allocator import Allocator
+from kinetic.protocol.collector import Collector
 from kinetic.protocol.committer import Committer
 from kinetic.protocol.context import Context, ReadRecords, Records
 from kinetic.protocol.followers import Followers
 from kinetic.protocol.ledger import EMPTY_IDS, contains_prefix, encode_ids
 from kinetic.protocol.loader import Loader
-from kinetic.protocol.messages import Contribution, Handover, Report, Sync, VersionRead
+from kinetic.protocol.messages import Contribution, Handover, Report, SumReply, Sync, VersionRead
 from kinetic.protocol.plan import UNSETTLED_UPDATES_MAX
 from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
 from kinetic.protocol.stepper import Stepper
@@ -31,16 +32,19 @@ class Leader:
         revision: int,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
+        reducer: TermReducer | None,
     ) -> None:
         self._context = context
         self._plan = context.plan
         self._create_optimizer = create_optimizer
+        self._reducer = reducer
         self.term = head.term
         self.control = Control()
         self.committer = Committer(context, head, revision, self._describe_head, self._handle_saved)
         self.allocator: Allocator | None = None
         self._followers = Followers(context)
         self._stepper: Stepper | None = None
+        self.collector: Collector | None = None  # under tree and sharded reduction
         self._loader = Loader(context, head.commit) if head.commit else None
         self._base = (head.commit.state.weights_term, head.commit.state.step) if head.commit else (0, -1)
         self._snapshot = StageState()  # the state of the newest commit, confirmed or not
@@ -116,7 +120,8 @@ class Leader:
             return
         follower.contribution_number = max(follower.contribution_number, message.number)
         follower.heard_at = self._context.now
-        if self._stepper.accept_contribution(message):
+        collector = self.collector if message.owners else None
+        if collector.add_offer(sender, message) if collector else self._stepper.accept_contribution(message):
             self._apply_due_terms(self._stepper)
             if not message.is_feedback and self._plan.rule == "synthetic" and sender != self._context.member.address:
                 self._unsettled_counts[sender] += 1
@@ -125,11 +130,18 @@ class Leader:
         else:
             self._send_sync([sender])
 
+    def handle_sum(self, sender: str, message: SumReply) -> None:
+        if self.collector and self._stepper and not self._is_exiting:
+            self.collector.handle_sum(sender, message)
+            self._apply_due_terms(self._stepper)
+
     def handle_tick(self) -> None:
         self._poll_store()
         self._followers.remove_silent()
         if self._loader:
             self._loader.handle_tick()
+        if self.collector:
+            self.collector.handle_tick()
         if stepper := self._stepper:
             self._update_pause(stepper)
             self._apply_due_terms(stepper)
@@ -150,12 +162,18 @@ class Leader:
     def check_invariants(self) -> None:
         if self._stepper:
             self._stepper.check_invariants()
+        if self.collector:
+            self.collector.check_invariants()
         if self.allocator:
             self.allocator.router.check_invariants()
 
     def _start_stepping(self, state: StageState, tensors: Tensors | None) -> None:
         self._snapshot, self._start_step = state, state.step
         self._stepper = Stepper(self._context, self.term, state, self._create_optimizer(tensors))
+        if self._reducer:
+            self.collector = Collector(
+                self._context, self.term, self._followers, self._stepper, self._reducer, self._send_sync
+            )
         if self._context.stage == 0:
             self.allocator = Allocator(self._context, state)
         self._context.log_event(f"leading term {self.term} from step {state.step}")
@@ -166,11 +184,16 @@ class Leader:
         if stepper.apply_due_terms(is_paused=self._pause_reason is not None, cut=self._cut):
             self._publish_weights(stepper)
             self._update_pause(stepper)
+        if self.collector:
+            self.collector.request_due_sums()
 
     def _publish_weights(self, stepper: Stepper) -> None:
         weights = stepper.create_weights()
-        for address in self._followers.by_address:
-            self._context.send_message(address, weights)
+        if self.collector:
+            self.collector.groups.publish_weights(weights)
+        else:
+            for address in self._followers.by_address:
+                self._context.send_message(address, weights)
 
     def _update_pause(self, stepper: Stepper) -> None:
         reason = stepper.optimizer.get_pause_reason() or self._followers.describe_handover()
@@ -230,9 +253,10 @@ class Leader:
         for address in addresses:
             follower = self._followers.by_address[address]
             self._unsettled_counts.pop(address, None)
-            self._context.send_message(
-                address, replace(sync, session=follower.session, contribution_number=follower.contribution_number)
-            )
+            message = replace(sync, session=follower.session, contribution_number=follower.contribution_number)
+            if self.collector:
+                message = self.collector.amend_sync(address, message)
+            self._context.send_message(address, message)
 
     def _describe_head(self, head: Head) -> Head:
         head = replace(head, replicas=self._followers.get_reports())

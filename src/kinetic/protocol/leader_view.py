@@ -7,6 +7,7 @@ from kinetic.protocol.contributor import Contributor
 from kinetic.protocol.messages import Report, Sync, Weights
 from kinetic.protocol.plan import UNSETTLED_UPDATES_MAX
 from kinetic.protocol.records import ReplicaReport
+from kinetic.protocol.slice_exchange import SliceExchange
 
 
 class LeaderView:
@@ -30,6 +31,8 @@ class LeaderView:
         self._weights: Weights | None = None
         self._version: Version | None = None
         self._contribution_number = 0
+        self.exchange: SliceExchange | None = None  # under tree and sharded reduction
+        self._owners: list[str] = []
 
     @property
     def step(self) -> int:
@@ -71,15 +74,19 @@ class LeaderView:
         self.synced_term, self._sync_number, self.heard_at = message.term, message.number, self._context.now
         self.saved_step, self.pinned_cut = message.saved_step, message.pinned_cut
         self._pause_reason, self.is_store_silent = message.pause_reason, message.is_store_silent
+        self._owners = message.owners
         self.updates.settle_contributions(message.accepted_updates, message.saved_updates, message.contribution_number)
         self.feedback.settle_contributions(
             message.accepted_feedback, message.saved_feedback, message.contribution_number
         )
         return True
 
-    def handle_weights(self, message: Weights) -> None:
+    def handle_weights(self, message: Weights, *, is_relayed: bool = False) -> None:
+        """Relayed weights do not show that the leader reaches this replica."""
         if message.term == self.synced_term and (not self._weights or message.sequence > self._weights.sequence):
-            self._weights, self.heard_at = message, self._context.now
+            self._weights = message
+            if not is_relayed:
+                self.heard_at = self._context.now
 
     def get_version(self) -> Version:
         """Return the newest weights. They are decoded on first use, since a slow replica skips many versions."""
@@ -128,7 +135,7 @@ class LeaderView:
     def flush_idle_contributions(self, buffer_bytes: int) -> None:
         for contributor in (self.feedback, self.updates):
             if contributor.open and self._context.now - contributor.added_at > self._plan.heartbeat_seconds:
-                self._send_contribution(contributor, buffer_bytes)
+                self._send_contribution(contributor, buffer_bytes, is_idle=True)
 
     def send_report(self, cut: int, replica: ReplicaReport) -> None:
         if self.address:
@@ -139,10 +146,13 @@ class LeaderView:
     def _has_aging_updates(self) -> bool:
         return self.step - self.updates.oldest_step > self._plan.max_contribution_age_steps // 4
 
-    def _send_contribution(self, contributor: Contributor, buffer_bytes: int) -> None:
+    def _send_contribution(self, contributor: Contributor, buffer_bytes: int, *, is_idle: bool = False) -> None:
         if self.address:
             self._contribution_number += 1
             contribution = contributor.create_contribution(self.synced_term, self._contribution_number, buffer_bytes)
+            # A retry may follow a failed round, and an idle or paused stage has no further offers to fill a round.
+            if self._owners and self.exchange and not (contribution.is_retry or is_idle or self.get_update_pause(None)):
+                contribution = self.exchange.scatter_terms(contribution, self._owners)
             self._context.send_message(self.address, contribution)
 
     def _take_update(self) -> bytes:

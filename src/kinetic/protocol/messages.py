@@ -67,6 +67,7 @@ class Contribution(_Message):
     is_retry: bool
     buffer_bytes: int
     terms: bytes
+    owners: list[str] = []  # of an offer, whose terms went to these replicas in slices
 
 
 class Report(_Message):
@@ -106,12 +107,43 @@ class Sync(_Message):
     pause_reason: str | None
     is_store_silent: bool  # the leader's heartbeats do not reach the store
     downstream: list[tuple[int, str]]  # the slot and address of each replica of the next stage
+    owners: list[str] = []  # of the receiver's reduction group, if it is in one
 
 
 class Handover(_Message):
     """Asks the receiver to replace the sender as leader."""
 
     term: int
+
+
+# To and from the owners of slices, under tree and sharded reduction.
+
+
+class TermsSlice(_Message):
+    session: int
+    number: int  # of the contribution
+    terms: bytes
+
+
+class SumRequest(_Message):
+    term: int
+    round: int
+    is_feedback: bool
+    contributions: list[tuple[int, int]]  # the session and number of each
+
+
+class SumReply(_Message):
+    term: int
+    round: int
+    missing: list[Index]  # indices into the request's `contributions`; if there are any, `terms` is empty
+    terms: bytes
+
+
+class WeightsSlice(_Message):
+    weights: Weights  # with one slice of its data
+    index: Index
+    count: Index
+    receivers: list[str]  # to which the owner relays it
 
 
 # To and from the disk of any worker.
@@ -167,6 +199,10 @@ Message = (
     | Weights
     | Sync
     | Handover
+    | TermsSlice
+    | SumRequest
+    | SumReply
+    | WeightsSlice
     | DiskRequest
     | VersionWritten
     | VersionRead

@@ -1,6 +1,8 @@
 """One worker's protocol state: a replica, and while it is elected a leader. Drivers call only this class."""
 
-from kinetic.interfaces import StageModel
+from functools import partial
+
+from kinetic.interfaces import StageModel, TermReducer
 from kinetic.protocol import messages
 from kinetic.protocol.allocator import ALLOCATOR_SESSION
 from kinetic.protocol.context import Context
@@ -8,6 +10,7 @@ from kinetic.protocol.election import Election
 from kinetic.protocol.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.records import Control, Head
 from kinetic.protocol.replica import Replica
+from kinetic.protocol.slice_exchange import SliceExchange
 
 
 class Node:
@@ -22,13 +25,19 @@ class Node:
         model: StageModel,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
+        reducer: TermReducer | None = None,
     ) -> None:
+        """Only tree and sharded reduction need `reducer`."""
         self.context = context
         self._create_optimizer = create_optimizer
         self._read_initial_state = read_initial_state
         self.replica = Replica(context, model)
         self.leader: Leader | None = None
         self._view = self.replica.leader
+        self._reducer = None if context.plan.reduction == "leader" else reducer
+        if self._reducer:
+            on_weights = partial(self._view.handle_weights, is_relayed=True)
+            self._view.exchange = SliceExchange(context, self._reducer, on_weights)
         self._election = Election(context, self._follow_leader, self._start_term)
         self._reported_at = float("-inf")
         self._reported_cut = 0
@@ -68,11 +77,17 @@ class Node:
                 leader.handle_version_read(sender, message)
             case messages.Handover():
                 self._election.accept_handover(message.term)
+            case messages.TermsSlice() | messages.WeightsSlice() | messages.SumRequest() if self._view.exchange:
+                self._view.exchange.handle_message(sender, message)
+            case messages.SumReply() if leader:
+                leader.handle_sum(sender, message)
 
     def handle_disconnect(self, address: str) -> None:
         self.replica.router.handle_disconnect(address)
         if leader := self.leader:
             leader.committer.handle_disconnect(address)
+            if leader.collector:
+                leader.collector.handle_disconnect(address)
             if leader.allocator:
                 leader.allocator.router.handle_disconnect(address)
 
@@ -92,6 +107,8 @@ class Node:
         else:
             self._election.handle_tick(self._view.term, context.now - self._view.heard_at, self._view.is_store_silent)
         self.replica.handle_tick()
+        if self._view.exchange:
+            self._view.exchange.handle_tick()
         has_new_cut = self.replica.inbox.newest_cut > self._reported_cut
         if has_new_cut or context.now - self._reported_at >= context.plan.heartbeat_seconds:
             self._send_report()
@@ -122,6 +139,8 @@ class Node:
             self._send_report()
 
     def _start_term(self, head: Head, revision: int) -> None:
-        self.leader = Leader(self.context, head, revision, self._create_optimizer, self._read_initial_state)
+        self.leader = Leader(
+            self.context, head, revision, self._create_optimizer, self._read_initial_state, self._reducer
+        )
         self._follow_leader(head.term, self.context.member.address)
         self.leader.handle_tick()

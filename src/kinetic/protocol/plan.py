@@ -26,6 +26,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     backlog_seconds: float
     commit_seconds: float
     failure_timeout_seconds: float
+    reduction: Literal["leader", "tree", "sharded"] = "leader"
 
     @property
     def batch_count(self) -> int:

@@ -38,6 +38,18 @@ class Stepper:
         self._feedback_opened_at = 0.0
         self._buffer_bytes = 0
 
+    @property
+    def open_batch_count(self) -> int:
+        return len(self._open_batches)
+
+    def is_acceptable(self, contribution: Contribution) -> bool:
+        """Return whether `accept_contribution` would take a replica's contribution now. Its terms are not read."""
+        if contribution.is_feedback:
+            ledger, is_current = self.accepted_feedback, self._is_feedback_current(contribution)
+        else:
+            ledger, is_current = self.accepted_updates, self._is_update_current(contribution)
+        return is_current and not ledger.intersect(BitMap(contribution.batches))
+
     def accept_contribution(self, contribution: Contribution) -> bool:
         """Add a contribution of the current term to the open step, or return False."""
         ledger = self.accepted_feedback if contribution.is_feedback else self.accepted_updates
@@ -90,7 +102,7 @@ class Stepper:
             require_equal(f"batches of the open {name}", sorted(open_batches), list(accepted ^ ledger))
             require_empty(f"{name} in the ledger but not accepted", ledger - accepted)
 
-    def _accept_update(self, contribution: Contribution) -> bool:
+    def _is_update_current(self, contribution: Contribution) -> bool:
         plan = self._plan
         if self._has_predictor:
             if self.step + 1 - contribution.oldest_feedback_step > plan.max_staleness_steps:
@@ -101,7 +113,19 @@ class Stepper:
                 return False
         # A retry is accepted at any age, or a replica that is always slow would recompute forever.
         is_old = self.step - contribution.oldest_step > plan.max_contribution_age_steps
-        if is_old and plan.rule == "synthetic" and not contribution.is_retry:
+        return not is_old or plan.rule != "synthetic" or contribution.is_retry
+
+    def _is_feedback_current(self, contribution: Contribution) -> bool:
+        # Past K, an unapplied batch keeps its one feedback for a forward pass that is recent enough to end the pause.
+        oldest_step = self.step + 1 - self._plan.max_staleness_steps
+        return (
+            self._open_feedback_step >= oldest_step
+            or any(TAG.unpack_from(tags)[1] >= oldest_step for tags in contribution.tags)
+            or all(batch in self.accepted_updates for batch in contribution.batches)
+        )
+
+    def _accept_update(self, contribution: Contribution) -> bool:
+        if not self._is_update_current(contribution):
             return False
         self._open_updates.append(contribution)
         self._open_batches += contribution.batches
@@ -109,17 +133,14 @@ class Stepper:
         return True
 
     def _accept_feedback(self, contribution: Contribution) -> bool:
-        forward_steps = [TAG.unpack_from(tags)[1] for tags in contribution.tags]
-        feedback_step = max(self._open_feedback_step, *forward_steps)
-        # Past K, an unapplied batch keeps its one feedback for a forward pass that is recent enough to end the pause.
-        is_exhausted = self.step + 1 - feedback_step > self._plan.max_staleness_steps
-        if is_exhausted and any(batch not in self.accepted_updates for batch in contribution.batches):
+        if not self._is_feedback_current(contribution):
             return False
+        forward_steps = [TAG.unpack_from(tags)[1] for tags in contribution.tags]
         if not self._open_feedback:
             self._feedback_opened_at = self._context.now
         self._open_feedback += contribution.batches
         self._open_tags += contribution.tags
-        self._open_feedback_step = feedback_step
+        self._open_feedback_step = max(self._open_feedback_step, *forward_steps)
         # The terms wait with the open step, so that a snapshot never holds terms that its ledgers lack.
         self._feedback_terms.append((contribution.terms, self.step - sum(forward_steps) / len(forward_steps)))
         return True

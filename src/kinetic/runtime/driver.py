@@ -23,7 +23,7 @@ _PENDING_WRITES_MAX = 12
 # Passes that fit in this time share one poll and one write for each peer. The baseline rules wait for each message.
 _TURN_SECONDS = 0.004
 _DISK_REQUEST_TYPES = frozenset((messages.WriteVersion, messages.ReadVersion, messages.ReadSegment))
-_DROPPABLE_TYPES = frozenset((messages.Weights, messages.Sync, messages.Report, messages.Probe))
+_DROPPABLE_TYPES = frozenset((messages.Weights, messages.WeightsSlice, messages.Sync, messages.Report, messages.Probe))
 
 logger = logging.getLogger(__name__)
 

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, list_differences, parse_size
 from kinetic.data.datasets import open_dataset, validate_dataset
 from kinetic.errors import ConfigError, DataError
-from kinetic.interfaces import Dataset, Model
+from kinetic.interfaces import Dataset, Model, TermReducer
 from kinetic.learning.models import create_model
+from kinetic.learning.reduction import FlatReducer
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY
 from kinetic.runtime.credentials import compute_authority_digest
@@ -65,6 +66,14 @@ def create_job_model(config: JobConfig, dataset: Dataset, import_paths: list[str
     if config.model.factory:
         sys.path[:0] = [path for path in import_paths if path not in sys.path]
     return create_model(config.model, config.training, config.predictor, dataset)
+
+
+def create_job_reducer(config: JobConfig) -> TermReducer:
+    if not config.model.factory:
+        return FlatReducer(config.training.wire_dtype)
+    from kinetic.learning.pytorch.reduction import PytorchReducer  # PyTorch is optional
+
+    return PytorchReducer(config.training.wire_dtype)
 
 
 def decode_job(data: bytes) -> Job:
@@ -207,4 +216,5 @@ def _create_plan(config: JobConfig, microbatch_count: int, previous: Plan | None
         backlog_seconds=limits.backlog_seconds,
         commit_seconds=cluster.commit_seconds or (0.1 * time_scale if is_local else 0.25),
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
+        reduction=cluster.reduction,
     )

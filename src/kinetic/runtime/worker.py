@@ -31,7 +31,7 @@ from kinetic.runtime.checkpoint_format import Checkpoint
 from kinetic.runtime.disk import Disk, load_identity, write_identity
 from kinetic.runtime.driver import Driver
 from kinetic.runtime.files import create_directory, lock_directory
-from kinetic.runtime.job import Job, create_job_model, open_job_dataset
+from kinetic.runtime.job import Job, create_job_model, create_job_reducer, open_job_dataset
 from kinetic.runtime.load_meter import LoadMeter
 from kinetic.runtime.logs import configure_logging
 from kinetic.runtime.slots import Slot, SlotFinder
@@ -163,7 +163,8 @@ class Worker:
         def create_optimizer(tensors: Tensors | None) -> StageOptimizer:
             return meter.time_numerics(model.create_optimizer(stage, tensors))
 
-        return Node(context, meter.time_numerics(model.create_stage(stage)), create_optimizer, read_initial_state)
+        stage_model, reducer = meter.time_numerics(model.create_stage(stage)), create_job_reducer(job.config)
+        return Node(context, stage_model, create_optimizer, read_initial_state, reducer)
 
     async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
         compacted_at = time.monotonic()

@@ -99,6 +99,10 @@ def encode_buffer_terms(terms: BufferTerms) -> bytes:
     return msgspec.msgpack.encode({name: (count, values.tobytes()) for name, (count, values) in terms.items()})
 
 
+def decode_buffer_terms(data: memoryview) -> BufferTerms:
+    return {name: (count, np.frombuffer(values)) for name, (count, values) in _terms_decoder.decode(data).items()}
+
+
 class ReplicaBuffers:
     """Loads a version's buffers before each forward pass, and records what the pass did to them."""
 
@@ -188,8 +192,7 @@ class LeaderBuffers:
         return msgspec.msgpack.encode((self._state.digest, changed))
 
     def add_terms(self, data: memoryview) -> None:
-        terms = _terms_decoder.decode(data)
-        add_buffer_terms(self._terms, {name: (count, np.frombuffer(values)) for name, (count, values) in terms.items()})
+        add_buffer_terms(self._terms, decode_buffer_terms(data))
 
     def discard_terms(self) -> None:
         self._terms = {}
