@@ -12,7 +12,7 @@ from kinetic.learning.optimizer import BIAS_MASS_MAX
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.staleness import compute_staleness_weight
 from kinetic.learning.terms import decode_terms
-from tests.learning_support import ROW_COUNT, ToyDataset, build_model, evaluate_chain, train_chain
+from tests.learning_support import FEATURE_COUNT, ROW_COUNT, ToyDataset, build_model, evaluate_chain, train_chain
 
 
 def copy_state(optimizer):
@@ -238,3 +238,33 @@ def test_payload_and_weights_may_be_read_only_views(is_backlogged):
         gradient = stage.backward(stash, convert(run_forward(chain, range(1), 2, output)[0]), accumulate=True)
         results.append((output, gradient, stage.take_update(is_remote=False), stage.take_feedback(is_remote=False)))
     assert results[0] == results[1]
+
+
+def test_current_backward_weights_replace_those_of_the_forward_pass():
+    def compute_input_gradient(backward_weights, has_newer_version):
+        chain = train_chain(build_model(3, backward_weights=backward_weights), 0, 0, 1)
+        output, stash = run_forward(chain, range(1), 1, run_forward(chain, range(1))[0])
+        if has_newer_version:
+            chain.stages[1].load_weights(build_model(3, seed=1).create_optimizer(1, None).dump_weights())
+        return chain.stages[1].backward(stash, run_forward(chain, range(1), 2, output)[0], accumulate=True)
+
+    expected = compute_input_gradient("stashed", False)
+    assert compute_input_gradient("stashed", True) == compute_input_gradient("current", False) == expected
+    assert compute_input_gradient("current", True) != expected
+
+
+def test_the_first_stage_reads_its_frames_once_unless_backlogged():
+    class CountingDataset(ToyDataset):
+        read_count = 0
+
+        def read_microbatches(self, ids):
+            self.read_count += 1
+            return super().read_microbatches(ids)
+
+    for is_backlogged in (False, True):
+        dataset = CountingDataset()
+        chain = train_chain(build_model(2, dataset), 0, 0, 1)
+        payload, stash = run_forward(chain, range(1), is_backlogged=is_backlogged)
+        chain.stages[0].backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
+        assert dataset.read_count == 1 + is_backlogged
+        assert stash.nbytes == 0 if is_backlogged else stash.nbytes > len(payload) + 2 * ROW_COUNT * FEATURE_COUNT

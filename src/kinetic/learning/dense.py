@@ -19,12 +19,13 @@ from kinetic.learning.kernels import (
     backpropagate_norm,
     multiply_matrices,
     transpose_matrix,
+    write_product,
 )
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.losses import compute_loss
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.terms import TermAccumulator
-from kinetic.learning.wire import add_items, check_finite, decode_matrix, encode_floats, view_items
+from kinetic.learning.wire import add_items, check_finite, decode_matrix, encode_floats, encode_items, view_items
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
 _GRADIENT_HEADER = struct.Struct("<d")  # the last stage's mean loss
@@ -55,7 +56,7 @@ def select_frames(batch: Batch) -> Batch:
 
 
 def project_features(input_WF: Array, features_RF: Array) -> Array:
-    """Return `input @ features.T`. OpenBLAS is faster if the transposed operand is the small one."""
+    """Return `input @ features.T`. Transposing the weights and the result costs less than transposing the features."""
     product_RW = multiply_matrices(features_RF, transpose_matrix(input_WF, "transposed"), "projection")
     return transpose_matrix(product_RW, "x")
 
@@ -68,15 +69,16 @@ class DenseStash:
     ids: range
     payload: bytes
     projection: bytes = b""  # the first stage's labels and block input, encoded like a payload
-    hidden: bytes = b""  # of the rows that get a true gradient
-    weight_gradient: bytes = b""  # the update term of this batch, unless feedback is sampled
-    descended_gradient: bytes = b""  # the output's gradient in the update term, if feedback is sampled
+    features: Array | None = None  # at the first stage, of the rows that get a true gradient
+    hidden: Array | None = None  # of the same rows
+    weight_gradient: Array | None = None  # the update term of this batch, unless feedback is sampled
+    descended_gradient: Array | None = None  # the output's gradient in the update term, if feedback is sampled
     synthetic_sample: Array | None = None  # the first rows of the synthetic gradient
 
     @property
     def nbytes(self) -> int:
-        encoded = (self.projection, self.hidden, self.weight_gradient, self.descended_gradient)
-        return sum(map(len, encoded)) + (0 if self.synthetic_sample is None else self.synthetic_sample.nbytes)
+        arrays = (self.features, self.hidden, self.weight_gradient, self.descended_gradient, self.synthetic_sample)
+        return len(self.projection) + sum(array.nbytes for array in arrays if array is not None)
 
 
 class DenseStage:
@@ -115,7 +117,9 @@ class DenseStage:
         if self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(ids))
             features, payload = batch.features, self._encode_projection(parameters[2], batch)
-            stash.projection = b"" if is_backlogged or self._is_last else payload
+            if not (is_backlogged or self._is_last):
+                sampled_features = features[: self._count_sampled_rows(len(features))]
+                stash.projection, stash.features = payload, encode_items(sampled_features, self._wire_dtype)
         x_WR, labels = self._decode_payload(payload)
         branch = Branch(parameters[0], parameters[1], x_WR, "block")
         change_WR, output_WR = branch.compute_output("change"), x_WR
@@ -127,7 +131,7 @@ class DenseStage:
             return self._backpropagate_loss(parameters[-1], branch, features, output_WR, labels, accumulate), stash
         output, sample_count = self._encode_payload(output_WR, labels), self._count_sampled_rows(len(labels))
         if self._training.stash_activations and not is_backlogged:
-            stash.hidden = encode_floats(b"", branch.hidden_HR[:, :sample_count], self._wire_dtype)
+            stash.hidden = encode_items(branch.hidden_HR[:, :sample_count], self._wire_dtype)
         if not is_predicting:
             return output, stash
         synthetic = self._terms.predict_gradient(weights, output_WR.T, labels)
@@ -138,9 +142,9 @@ class DenseStage:
         self._write_gradients(term.stage, branch, features, gradient_WR, branch.compute_hidden_gradient(gradient_WR))
         self._terms.add_update(len(labels))
         if stash.synthetic_sample is not None and sample_count < len(labels):
-            stash.descended_gradient = encode_floats(b"", gradient_WR[:, :sample_count], self._wire_dtype)
+            stash.descended_gradient = encode_items(gradient_WR[:, :sample_count], self._wire_dtype)
         elif stash.synthetic_sample is not None:
-            stash.weight_gradient = encode_floats(b"", term.stage_buffer, self._wire_dtype)
+            stash.weight_gradient = encode_items(term.stage_buffer, self._wire_dtype)
         return output, stash
 
     @np.errstate(all="ignore")
@@ -148,10 +152,11 @@ class DenseStage:
         if self._dataset is not None and not accumulate:
             return b""
         (loss,) = _GRADIENT_HEADER.unpack_from(gradient)
-        true_WR = self._decode_matrix(gradient, _GRADIENT_HEADER.size, self._width, "true_gradient")
+        items = view_items(gradient, _GRADIENT_HEADER.size, self._wire_dtype)
+        true_WR = decode_matrix(items.reshape(self._width, -1), "true_gradient")
         sample_count = true_WR.shape[1]  # the leading rows, which are all of them unless feedback is sampled
         features, x_WR, labels, branch = self._restore_forward_pass(stash, sample_count)
-        if self._dataset is None or stash.weight_gradient or not self._has_predictor:
+        if self._dataset is None or stash.weight_gradient is not None or not self._has_predictor:
             true_HR = branch.compute_hidden_gradient(true_WR)
         result = b"" if self._dataset is not None else self._encode_input_gradient(branch, true_WR, true_HR, loss)
         if not accumulate:
@@ -164,9 +169,9 @@ class DenseStage:
         if stash.synthetic_sample is not None:
             true_sample = true_WR.T[: len(stash.synthetic_sample)]
             self._terms.record_agreement(stash.weights, true_sample, stash.synthetic_sample, loss)
-        if stash.weight_gradient:
+        if stash.weight_gradient is not None:
             self._write_gradients(term.stage, branch, features, true_WR, true_HR)
-            add_items(term.stage_buffer, view_items(stash.weight_gradient, 0, self._wire_dtype), -1.0)
+            add_items(term.stage_buffer, stash.weight_gradient, -1.0)
         else:
             error_WR = self._subtract_descended_gradient(stash, branch, x_WR, labels[:sample_count], true_WR, loss)
             error_WR *= len(labels) / sample_count
@@ -179,24 +184,21 @@ class DenseStage:
         is_current = self._training.backward_weights == "current"
         parameters = self._terms.decode_weights(self._terms.newest_weights if is_current else stash.weights).stage
         features, payload = None, stash.payload
-        if self._dataset is not None:
-            # With the projection at hand, the leading microbatches usually hold all sampled rows.
-            ids = stash.ids[: self._count_sampled_rows(len(stash.ids))] if stash.projection else stash.ids
-            batch = select_frames(self._dataset.read_microbatches(ids))
-            if len(batch.labels) < row_count:
-                batch = select_frames(self._dataset.read_microbatches(stash.ids))
-            features = batch.features[:row_count]
-            payload = stash.projection or self._encode_projection(parameters[2], batch)
+        if stash.features is not None:
+            features, payload = decode_matrix(stash.features, "features"), stash.projection
+        elif self._dataset is not None:
+            batch = select_frames(self._dataset.read_microbatches(stash.ids))
+            features, payload = batch.features[:row_count], self._encode_projection(parameters[2], batch)
         x_WR, labels = self._decode_payload(payload, row_count)
-        hidden_HR = self._decode_matrix(stash.hidden, 0, 2 * self._width, "block.hidden") if stash.hidden else None
+        hidden_HR = None if stash.hidden is None else decode_matrix(stash.hidden, "block.hidden")
         return features, x_WR, labels, Branch(parameters[0], parameters[1], x_WR, "block", hidden_HR)
 
     def _subtract_descended_gradient(
         self, stash: DenseStash, branch: Branch, x_WR: Array, labels: Array, true_WR: Array, loss: float
     ) -> Array:
         """Overwrite the true gradient with its difference from the one in the update term, and return that."""
-        if stash.descended_gradient:
-            add_items(true_WR.ravel(), view_items(stash.descended_gradient, 0, self._wire_dtype), -1.0)
+        if stash.descended_gradient is not None:
+            add_items(true_WR.ravel(), stash.descended_gradient.ravel(), -1.0)
             return true_WR
         change_WR, output_WR = branch.compute_output("change"), x_WR
         add_scaled(output_WR, change_WR)
@@ -232,9 +234,6 @@ class DenseStage:
         items = view_items(payload, _PAYLOAD_HEADER.size + labels.nbytes, self._wire_dtype)
         return decode_matrix(items.reshape(self._width, row_count)[:, :row_count_max], "x"), labels
 
-    def _decode_matrix(self, data: bytes, offset: int, unit_count: int, name: str) -> Array:
-        return decode_matrix(view_items(data, offset, self._wire_dtype).reshape(unit_count, -1), name)
-
     def _backpropagate_loss(
         self, out_CW: Array, branch: Branch, features: Array | None, output_WR: Array, labels: Array, accumulate: bool
     ) -> bytes:
@@ -255,7 +254,9 @@ class DenseStage:
     ) -> None:
         branch.write_weight_gradients(gradient_WR, gradient_HR, out[0], out[1])
         if features is not None:
-            np.matmul(_compute_input_gradient(branch, gradient_WR, gradient_HR), features, out[2])
+            write_product(
+                _compute_input_gradient(branch, gradient_WR, gradient_HR), np.ascontiguousarray(features), out[2]
+            )
 
     def _encode_input_gradient(self, branch: Branch, gradient_WR: Array, gradient_HR: Array, loss: float) -> bytes:
         input_gradient_WR = _compute_input_gradient(branch, gradient_WR, gradient_HR)
@@ -266,6 +267,7 @@ class DenseStage:
 
 
 def _compute_input_gradient(branch: Branch, gradient_WR: Array, gradient_HR: Array) -> Array:
-    result = backpropagate_norm(branch.compute_normalized_gradient(gradient_HR), branch.normalized_WR, branch.scale_R)
+    gradient = branch.compute_normalized_gradient(gradient_HR, "temporary")
+    result = backpropagate_norm(gradient, branch.normalized_WR, branch.scale_R)
     add_scaled(result, gradient_WR)
     return result

@@ -1,4 +1,4 @@
-"""Forward and backward passes of the dense layers: BLAS products, and the compiled kernels of `kinetic.native`.
+"""Forward and backward passes of the dense layers, built from the compiled kernels of `kinetic.native`.
 
 Activations are feature-major, so that every kernel is vectorized over rows at any width. Array names end in their
 dimensions: W is the width, H the hidden width, C the class count and R the row count. Weight matrices are (outputs,
@@ -10,14 +10,31 @@ import numpy as np
 from kinetic import native
 from kinetic.learning.layout import Array
 from kinetic.learning.workspace import get_scratch
+from kinetic.native.epilogue import Epilogue
 
 NORM_EPSILON = 1e-6
+# Larger products go to BLAS, whose packed blocks then repay their cost.
+NATIVE_DIMENSION_MAX, NATIVE_LEFT_SIZE_MAX = 1024, 500_000
 
 
-def multiply_matrices(left: Array, right: Array, name: str) -> Array:
-    """Return `left @ right` in the scratch array `name`."""
-    product: Array = np.matmul(left, right, get_scratch(name, len(left), right.shape[1]))
-    return product
+def write_product(
+    left: Array, right: Array, out: Array, epilogue: Epilogue = Epilogue.NONE, operand: Array | None = None
+) -> Array:
+    """Write `left @ right` after `epilogue` to `out`, and return `out`. `right` is C-contiguous."""
+    if left.size <= NATIVE_LEFT_SIZE_MAX and max(right.shape) <= NATIVE_DIMENSION_MAX and native.has_avx512():
+        native.multiply_matrices(left, right, out, epilogue, out if operand is None else operand)
+        return out
+    np.matmul(left, right, out)
+    if epilogue != Epilogue.NONE:
+        native.apply_epilogue(out.ravel(), epilogue, (out if operand is None else operand).ravel())
+    return out
+
+
+def multiply_matrices(
+    left: Array, right: Array, name: str, epilogue: Epilogue = Epilogue.NONE, operand: Array | None = None
+) -> Array:
+    """Return `left @ right` after `epilogue`, in the scratch array `name`."""
+    return write_product(left, right, get_scratch(name, len(left), right.shape[1]), epilogue, operand)
 
 
 def transpose_matrix(matrix: Array, name: str) -> Array:
@@ -30,8 +47,8 @@ def transpose_matrix(matrix: Array, name: str) -> Array:
 
 
 def write_weight_gradient(gradient: Array, inputs: Array, out: Array) -> None:
-    """Write `gradient @ inputs.T`. OpenBLAS packs a transposed right operand more slowly than this transposes it."""
-    np.matmul(gradient, transpose_matrix(inputs, "transposed"), out)
+    """Write `gradient @ inputs.T`."""
+    write_product(gradient, transpose_matrix(inputs, "transposed"), out)
 
 
 def add_scaled(total: Array, values: Array, factor: float = 1.0) -> None:
@@ -66,26 +83,26 @@ class Branch:
         self.normalized_WR = self.augmented[:-1]
         self.scale_R = normalize_columns(x_WR, self.normalized_WR, name + ".scale")
         if hidden_HR is None:
-            hidden_HR = multiply_matrices(up, self.augmented, name + ".hidden")
-            native.apply_relu(hidden_HR.ravel())
+            hidden_HR = multiply_matrices(up, self.augmented, name + ".hidden", Epilogue.RELU)
         self.hidden_HR = hidden_HR
 
-    def compute_output(self, name: str) -> Array:
-        return multiply_matrices(self.down_WH, self.hidden_HR, name)
+    def compute_output(self, name: str, residual_WR: Array | None = None) -> Array:
+        epilogue = Epilogue.NONE if residual_WR is None else Epilogue.ADD
+        return multiply_matrices(self.down_WH, self.hidden_HR, name, epilogue, residual_WR)
 
     def compute_hidden_gradient(self, gradient_WR: Array) -> Array:
         """Return the gradient before the ReLU, given the gradient of the output."""
-        gradient_HR = multiply_matrices(self.down_WH.T, gradient_WR, "hidden_gradient")
-        native.backpropagate_relu(gradient_HR.ravel(), self.hidden_HR.ravel())
-        return gradient_HR
+        return multiply_matrices(self.down_WH.T, gradient_WR, "hidden_gradient", Epilogue.MASK, self.hidden_HR)
 
     def write_weight_gradients(self, gradient_WR: Array, gradient_HR: Array, up_out: Array, down_out: Array) -> None:
-        write_weight_gradient(gradient_HR, self.augmented, up_out)
+        write_weight_gradient(gradient_HR, self.normalized_WR, up_out[:, :-1])
+        native.sum_rows(gradient_HR, up_out[:, -1])
         write_weight_gradient(gradient_WR, self.hidden_HR, down_out)
 
-    def compute_normalized_gradient(self, gradient_HR: Array) -> Array:
-        """Return the gradient of `rms_norm(x)` through the branch."""
-        return multiply_matrices(self.up[:, :-1].T, gradient_HR, "temporary")
+    def compute_normalized_gradient(self, gradient_HR: Array, name: str, residual_WR: Array | None = None) -> Array:
+        """Return the gradient of `rms_norm(x)` through the branch, plus `residual_WR`."""
+        epilogue = Epilogue.NONE if residual_WR is None else Epilogue.ADD
+        return multiply_matrices(self.up[:, :-1].T, gradient_HR, name, epilogue, residual_WR)
 
 
 class OutputLayer:
@@ -102,5 +119,5 @@ class OutputLayer:
         """Return the gradient of `x`, and write that of `out` unless `out_gradient_CW` is None."""
         if out_gradient_CW is not None:
             write_weight_gradient(gradient_CR, self._normalized_WR, out_gradient_CW)
-        gradient_WR = multiply_matrices(self._out_CW.T, gradient_CR, "gradient")
+        gradient_WR = multiply_matrices(self._out_CW.T, np.ascontiguousarray(gradient_CR), "output_layer.gradient")
         return backpropagate_norm(gradient_WR, self._normalized_WR, self._scale_R)

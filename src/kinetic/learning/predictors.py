@@ -13,7 +13,6 @@ from kinetic.errors import ConfigError
 from kinetic.learning.kernels import (
     Branch,
     OutputLayer,
-    add_scaled,
     backpropagate_norm,
     normalize_columns,
     transpose_matrix,
@@ -84,15 +83,13 @@ class HeadPredictor:
     ) -> tuple[float, Array]:
         up, down, out = parameters
         branch = Branch(up, down, transpose_matrix(activations, "temporary"), "head")
-        features_WR = branch.compute_output("temporary")
-        add_scaled(features_WR, branch.normalized_WR)
-        layer = OutputLayer(out, features_WR)
+        layer = OutputLayer(out, branch.compute_output("temporary", branch.normalized_WR))
         loss, gradient_RC = self._loss_function(layer.logits_CR.T, labels)
         gradient_WR = layer.backpropagate(gradient_RC.T, None if gradients is None else gradients[2])
         gradient_HR = branch.compute_hidden_gradient(gradient_WR)
         if gradients is not None:
             branch.write_weight_gradients(gradient_WR, gradient_HR, gradients[0], gradients[1])
-        add_scaled(gradient_WR, branch.compute_normalized_gradient(gradient_HR))
+        gradient_WR = branch.compute_normalized_gradient(gradient_HR, "synthetic", gradient_WR)
         return loss, backpropagate_norm(gradient_WR, branch.normalized_WR, branch.scale_R).T
 
     def match_gradient(

@@ -16,14 +16,19 @@ from kinetic.learning.workspace import get_scratch
 _ITEM_TYPES: dict[str, np.dtype[Any]] = {"float32": np.dtype(np.float32), "bfloat16": np.dtype(np.uint16)}
 
 
+def encode_items(values: Array, dtype_name: str) -> Array:
+    """Return a copy of the finite `values` as float32 or bfloat16 bits, rounded to nearest with ties away from zero."""
+    if dtype_name == "float32":
+        return np.array(values, np.float32, order="C")
+    items = np.empty(values.shape, np.uint16)
+    native.encode_bfloat16(values.ravel(), items.ravel())
+    return items
+
+
 def encode_floats(header: bytes, values: Array, dtype_name: str) -> bytes:
-    """Return `header` followed by the finite `values` in C order, rounded to nearest with ties away from zero."""
-    values = np.ascontiguousarray(values, np.float32).ravel()
-    if dtype_name == "bfloat16":
-        bits = np.empty(len(values), np.uint16)
-        native.encode_bfloat16(values, bits)
-        values = bits
-    return b"".join((header, values.data))
+    """Return `header` followed by the `encode_items` result of the float32 `values`, in C order."""
+    items = values if dtype_name == "float32" else encode_items(values, dtype_name)
+    return b"".join((header, items.ravel().data))
 
 
 def view_items(data: bytes, offset: int, dtype_name: str) -> Array:
@@ -43,7 +48,7 @@ def decode_floats(data: bytes, offset: int, dtype_name: str) -> Array:
 
 
 def decode_matrix(items: Array, name: str) -> Array:
-    """Return a two-dimensional part of a `view_items` result in the scratch array `name`."""
+    """Return encoded items as float32, in the scratch array `name`."""
     values = get_scratch(name, *items.shape)
     if items.itemsize == 2:
         native.decode_bfloat16(items.ravel(), values.ravel())

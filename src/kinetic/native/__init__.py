@@ -1,4 +1,4 @@
-"""The functions of `kinetic.native.kernels` as machine code, for example `native.apply_relu(values)`.
+"""The functions of `kinetic.native.kernels` as machine code, for example `native.sum_squares(values)`.
 
 Importing Numba would add about 160 MiB to every worker. A subprocess therefore compiles the kernels once to a cached
 object file, and the first use of a kernel loads that file with llvmlite. The kernels hold the GIL.
@@ -12,7 +12,7 @@ from kinetic.native.loader import load_kernels
 
 def __getattr__(name: str) -> Callable[..., Any]:
     # The import system probes for these names, which must not start the compiler.
-    if name.startswith("_") or name in ("compiler", "intrinsics", "kernels") or name not in load_kernels():
+    if name.startswith("_") or name in ("compiler", "epilogue", "intrinsics", "kernels") or name not in load_kernels():
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
     globals().update(load_kernels())
     return load_kernels()[name]

@@ -1,7 +1,7 @@
 """Writes the object code of `kernels` for this processor to standard output: python -m kinetic.native.compiler
 
 Each kernel gets an entry point with CPython's METH_FASTCALL convention, which uses only the stable C API. It checks
-the type, the dimension count, the contiguity and the writability of every array, and the kernel checks the sizes.
+the type, the dimension count, the layout and the writability of every array, and the kernel checks the sizes.
 """
 
 import inspect
@@ -18,20 +18,22 @@ from numba.core import cgutils
 from numba.core.registry import cpu_target
 
 from kinetic.native import kernels
+from kinetic.native.intrinsics import call_function
 from kinetic.native.loader import METHOD_TABLE_NAME
 
 # Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
 _FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
 _METH_FASTCALL = 0x80
-_PYBUF_WRITABLE, _PYBUF_FORMAT, _PYBUF_C_CONTIGUOUS = 0x1, 0x4, 0x38
+_PYBUF_WRITABLE, _PYBUF_FORMAT = 0x1, 0x4
+_PYBUF_LAYOUTS = {"C": 0x38, "A": 0x18}  # PyBUF_C_CONTIGUOUS and PyBUF_STRIDES
 _BYTE, _INT, _SIZE, _DOUBLE = ir.IntType(8), ir.IntType(32), ir.IntType(64), ir.DoubleType()
 _POINTER = _BYTE.as_pointer()
 _ENTRY_POINT = ir.FunctionType(_POINTER, [_POINTER, _POINTER.as_pointer(), _SIZE])
 _METHOD = ir.LiteralStructType([_POINTER, _ENTRY_POINT.as_pointer(), _INT, _POINTER])  # PyMethodDef
-_BUFFER = ir.LiteralStructType(  # Py_buffer
-    [_POINTER, _POINTER, _SIZE, _SIZE, _INT, _INT, _POINTER, _SIZE.as_pointer(), _POINTER, _POINTER, _POINTER]
+_SIZES = _SIZE.as_pointer()
+_BUFFER = ir.LiteralStructType(
+    [_POINTER, _POINTER, _SIZE, _SIZE, _INT, _INT, _POINTER, _SIZES, _SIZES, _SIZES, _POINTER]
 )
-_BUFFER_DATA, _BUFFER_NDIM, _BUFFER_FORMAT, _BUFFER_SHAPE = 0, 5, 6, 7
 _SCALAR_TYPES = {float: types.float32, int: types.int64, bool: types.int64}
 
 
@@ -86,14 +88,12 @@ class _EntryPointBuilder:
     def _convert_array(self, name: str, value: Any, array_type: Any) -> Any:
         builder, dtype = self._builder, np.dtype(array_type.dtype.name)
         buffer = cgutils.alloca_once(builder, _BUFFER)
-        flags = _PYBUF_C_CONTIGUOUS | _PYBUF_FORMAT | (_PYBUF_WRITABLE if array_type.mutable else 0)
+        flags = _PYBUF_LAYOUTS[array_type.layout] | _PYBUF_FORMAT | (_PYBUF_WRITABLE if array_type.mutable else 0)
         status = self._call_function("PyObject_GetBuffer", _INT, value, buffer, _INT(flags))
         self._return_error_if(cgutils.is_not_null(builder, status))
         self._buffers.append(buffer)
-        data, ndim, text, shape_pointer = (
-            builder.extract_value(builder.load(buffer), index)
-            for index in (_BUFFER_DATA, _BUFFER_NDIM, _BUFFER_FORMAT, _BUFFER_SHAPE)
-        )
+        fields = cgutils.unpack_tuple(builder, builder.load(buffer))
+        data, _, _, item_size, _, ndim, text, shape_pointer, strides_pointer, _, _ = fields  # of Py_buffer
         # NumPy adds a prefix to the format of an array that is unaligned or has the other byte order.
         is_invalid = builder.or_(
             builder.icmp_signed("!=", builder.load(text), _BYTE(ord(dtype.char))),
@@ -101,13 +101,13 @@ class _EntryPointBuilder:
         )
         message = f"{name} must be an aligned {array_type.ndim}-dimensional array of {dtype}"
         self._return_error_if(is_invalid, "TypeError", message)
-        shape = [builder.load(builder.gep(shape_pointer, [_SIZE(axis)])) for axis in range(array_type.ndim)]
-        strides = [_SIZE(dtype.itemsize)]
-        for size in shape[:0:-1]:
-            strides.insert(0, builder.mul(strides[0], size))
+        shape, strides = (
+            [builder.load(builder.gep(pointer, [_SIZE(axis)])) for axis in range(array_type.ndim)]
+            for pointer in (shape_pointer, strides_pointer)
+        )
         array = self._context.make_array(array_type)(self._context, builder)
         data = builder.bitcast(data, array.data.type)
-        self._context.populate_array(array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None)
+        self._context.populate_array(array, data=data, shape=shape, strides=strides, itemsize=item_size, meminfo=None)
         return array._getvalue()
 
     def _return_error_if(self, condition: Any, exception_name: str | None = None, message: str = "") -> None:
@@ -126,8 +126,7 @@ class _EntryPointBuilder:
             self._call_function("PyBuffer_Release", ir.VoidType(), buffer)
 
     def _call_function(self, name: str, return_type: Any, *arguments: Any) -> Any:
-        function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
-        return self._builder.call(cgutils.get_or_insert_function(self._module, function_type, name), arguments)
+        return call_function(self._builder, name, return_type, *arguments)
 
 
 def compile_kernels() -> bytes:

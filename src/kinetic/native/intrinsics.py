@@ -2,14 +2,31 @@
 
 from typing import Any
 
+import llvmlite.binding as llvm
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-TILE_SIZE = 16  # float32 values in a cache line
-_INT = ir.IntType(32)
-_VECTOR = ir.VectorType(ir.FloatType(), TILE_SIZE)
+from kinetic.native.epilogue import Epilogue
+
+TILE_SIZE = 16  # float32 values in a cache line, and in an AVX-512 register
+HAS_AVX512 = bool(llvm.get_host_cpu_features().get("avx512f"))
+_INT, _INDEX = ir.IntType(32), ir.IntType(64)
+_MASKED_LOAD, _MASKED_STORE = "llvm.masked.load.v16f32.p0", "llvm.masked.store.v16f32.p0"
+_VECTOR, _MASK = ir.VectorType(ir.FloatType(), TILE_SIZE), ir.VectorType(ir.IntType(1), TILE_SIZE)
+
+
+def call_function(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
+    """Declare the external function or LLVM intrinsic `name`, and call it."""
+    function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+def _broadcast_scalar(builder: Any, value: Any) -> Any:
+    undefined = ir.VectorType(value.type, TILE_SIZE)(ir.Undefined)
+    lanes = ir.VectorType(_INT, TILE_SIZE)([0] * TILE_SIZE)
+    return builder.shuffle_vector(builder.insert_element(undefined, value, _INT(0)), undefined, lanes)
 
 
 def _get_pointer(context: Any, builder: Any, array_type: Any, value: Any, *indices: Any) -> Any:
@@ -23,9 +40,7 @@ def prefetch_item(_: Any, array: Any, index: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         pointer = builder.bitcast(_get_pointer(context, builder, array, *arguments), cgutils.voidptr_t)
-        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, _INT, _INT, _INT])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-        builder.call(function, [pointer, _INT(0), _INT(2), _INT(1)])  # for reading, into L2, as data
+        call_function(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, _INT(0), _INT(2), _INT(1))  # read, L2, data
 
     return types.void(array, types.intp), generate_code
 
@@ -54,3 +69,89 @@ def transpose_tile(_: Any, source: Any, out: Any, row: Any, column: Any) -> Any:
             builder.store(vector, pointer, align=4)
 
     return types.void(source, out, types.intp, types.intp), generate_code
+
+
+class _ProductTile:
+    """Generates the code for `row_count` x `vector_count` vectors of a matrix product, which stay in registers.
+
+    Rows past the end repeat the last row, and the columns past the end of the last vector are masked.
+    """
+
+    def __init__(self, context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        self._builder = builder
+        self._left, self._right, self._operand, self._out = (
+            context.make_array(array_type)(context, builder, value)
+            for array_type, value in zip(signature.args[:4], arguments, strict=False)
+        )
+        self._epilogue, first_row, self._column = arguments[4:7]
+        row_count, self._vector_count = (literal.literal_value for literal in signature.args[7:])
+        out_rows, out_columns = cgutils.unpack_tuple(builder, self._out.shape)
+        last_row = builder.sub(out_rows, _INDEX(1))
+        self._rows = [self._select_minimum(builder.add(first_row, _INDEX(i)), last_row) for i in range(row_count)]
+        last_start = builder.add(self._column, _INDEX(TILE_SIZE * (self._vector_count - 1)))
+        lane_count = builder.trunc(self._select_minimum(builder.sub(out_columns, last_start), _INDEX(TILE_SIZE)), _INT)
+        lanes = ir.VectorType(_INT, TILE_SIZE)(list(range(TILE_SIZE)))
+        last_mask = builder.icmp_signed("<", lanes, _broadcast_scalar(builder, lane_count))
+        self._masks = [*[_MASK([1] * TILE_SIZE)] * (self._vector_count - 1), last_mask]
+        self._sums = [[cgutils.alloca_once(builder, _VECTOR) for _ in self._masks] for _ in self._rows]
+
+    def generate_code(self) -> None:
+        builder, zero = self._builder, _VECTOR(None)
+        for sums in self._sums:
+            for total in sums:
+                builder.store(zero, total)
+        with cgutils.for_range(builder, builder.extract_value(self._left.shape, 1)) as loop:
+            vectors = self._load_vectors(self._right, loop.index)
+            for row, sums in zip(self._rows, self._sums, strict=True):
+                factor = _broadcast_scalar(builder, builder.load(self._get_address(self._left, row, loop.index)))
+                for vector, total in zip(vectors, sums, strict=True):
+                    result = call_function(builder, "llvm.fmuladd.v16f32", _VECTOR, factor, vector, builder.load(total))
+                    builder.store(result, total)
+        for epilogue in (Epilogue.RELU, Epilogue.MASK, Epilogue.ADD):
+            with builder.if_then(builder.icmp_signed("==", self._epilogue, _INDEX(epilogue.value))):
+                self._apply_epilogue(epilogue)
+        for row, sums in zip(self._rows, self._sums, strict=True):
+            for pointer, mask, total in zip(self._list_pointers(self._out, row), self._masks, sums, strict=True):
+                call_function(builder, _MASKED_STORE, ir.VoidType(), builder.load(total), pointer, _INT(4), mask)
+
+    def _apply_epilogue(self, epilogue: Epilogue) -> None:
+        builder, zero = self._builder, _VECTOR(None)
+        for row, sums in zip(self._rows, self._sums, strict=True):
+            operands = [None] * len(sums) if epilogue == Epilogue.RELU else self._load_vectors(self._operand, row)
+            for total, operand in zip(sums, operands, strict=True):
+                value = builder.load(total)
+                if epilogue == Epilogue.RELU:
+                    value = builder.select(builder.fcmp_ordered("<", value, zero), zero, value)
+                elif epilogue == Epilogue.MASK:
+                    value = builder.select(builder.fcmp_ordered(">", operand, zero), value, zero)
+                else:
+                    value = builder.fadd(value, operand)
+                builder.store(value, total)
+
+    def _load_vectors(self, array: Any, row: Any) -> list[Any]:
+        return [
+            call_function(self._builder, _MASKED_LOAD, _VECTOR, pointer, _INT(4), mask, _VECTOR(None))
+            for pointer, mask in zip(self._list_pointers(array, row), self._masks, strict=True)
+        ]
+
+    def _list_pointers(self, array: Any, row: Any) -> list[Any]:
+        start = self._builder.bitcast(self._get_address(array, row, self._column), _VECTOR.as_pointer())
+        return [self._builder.gep(start, [_INDEX(index)]) for index in range(self._vector_count)]
+
+    def _get_address(self, array: Any, row: Any, column: Any) -> Any:
+        builder = self._builder
+        row_stride, column_stride = cgutils.unpack_tuple(builder, array.strides)
+        offset = builder.add(builder.mul(row, row_stride), builder.mul(column, column_stride))
+        return builder.bitcast(builder.gep(builder.bitcast(array.data, cgutils.voidptr_t), [offset]), array.data.type)
+
+    def _select_minimum(self, first: Any, second: Any) -> Any:
+        return self._builder.select(self._builder.icmp_signed("<", first, second), first, second)
+
+
+@intrinsic(prefer_literal=True)
+def multiply_tile(
+    _: Any, left: Any, right: Any, operand: Any, out: Any, epilogue: Any, row: Any, column: Any, rows: Any, vectors: Any
+) -> Any:
+    """Write `rows` x `vectors` vectors of the product from `out[row, column]` on. Both counts must be literals."""
+    signature = types.void(left, right, operand, out, types.intp, types.intp, types.intp, rows, vectors)
+    return signature, lambda *arguments: _ProductTile(*arguments).generate_code()

@@ -1,7 +1,8 @@
 """The source of the compiled kernels. Only `compiler` imports it; other modules call `kinetic.native.NAME`.
 
-The annotations are the signatures. Arrays are C-contiguous, and a `float` is a float32. Indexing is unchecked, so each
-kernel first raises `ValueError` unless every size and index is valid. Kernels cannot allocate arrays.
+The annotations are the signatures. Arrays are C-contiguous unless they are strided, and a `float` is a float32.
+Indexing is unchecked, so each kernel first raises `ValueError` unless every size and index is valid.
+Kernels cannot allocate arrays.
 """
 
 import math
@@ -12,7 +13,8 @@ from numba import types
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
-from kinetic.native.intrinsics import TILE_SIZE, prefetch_item, transpose_tile
+from kinetic.native.epilogue import Epilogue
+from kinetic.native.intrinsics import HAS_AVX512, TILE_SIZE, multiply_tile, prefetch_item, transpose_tile
 
 Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=True)]
 Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
@@ -21,6 +23,9 @@ Indices = Annotated[NDArray[Any], types.Array(types.int64, 1, "C", readonly=True
 MutableVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C")]
 MutableMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C")]
 MutableBfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C")]
+StridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A", readonly=True)]
+MutableStridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A")]
+MutableStridedVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "A")]
 
 _ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the arithmetic to float64
 _PREFETCH_ROW_COUNT = 4
@@ -67,17 +72,64 @@ def sum_squares(values: Vector) -> Any:
     return total
 
 
-def apply_relu(values: MutableVector) -> None:
-    """NaN stays NaN."""
-    for index in range(len(values)):
-        values[index] = _ZERO if values[index] < _ZERO else values[index]
-
-
-def backpropagate_relu(gradient: MutableVector, outputs: Vector) -> None:
-    if len(gradient) != len(outputs):
+def sum_rows(matrix: Matrix, out: MutableStridedVector) -> None:
+    if len(out) != len(matrix):
         raise ValueError
-    for index in range(len(gradient)):
-        gradient[index] *= _ONE if outputs[index] > _ZERO else _ZERO
+    for row in range(len(matrix)):
+        total = _ZERO
+        for column in range(matrix.shape[1]):
+            total += matrix[row, column]
+        out[row] = total
+
+
+def has_avx512() -> bool:
+    return HAS_AVX512
+
+
+def multiply_matrices(
+    left: StridedMatrix, right: Matrix, out: MutableStridedMatrix, epilogue: int, operand: StridedMatrix
+) -> None:
+    """Write `left @ right` after the `Epilogue`. `operand` has the shape of `out`; both have dense rows.
+
+    It reads the matrices in place, so it is fast only while they fit the cache. A tile of 6 x 4 vectors takes 24 of
+    AVX-512's 32 registers.
+    """
+    row_count, column_count = out.shape
+    if left.shape != (row_count, len(right)) or right.shape[1] != column_count or operand.shape != out.shape:
+        raise ValueError
+    if column_count > 1 and not out.strides[1] == operand.strides[1] == out.itemsize:
+        raise ValueError
+    for column in range(0, column_count, 4 * TILE_SIZE):
+        row, vector_count = 0, min(4, (column_count - column + TILE_SIZE - 1) // TILE_SIZE)
+        while row < row_count:
+            if vector_count == 4 and row_count - row in (4, 8):  # no power of two is a multiple of 6
+                multiply_tile(left, right, operand, out, epilogue, row, column, 4, 4)
+                row += 4
+                continue
+            if vector_count == 4:
+                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 4)
+            elif vector_count == 3:
+                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 3)
+            elif vector_count == 2:
+                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 2)
+            else:
+                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 1)
+            row += 6
+
+
+def apply_epilogue(product: MutableVector, epilogue: int, operand: Vector) -> None:
+    """Apply the `Epilogue` to a product that BLAS has computed."""
+    if len(operand) != len(product):
+        raise ValueError
+    if epilogue == Epilogue.RELU:
+        for index in range(len(product)):
+            product[index] = _ZERO if product[index] < _ZERO else product[index]
+    elif epilogue == Epilogue.MASK:
+        for index in range(len(product)):
+            product[index] *= _ONE if operand[index] > _ZERO else _ZERO
+    elif epilogue == Epilogue.ADD:
+        for index in range(len(product)):
+            product[index] += operand[index]
 
 
 def normalize_columns(x_WR: Matrix, out_WR: MutableMatrix, scale_R: MutableVector, epsilon: float) -> None:

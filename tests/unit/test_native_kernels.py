@@ -1,0 +1,204 @@
+"""The compiled kernels against NumPy, their argument checks, and the cache of their object code."""
+
+import mmap
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from kinetic import native
+from kinetic.errors import DataError, KineticError, NonFiniteError
+from kinetic.learning import kernels
+from kinetic.learning.losses import compute_loss
+from kinetic.learning.wire import check_finite
+from kinetic.native import loader
+from kinetic.native.epilogue import Epilogue
+
+
+def draw_array(*shape):
+    return np.random.default_rng(shape).standard_normal(shape, np.float32)
+
+
+def compute_expected_product(left, right, epilogue, operand):
+    product = left.astype(np.float64) @ right
+    return [product, product.clip(0), product * (operand > 0), product + operand][epilogue]
+
+
+@pytest.mark.parametrize("epilogue", Epilogue)
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_products_match_numpy_and_write_only_their_output(epilogue, is_transposed):
+    for row_count in (1, 4, 5, 6, 8, 10, 13):
+        for column_count in (1, 15, 16, 17, 33, 48, 63, 64, 65, 150):
+            left = draw_array(7, row_count).T if is_transposed else draw_array(row_count, 7)
+            right, operand = draw_array(7, column_count), draw_array(row_count, column_count)
+            expected = np.full((row_count + 8, column_count + 70), 9, np.float32)
+            padded = expected.copy()
+            expected[1:-7, 1:-69] = compute_expected_product(left, right, epilogue, operand)
+            native.multiply_matrices(left, right, padded[1:-7, 1:-69], epilogue, operand)
+            np.testing.assert_allclose(padded, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("epilogue", Epilogue)
+def test_large_products_use_blas_with_the_same_epilogue(epilogue):
+    column_count = kernels.NATIVE_DIMENSION_MAX + 1
+    left, right, operand = draw_array(5, 7), draw_array(7, column_count), draw_array(5, column_count)
+    product = kernels.multiply_matrices(left, right, "test", epilogue, operand)
+    np.testing.assert_allclose(product, compute_expected_product(left, right, epilogue, operand), atol=1e-5)
+
+
+def test_products_do_not_read_past_their_inputs(tmp_path):
+    path = tmp_path / "page"
+    path.write_bytes(bytes(2 * mmap.PAGESIZE))
+    with path.open("r+b") as file:
+        page = np.frombuffer(mmap.mmap(file.fileno(), 0), np.float32, mmap.PAGESIZE // 4)
+        file.truncate(mmap.PAGESIZE)  # reading the second page now raises SIGBUS
+    matrix = page[-25:].reshape(5, 5)
+    matrix[:] = draw_array(5, 5)
+    out = np.empty((5, 5), np.float32)
+    native.multiply_matrices(matrix, matrix, out, Epilogue.ADD, matrix)
+    np.testing.assert_allclose(out, matrix @ matrix + matrix, atol=1e-5)
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (3, 40), (16, 16), (17, 47), (64, 15), (65, 128)])
+def test_transposition_matches_numpy(shape):
+    matrix, out = draw_array(*shape), np.empty(shape[::-1], np.float32)
+    native.transpose_matrix(matrix, out)
+    np.testing.assert_array_equal(out, matrix.T)
+
+
+def test_gather_copies_windows_and_refuses_starts_outside_the_source():
+    source, out = draw_array(10, 3), np.empty((3, 6), np.float32)
+    native.gather_windows(source.ravel(), np.array([8, 0, 4]), 3, out)
+    np.testing.assert_array_equal(out, source[[8, 9, 0, 1, 4, 5]].reshape(3, 6))
+    for start in (-1, 9, 2**62):
+        with pytest.raises(ValueError, match="gather_windows"):
+            native.gather_windows(source.ravel(), np.array([0, start, 0]), 3, out)
+
+
+def list_valid_calls():
+    def vector():
+        return np.ones(6, np.float32)
+
+    def matrix():
+        return np.ones((6, 6), np.float32)
+
+    bits, labels = np.ones(6, np.uint16), np.zeros(6, np.int64)
+    return {
+        "add_bias": (vector(), 1.0, vector(), 1.0, True, vector()),
+        "add_scaled": (vector(), vector(), 1.0),
+        "add_scaled_bfloat16": (vector(), bits, 1.0),
+        "apply_epilogue": (vector(), 1, vector()),
+        "backpropagate_norm": (matrix(), matrix(), vector(), vector()),
+        "backpropagate_softmax": (matrix(), labels, vector()),
+        "decode_bfloat16": (bits, vector()),
+        "encode_bfloat16": (vector(), bits),
+        "gather_windows": (vector(), labels, 1, matrix()),
+        "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix()),
+        "normalize_columns": (matrix(), matrix(), vector(), 1.0),
+        "shift_logits": (matrix(), labels, vector()),
+        "step_adamw": (vector(), vector(), vector(), vector(), 1.0, 1.0, 1.0, 1.0, 1.0),
+        "sum_rows": (matrix(), vector()),
+        "transpose_matrix": (matrix(), matrix()),
+    }
+
+
+@pytest.mark.parametrize("name", sorted(list_valid_calls()))
+def test_kernels_refuse_each_invalid_argument(name):
+    assert set(loader.load_kernels()) == {*list_valid_calls(), "sum_squares", "has_avx512"}
+    kernel, arguments = getattr(native, name), list_valid_calls()[name]
+    kernel(*arguments)
+    with pytest.raises(TypeError):
+        kernel(*arguments[:-1])
+    for index, argument in enumerate(arguments):
+        invalid_values = [None, "text"]
+        if isinstance(argument, np.ndarray):
+            short = argument[:-1] if argument.ndim == 1 or name in ("sum_rows", "gather_windows") else argument[:, :-1]
+            swapped = argument.astype(argument.dtype.newbyteorder())
+            invalid_values += [short.copy(), argument[None], argument.astype(np.int8), swapped]
+        for value in invalid_values:
+            with pytest.raises((TypeError, ValueError)):
+                kernel(*arguments[:index], value, *arguments[index + 1 :])
+
+
+def test_kernels_refuse_read_only_and_strided_outputs_and_release_their_arguments():
+    values, matrix = np.ones(6, np.float32), np.ones((6, 6), np.float32)
+    reference_count = sys.getrefcount(values)
+    for out in (np.frombuffer(bytes(12), np.uint16), np.ones(12, np.uint16)[::2], np.ones(5, np.uint16)):
+        with pytest.raises(ValueError, match=r"read-only|contiguous|sizes"):
+            native.encode_bfloat16(values, out)
+    native.sum_squares(values)
+    assert sys.getrefcount(values) == reference_count
+    with pytest.raises(ValueError, match="multiply_matrices"):
+        native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix)
+
+
+@pytest.mark.parametrize("label", [-1, 4, 2**40])
+def test_a_label_out_of_range_is_a_data_error(label):
+    with pytest.raises(DataError, match="labels from 0 to 3"):
+        compute_loss(draw_array(3, 4), np.array([0, label, 1]))
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+@pytest.mark.parametrize("index", [0, 70, 132])
+def test_non_finite_values_propagate(value, index):
+    values = draw_array(1, 133)
+    values[0, index] = value
+    with pytest.raises(NonFiniteError):
+        check_finite(values, "the values")
+    assert not np.isfinite(compute_loss(np.vstack([values, -values]).T, np.zeros(133, np.int32))[0])
+    hidden = kernels.multiply_matrices(np.array([[1], [-1]], np.float32), values, "test", Epilogue.RELU)
+    assert not np.isfinite(hidden[:, index]).all()
+
+
+@pytest.fixture
+def compiler_calls(monkeypatch):
+    calls = []
+    monkeypatch.setattr(loader, "_run_compiler", lambda: calls.append(None) or b"code")
+    return calls
+
+
+def test_concurrent_callers_compile_once(tmp_path, compiler_calls):
+    with ThreadPoolExecutor(16) as pool:
+        assert set(pool.map(loader.read_object_code, [tmp_path / "cache" / "kernels.bin"] * 64)) == {b"code"}
+    assert len(compiler_calls) == 1
+
+
+def test_a_damaged_or_foreign_cache_file_is_not_loaded(tmp_path, compiler_calls, monkeypatch):
+    path = tmp_path / "kernels.bin"
+    loader.read_object_code(path)
+    for content in (b"", path.read_bytes()[:-1]):
+        path.write_bytes(content)
+        assert loader.read_object_code(path) == loader.read_object_code(path) == b"code"
+    assert len(compiler_calls) == 3
+    monkeypatch.setattr(os, "geteuid", lambda: path.stat().st_uid + 1)
+    loader.read_object_code(path)
+    assert len(compiler_calls) == 4
+
+
+def test_kernels_are_compiled_without_a_usable_cache_directory(tmp_path, compiler_calls):
+    (tmp_path / "file").touch()
+    assert loader.read_object_code(tmp_path / "file" / "kinetic" / "kernels.bin") == b"code"
+
+
+def test_processors_have_separate_cache_files():
+    assert len({loader.get_cache_path(*cpu) for cpu in (("a", "+avx2"), ("a", "-avx2"), ("b", "+avx2"))}) == 3
+
+
+def test_a_compiler_failure_is_reported_and_not_cached(tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "executable", "false")
+    with pytest.raises(KineticError, match="compiler exited with status 1"):
+        loader.read_object_code(tmp_path / "kernels.bin")
+    assert not (tmp_path / "kernels.bin").exists()
+
+
+def test_a_first_use_compiles_without_importing_numba(tmp_path):
+    script = (
+        "import sys, numpy; from kinetic import native;"
+        "print(native.sum_squares(numpy.ones(3, numpy.float32)), 'numba' in sys.modules)"
+    )
+    environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_DISABLE_JIT": "1"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment).split() == [b"3.0", b"False"]
+    assert len(list(tmp_path.glob("kinetic/*.bin"))) == 1
