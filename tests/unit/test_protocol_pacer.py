@@ -102,6 +102,19 @@ def test_backlog_below_backlog_seconds_is_kept_only_while_a_stage_lags(chain):
     assert chain.run_for(5) < 0.8 * PACED_RATE
 
 
+def test_source_keeps_its_rate_while_faster_stages_drain_the_backlog():
+    chain, loads = Chain(), (SLOW_LOAD, FAST_LOAD)
+    chain.run_for(60, loads)
+    chain.backlog_count = 2 * CAPACITY
+    assert chain.run_for(1, loads, service_rate=2 * CAPACITY) == approximate_rate(PACED_RATE)
+
+
+def test_one_sample_of_a_throttled_stage_counts_as_lag(chain):
+    chain.backlog_count = 3 * CAPACITY
+    chain.run_for(1, (replace(FAST_LOAD, slowdown=4.0), SLOW_LOAD))
+    assert chain.run_for(1) == approximate_rate(PACED_RATE)
+
+
 def test_rate_is_probed_upwards_while_every_stage_is_idle(chain):
     idle_loads = (FAST_LOAD, replace(SLOW_LOAD, utilization=0.5))
     assert chain.run_for(2, idle_loads, service_rate=2 * CAPACITY) == approximate_rate(1.4 * PACED_RATE)

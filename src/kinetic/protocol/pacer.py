@@ -20,7 +20,7 @@ _DRAIN_SHARE_MIN = 0.5  # of the paced rate
 _DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
 _IDLE_SHARE = 0.85  # of the target utilization
 _PROBE_RATIO = 1.4  # of the paced rate, while every stage is idle
-_LAG_RATIO = 1.35  # a stage lags while its passes take this many times their usual wall time, in two samples
+_LAG_RATIO = 1.35  # a stage lags while it is slowed by this factor, or its passes are so in two samples
 _LAG_MEMORY_SECONDS = 3.0  # for this long after a stage has lagged, `backlog_seconds` applies
 
 
@@ -29,6 +29,7 @@ class Pacer:
         self._context = context
         self._plan = context.plan
         self._capacities = [deque[float](maxlen=_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
+        self._service_rates = [deque[float](maxlen=_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
         self._work_seconds = [deque[float](maxlen=_SAMPLE_COUNT) for _ in range(context.plan.stage_count)]
         self._lagged_at = float("-inf")
         self._interval_seconds = 0.0
@@ -70,17 +71,23 @@ class Pacer:
             has_lag = self._context.now - self._lagged_at < _LAG_MEMORY_SECONDS
             limit_seconds = plan.backlog_seconds if has_lag else min(plan.backlog_seconds, plan.commit_seconds)
             excess_seconds = backlog_seconds - limit_seconds
-            rate *= min(1.0, max(_DRAIN_SHARE_MIN, 1 - excess_seconds / _DRAIN_SECONDS))
+            # Stages that are faster than the first one drain a backlog without any help.
+            service_rate = min((statistics.median(rates) for rates in self._service_rates[1:] if rates), default=0.0)
+            drain_rate = plan.target_utilization * max(capacity, service_rate) * (1 - excess_seconds / _DRAIN_SECONDS)
+            rate = min(rate, max(_DRAIN_SHARE_MIN * rate, drain_rate))
         self._interval_seconds = 1 / rate
 
     def _sample_stage(self, stage: int, loads: list[ProcessLoad]) -> None:
         if not loads:
             return
         self._capacities[stage].append(statistics.fmean(load.capacity for load in loads) * self._plan.replica_count)
+        self._service_rates[stage].append(sum(load.capacity / load.slowdown for load in loads))
         work_seconds = self._work_seconds[stage]
         work_seconds.append(statistics.fmean(load.work_seconds for load in loads))
         lag_seconds = _LAG_RATIO * statistics.median(work_seconds)
-        if len(work_seconds) > 2 and min(work_seconds[-1], work_seconds[-2]) > lag_seconds:
+        is_slower = len(work_seconds) > 2 and min(work_seconds[-1], work_seconds[-2]) > lag_seconds
+        is_throttled = min(load.slowdown for load in loads) > _LAG_RATIO
+        if is_slower or is_throttled:
             self._lagged_at = self._context.now
 
 

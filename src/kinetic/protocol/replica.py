@@ -94,7 +94,9 @@ class Replica:
         if self._feedback.retries:
             self._retry_feedback(self._feedback.retries.popleft())
             has_worked = True
-        if self._updates.retries and self._retry_update():
+        if self.leader.is_leader_behind:
+            pass  # more contributions would only queue, and then be refused for their age
+        elif self._updates.retries and self._retry_update():
             has_worked = True
         elif self.inbox and (attempt := self.inbox.pop_oldest(self._is_eligible)):
             self._run_forward(attempt)
