@@ -21,7 +21,8 @@ from kinetic.runtime.store import Store
 
 _PENDING_WRITES_MAX = 12
 # Passes that fit in this time share one poll and one write for each peer. The baseline rules wait for each message.
-_TURN_SECONDS = 0.004
+# Replicas that share a stage poll more often, because their credits and weights age in the meantime.
+_TURN_SECONDS, _SHARED_STAGE_TURN_SECONDS = 0.008, 0.004
 _DISK_REQUEST_TYPES = frozenset((messages.WriteVersion, messages.ReadVersion, messages.ReadSegment))
 _DROPPABLE_TYPES = frozenset((messages.Weights, messages.WeightsSlice, messages.Sync, messages.Report, messages.Probe))
 
@@ -42,7 +43,8 @@ class Driver:
         self._store_threads = ThreadPoolExecutor(3)
         self._disk_thread = ThreadPoolExecutor(1)
         self._pending_write_count = 0
-        self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" else 0.0
+        turn_seconds = _TURN_SECONDS if job.plan.replica_count == 1 else _SHARED_STAGE_TURN_SECONDS
+        self._turn_seconds = turn_seconds if job.plan.rule == "synthetic" else 0.0
         self._local_messages: deque[messages.Message] = deque()
         self._is_turn_scheduled = False
         self.meter = LoadMeter()

@@ -12,6 +12,8 @@ from kinetic.protocol.records import ProcessLoad
 # The time constant of the capacity's average, in busy time: the samples of an idle process overstate its costs.
 _CAPACITY_SECONDS = 0.5
 _BACKWARD_COST_RATIO = 0.5  # to a forward pass and its step; assumed until the first gradient arrives
+# Reading the thread's clock is a system call, so only one in this many short calls is timed, and stands for the rest.
+_TIMING_PERIOD_CALLS, _LONG_SECONDS = 7, 1e-3
 
 T = TypeVar("T")
 
@@ -33,11 +35,18 @@ class _TimedProxy:
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
         method, seconds, index = getattr(self._target, name), self._seconds, name == "backward"
+        call_count, call_seconds = -1, 0.0
 
         def call_method(*arguments: Any, **options: Any) -> Any:
+            nonlocal call_count, call_seconds
+            call_count += 1
+            if call_count % _TIMING_PERIOD_CALLS and call_count > _TIMING_PERIOD_CALLS and call_seconds < _LONG_SECONDS:
+                seconds[index] += call_seconds
+                return method(*arguments, **options)
             start_seconds = time.thread_time()
             result = method(*arguments, **options)
-            seconds[index] += time.thread_time() - start_seconds
+            call_seconds = time.thread_time() - start_seconds
+            seconds[index] += call_seconds
             return result
 
         setattr(self, name, call_method)
