@@ -265,6 +265,23 @@ def test_the_first_stage_reads_its_frames_once_unless_backlogged():
         dataset = CountingDataset()
         chain = train_chain(build_model(2, dataset), 0, 0, 1)
         payload, stash = run_forward(chain, range(1), is_backlogged=is_backlogged)
+        assert stash.nbytes == 0 if is_backlogged else stash.nbytes > len(payload) + 2 * ROW_COUNT * FEATURE_COUNT
         chain.stages[0].backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
         assert dataset.read_count == 1 + is_backlogged
-        assert stash.nbytes == 0 if is_backlogged else stash.nbytes > len(payload) + 2 * ROW_COUNT * FEATURE_COUNT
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize("feedback_fraction", [0.5, 1.0])
+def test_a_backward_pass_frees_the_stash_and_can_be_repeated(index, feedback_fraction):
+    settings = {"feedback_fraction": feedback_fraction, "transport_weight": 0.0}
+    chain = train_chain(build_model(index + 2, predictor=settings, wire_dtype="float32"), 5, 0, 100)
+    payload, stage, results = b"", chain.stages[index], []
+    for earlier_index in range(index + 1):
+        payload, stash = run_forward(chain, range(1), earlier_index, payload)
+    gradient = run_forward(chain, range(1), index + 1, payload)[0]
+    for _ in range(2):
+        input_gradient = stage.backward(stash, gradient, accumulate=True)
+        results.append((input_gradient, decode_terms(stage.take_feedback(is_remote=False))[0]))
+        assert stash.nbytes == 0
+    assert results[0][0] == results[1][0]
+    np.testing.assert_allclose(results[0][1], results[1][1], atol=1e-5)

@@ -6,7 +6,7 @@ in their dimensions, as in `kernels`; F is the feature count.
 
 import math
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -80,6 +80,13 @@ class DenseStash:
         arrays = (self.features, self.hidden, self.weight_gradient, self.descended_gradient, self.synthetic_sample)
         return len(self.projection) + sum(array.nbytes for array in arrays if array is not None)
 
+    def take_results(self) -> "DenseStash":
+        """Move the results to a copy. The protocol holds a stash long after the backward pass, which rarely repeats."""
+        taken = replace(self)
+        self.projection = b""
+        self.features = self.hidden = self.weight_gradient = self.descended_gradient = self.synthetic_sample = None
+        return taken
+
 
 class DenseStage:
     """A `StageModel`. `dataset` is None except at the first stage."""
@@ -149,6 +156,7 @@ class DenseStage:
 
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool) -> bytes:
+        stash = stash.take_results()
         if self._dataset is not None and not accumulate:
             return b""
         (loss,) = _GRADIENT_HEADER.unpack_from(gradient)
