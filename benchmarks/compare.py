@@ -39,12 +39,17 @@ def expand_suite(suite: Suite, settings: str = "") -> list[tuple[str, Trial]]:
     return [(label, trial) for label, grid in grids.items() for trial in parse_grid(grid)]
 
 
+def describe_trial(label: str, trial: Trial) -> str:
+    return f"{label or trial.system}, lag {trial.lag}"
+
+
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument(
         "suite", nargs="?", choices=load_suites(), help="a suite of suites.toml (default without --grid: quick)"
     )
     parser.add_argument("--grid", action="append", default=[], help="'key=value,value ...' over the fields of Trial")
+    parser.add_argument("--only", default="", metavar="TEXT", help="run the trials whose 'LABEL, lag NAME' has TEXT")
     parser.add_argument("--set", default="", dest="settings", help="a grid that applies to every trial")
     parser.add_argument("--data", type=Path, help="shard directory (default: the built-in generator)")
     parser.add_argument("--repeats", type=int, default=3)
@@ -67,6 +72,9 @@ def expand_options(
         trials += [("", trial) for grid in options.grid for trial in parse_grid(f"{grid} {options.settings}")]
     except ConfigError as error:
         parser.error(str(error))
+    trials = [(label, trial) for label, trial in trials if options.only in describe_trial(label, trial)]
+    if not trials:
+        parser.error(f"--only={options.only!r} matches no trial")
     data = {"data_path": str(options.data.resolve())} if options.data else {}
     repeated = [
         (label, msgspec.structs.replace(trial, seed=trial.seed + repeat, **data))
@@ -84,7 +92,7 @@ def record_result(result: Result, label: str, position: str, output_directory: P
     with (output_directory / RESULTS_NAME).open("ab") as file:
         file.write(msgspec.json.encode(result) + b"\n")
     outcome = result.error or f"{result.frames_per_second:,.0f} frames/s, held-out loss {result.final_loss}"
-    print(f"[{position}] {label or result.trial.system}, lag {result.trial.lag}: {outcome}", file=sys.stderr)
+    print(f"[{position}] {describe_trial(label, result.trial)}: {outcome}", file=sys.stderr)
 
 
 def write_report(output_directory: Path, target_loss: float | None) -> None:

@@ -87,12 +87,18 @@ def compute_window_frames(trial: Trial, run: Run) -> float:
     return min(run.plan.max_staleness_steps, run.plan.buffer_bytes / step_bytes) * trial.step_frames
 
 
-def compute_round_trip_metrics(head: Head) -> dict[str, float]:
-    """Return the upper edges of the histogram buckets that hold the median and the 99th percentile."""
-    counts = sum((Counter(replica.round_trips) for replica in head.replicas), Counter())
+def compute_metrics(heads: Mapping[int, Head]) -> dict[str, float]:
+    """Round trips are the upper edges of the histogram buckets that hold the median and the 99th percentile."""
+    counts = sum((Counter(replica.round_trips) for replica in heads[0].replicas), Counter())
     buckets = np.percentile(list(counts.elements()), [50, 99], method="higher")
+    replicas = [replica for head in heads.values() for replica in head.replicas]
     return {
-        f"round_trip_p{rank}_ms": round(2 ** ((bucket + 1) / 8)) for rank, bucket in zip((50, 99), buckets, strict=True)
+        "round_trip_p50_ms": round(2 ** ((buckets[0] + 1) / 8)),
+        "round_trip_p99_ms": round(2 ** ((buckets[1] + 1) / 8)),
+        "step_count_min": min(head.step for head in heads.values()),
+        "damping_min": round(min(head.metrics.get("damping", 1.0) for head in heads.values()), 3),
+        "failover_count": sum(head.term - 1 for head in heads.values()),
+        "recompute_count": sum(replica.recompute_count for replica in replicas),
     }
 
 
@@ -156,10 +162,10 @@ def run_trial(trial: Trial, directory: Path) -> Result:
             pids = get_pids(run)
             end_cpu_s = read_cpu_seconds(pids)
         wait_for_heads(run, check_health, run.is_complete)
-        round_trip_metrics = compute_round_trip_metrics(run.read_heads()[0])
+        metrics = compute_metrics(run.read_heads())
     os.sched_setaffinity(0, all_cores)
     with Run(run_directory) as run:
-        result = build_result(trial, run, snapshots, round_trip_metrics)
+        result = build_result(trial, run, snapshots, metrics)
         if not result.error and trial.system == "synthetic":
             result.metrics["window_frames"] = compute_window_frames(trial, run)
     cpu_s = np.array([end_cpu_s.get(pid, 0.0) - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from benchmarks.kinetic_trial import (
     build_result,
-    compute_round_trip_metrics,
+    compute_metrics,
     get_workers,
     record_snapshots,
     wait_for_heads,
@@ -77,7 +77,7 @@ def observe_job(trial: Trial, job_file: Path) -> Result:
             run.store.swap_record(START_TIME_KEY, 0, str(start_time).encode())
             snapshots = record_snapshots(trial, run, check_health, start_time, POLL_INTERVAL_S)
             wait_for_heads(run, check_health, run.is_complete)
-            return build_result(trial, run, snapshots, compute_round_trip_metrics(run.read_heads()[0]))
+            return build_result(trial, run, snapshots, compute_metrics(run.read_heads()))
         finally:
             api.stop_run(job_file)
 
