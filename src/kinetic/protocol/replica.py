@@ -221,8 +221,12 @@ class Replica:
             self._queue_return(attempt)
 
     def _queue_return(self, attempt: Attempt) -> None:
-        """A gradient trains predictors only once the weights that its tag names can no longer be rolled back."""
-        if self._plan.rule == "synthetic" and attempt.version and attempt.version.message.step > self.leader.saved_step:
+        """A gradient trains predictors only once the weights that its tag names can no longer be rolled back.
+
+        The first stage need not wait: its gradient trains only its own predictor, which is rolled back with them.
+        """
+        is_unsaved = attempt.version and attempt.version.message.step > self.leader.saved_step
+        if is_unsaved and self._context.stage and self._plan.rule == "synthetic":
             self._unsaved.append(attempt)
         else:
             self._returnable.append(attempt)

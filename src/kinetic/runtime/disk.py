@@ -117,12 +117,13 @@ class Disk(DiskReader):
 
     def _write_version(self, request: messages.WriteVersion) -> None:
         path, files = self._get_path(request.stage, request.id), self._files.setdefault(request.stage, set())
-        if request.confirmed:
-            for commit_id in select_obsolete_files(files, request.confirmed, request.pins):
-                self._get_path(request.stage, commit_id).unlink(missing_ok=True)
-                files.remove(commit_id)
+        obsolete_ids = select_obsolete_files(files, request.confirmed, request.pins) if request.confirmed else []
+        obsolete_paths = [self._get_path(request.stage, commit_id) for commit_id in obsolete_ids]
+        for obsolete_path in obsolete_paths[1:]:
+            obsolete_path.unlink(missing_ok=True)
+        files.difference_update(obsolete_ids)
         create_directory(path.parent)
-        write_file(path, request.data)
+        write_file(path, request.data, obsolete_path=next(iter(obsolete_paths), None))
         files.add(request.id)
 
     def _append_block(self, block: bytes) -> None:

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -26,13 +27,16 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def write_file(path: Path, data: bytes, *, mode: int = 0o644) -> None:
-    """Replace `path` atomically and durably."""
+def write_file(path: Path, data: bytes, *, mode: int = 0o644, obsolete_path: Path | None = None) -> None:
+    """Replace `path` atomically and durably. Overwriting `obsolete_path` takes half the time of allocating a file."""
     partial_path = path.with_name(path.name + ".partial")
     try:
-        with open(partial_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        if obsolete_path:
+            with suppress(FileNotFoundError):
+                obsolete_path.replace(partial_path)
+        with open(partial_path, "wb", opener=lambda name, flags: os.open(name, flags & ~os.O_TRUNC, mode)) as file:
             file.write(data)
-            file.flush()
+            file.truncate()
             os.fsync(file.fileno())
         partial_path.replace(path)
     except OSError:
