@@ -19,7 +19,6 @@ from benchmarks.lag import CLIP_LENGTHS, Slot
 from benchmarks.snapshots import SnapshotRecorder
 from benchmarks.trial import (
     Result,
-    Snapshot,
     Trial,
     build_job,
     evaluate_snapshots,
@@ -104,14 +103,14 @@ def compute_metrics(heads: Mapping[int, Head]) -> dict[str, float]:
 
 def record_snapshots(
     trial: Trial, run: Run, check_health: Callable[[], None], start_time: float, interval_s: float = POLL_INTERVAL_S
-) -> list[Snapshot]:
+) -> SnapshotRecorder:
     """Poll until every batch is saved at every stage."""
     recorder = SnapshotRecorder(run, start_time, trial.snapshot_count)
     while not recorder.is_finished:
         check_health()
         time.sleep(interval_s)
         recorder.record_heads(run.read_heads())
-    return recorder.snapshots
+    return recorder
 
 
 def count_frames(run: Run) -> int:
@@ -122,16 +121,17 @@ def count_frames(run: Run) -> int:
     return sum(int(batch.lengths.sum()) for batch in batches)
 
 
-def build_result(trial: Trial, run: Run, snapshots: list[Snapshot], metrics: dict[str, float]) -> Result:
+def build_result(trial: Trial, run: Run, recorder: SnapshotRecorder, metrics: dict[str, float]) -> Result:
     """Audit and evaluate a complete run. On a cluster, its workers must still be running."""
     if not (audit := api.audit_run(run.location)).is_verified:
         findings = (audit.violations, audit.unverified_ranges, audit.unverified_checks)
         return Result(trial, error=f"the audit failed: {msgspec.json.encode(findings).decode()}")
     return Result(
         trial,
-        duration_s=snapshots[-1][0],
+        duration_s=recorder.snapshots[-1][0],
         frame_count=count_frames(run),
-        curve=evaluate_snapshots(trial, snapshots),
+        curve=evaluate_snapshots(trial, recorder.snapshots),
+        numerics_shares=recorder.compute_numerics_shares(),
         metrics=metrics,
     )
 
@@ -158,18 +158,18 @@ def run_trial(trial: Trial, directory: Path) -> Result:
         start_cpu_s = read_cpu_seconds(pids)
         with run_injector(trial, pids, start_time):
             os.sched_setaffinity(0, other_cores)
-            snapshots = record_snapshots(trial, run, check_health, start_time)
+            recorder = record_snapshots(trial, run, check_health, start_time)
             pids = get_pids(run)
             end_cpu_s = read_cpu_seconds(pids)
         wait_for_heads(run, check_health, run.is_complete)
         metrics = compute_metrics(run.read_heads())
     os.sched_setaffinity(0, all_cores)
     with Run(run_directory) as run:
-        result = build_result(trial, run, snapshots, metrics)
+        result = build_result(trial, run, recorder, metrics)
         if not result.error and trial.system == "synthetic":
             result.metrics["window_frames"] = compute_window_frames(trial, run)
     cpu_s = np.array([end_cpu_s.get(pid, 0.0) - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])
-    result.busy_fractions = (cpu_s.reshape(trial.stages, -1).mean(axis=1) / snapshots[-1][0]).round(3).tolist()
+    result.busy_fractions = (cpu_s.reshape(trial.stages, -1).mean(axis=1) / recorder.snapshots[-1][0]).round(3).tolist()
     return result
 
 

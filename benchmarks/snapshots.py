@@ -1,5 +1,6 @@
 """Collect a running Kinetic job's saved weights for evaluation after the run."""
 
+import statistics
 import time
 from collections.abc import Mapping
 
@@ -20,11 +21,16 @@ class SnapshotRecorder:
     def __init__(self, run: Run, start_time: float, snapshot_count: int) -> None:
         self._run, self._start_time, self._snapshot_count = run, start_time, snapshot_count
         self._parameters: list[list[Tensors]] = [[] for _ in range(run.plan.stage_count)]
+        self._numerics_shares: list[list[float]] = [[] for _ in range(run.plan.stage_count)]
         self.snapshots: list[Snapshot] = []
 
     @property
     def is_finished(self) -> bool:
         return len(self.snapshots) == self._snapshot_count
+
+    def compute_numerics_shares(self) -> list[float]:
+        """Return each stage's median over its replicas' reports at the snapshots, or 0 if it reported none."""
+        return [round(statistics.median(list(filter(None, shares)) or [0.0]), 3) for shares in self._numerics_shares]
 
     def record_heads(self, heads: Mapping[int, Head]) -> None:
         """Fetch the versions that are due. One that cannot be fetched is replaced by a newer one in the next call."""
@@ -38,6 +44,7 @@ class SnapshotRecorder:
         if due := {stage: commits[stage] for stage, count in due_counts.items() if count > 0}:
             for stage, version in self._run.fetch_versions(due).items():
                 self._parameters[stage] += [select_parameters([version])] * due_counts[stage]
+                self._numerics_shares[stage] += [replica.load.numerics_share for replica in heads[stage].replicas]
         for index in range(len(self.snapshots), min(map(len, self._parameters))):
             parameters = {name: value for versions in self._parameters for name, value in versions[index].items()}
             self.snapshots.append((time_s, parameters))

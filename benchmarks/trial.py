@@ -82,6 +82,7 @@ class Result(msgspec.Struct, omit_defaults=True):
     frame_count: int = 0
     curve: list[tuple[float, float]] = []  # (seconds since the start, held-out loss)
     busy_fractions: list[float] = []  # for each stage, its replicas' mean CPU time divided by the wall time
+    numerics_shares: list[float] = []  # for each stage of Kinetic, the median of `ProcessLoad.numerics_share`
     metrics: dict[str, float] = {}
 
     @property

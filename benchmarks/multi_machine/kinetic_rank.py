@@ -75,9 +75,9 @@ def observe_job(trial: Trial, job_file: Path) -> Result:
             run.store.swap_record(READY_KEY, 0, b"1")
             start_time = wait_for_start(run, check_health)
             run.store.swap_record(START_TIME_KEY, 0, str(start_time).encode())
-            snapshots = record_snapshots(trial, run, check_health, start_time, POLL_INTERVAL_S)
+            recorder = record_snapshots(trial, run, check_health, start_time, POLL_INTERVAL_S)
             wait_for_heads(run, check_health, run.is_complete)
-            return build_result(trial, run, snapshots, compute_metrics(run.read_heads()))
+            return build_result(trial, run, recorder, compute_metrics(run.read_heads()))
         finally:
             api.stop_run(job_file)
 
