@@ -6,7 +6,7 @@ it starts a *round* for each group, in which every owner sums its slices of the 
 
 An offer is in no ledger until its round is complete. The joined sum then goes to the `Stepper` as one contribution, so
 P1 to P3 rest on the same checks as without owners. If a round fails, its offers are settled as refused, and their
-replicas recompute them and send them to the leader whole. Rounds overlap, and no step waits for a particular one.
+replicas recompute them. The replica that is to blame leaves its group. Rounds overlap, and no step waits for one.
 """
 
 import itertools
@@ -23,14 +23,12 @@ from kinetic.protocol.messages import Contribution, SumReply, SumRequest, Sync
 from kinetic.protocol.reduction_groups import ReductionGroups
 from kinetic.protocol.stepper import Stepper
 
-_ROUND_TIMEOUT_HEARTBEATS = 3
-
 
 @dataclass(slots=True)
 class _Round:
     is_feedback: bool
     owners: list[str]
-    started_at: float  # when it got its first offer, and then when its sums were requested
+    started_at: float  # of its timeout: the first offer, then the request, then any sum of an earlier round
     offers: list[tuple[str, Contribution]] = field(default_factory=list)  # with the sender's address
     sums: dict[str, bytes] = field(default_factory=dict)  # by owner
 
@@ -92,6 +90,9 @@ class Collector:
         round_ = self._requested.get(message.round) if message.term == self._term else None
         if not round_ or sender not in round_.owners:
             return
+        for number, later in self._requested.items():  # on a congested link, a sum waits behind the earlier ones
+            if number > message.round and sender in later.owners:
+                later.started_at = self._context.now
         if message.missing:
             self._fail_round(message.round, [round_.offers[index][0] for index in message.missing], "lost a slice")
             return
@@ -107,14 +108,14 @@ class Collector:
                 self._end_round(number, is_accepted=False)
 
     def handle_tick(self) -> None:
-        now, heartbeat_seconds = self._context.now, self._plan.heartbeat_seconds
+        now, plan = self._context.now, self._plan
         stall_seconds = self._stall_timer.measure_stall()
         for number, round_ in list(self._requested.items()):
             round_.started_at = min(now, round_.started_at + stall_seconds)
-            if now - round_.started_at > _ROUND_TIMEOUT_HEARTBEATS * heartbeat_seconds:
+            if now - round_.started_at > plan.failure_timeout_seconds:
                 silent_owners = [owner for owner in round_.owners if owner not in round_.sums]
                 self._fail_round(number, silent_owners, "sent no sum")
-        if any(now - round_.started_at > heartbeat_seconds for round_ in self._open.values()):
+        if any(now - round_.started_at > plan.heartbeat_seconds for round_ in self._open.values()):
             self._request_sums()
         if self.groups.update_groups():
             self._send_sync(self._followers.by_address)
@@ -155,7 +156,9 @@ class Collector:
             offers[0],
             batches=[batch for offer in offers for batch in offer.batches],
             tags=[tags for offer in offers for tags in offer.tags],
-            oldest_step=min(offer.oldest_step for offer in offers),
+            # Retries are exempt from the age limit, so the others decide whether the sum is too old.
+            oldest_step=min((offer.oldest_step for offer in offers if not offer.is_retry), default=self._stepper.step),
+            is_retry=False,
             oldest_feedback_step=min(offer.oldest_feedback_step for offer in offers),
             buffer_bytes=max(offer.buffer_bytes for offer in offers),
             terms=self._reducer.join_terms(slices, is_feedback=round_.is_feedback),

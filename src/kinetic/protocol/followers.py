@@ -18,6 +18,7 @@ class Follower:
     heard_at: float
     contribution_number: int = 0
     reported_sequence: int = -1
+    weights_resent_at: float = float("-inf")
 
 
 class Followers:

@@ -108,7 +108,10 @@ class Leader:
             self._send_sync([sender])
             # A sequence that has not moved between two reports means that a broadcast was lost.
             is_stuck = message.sequence == follower.reported_sequence and message.sequence < stepper.sequence
-            if is_stuck or message.sequence < 0 or message.term < self.term:
+            # On a congested link the last copy may still be queued, and more copies would delay commits and heartbeats.
+            is_due = self._context.now - follower.weights_resent_at > self._plan.failure_timeout_seconds
+            if is_due and (is_stuck or message.sequence < 0 or message.term < self.term):
+                follower.weights_resent_at = self._context.now
                 self._context.send_message(sender, stepper.create_weights())
             follower.reported_sequence = message.sequence
 

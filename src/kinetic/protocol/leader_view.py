@@ -150,8 +150,8 @@ class LeaderView:
         if self.address:
             self._contribution_number += 1
             contribution = contributor.create_contribution(self.synced_term, self._contribution_number, buffer_bytes)
-            # A retry may follow a failed round, and an idle or paused stage has no further offers to fill a round.
-            if self._owners and self.exchange and not (contribution.is_retry or is_idle or self.get_update_pause(None)):
+            # An idle or paused stage has no further offers to fill a round.
+            if self._owners and self.exchange and not is_idle and not self.get_update_pause(None):
                 contribution = self.exchange.scatter_terms(contribution, self._owners)
             self._context.send_message(self.address, contribution)
 

@@ -16,7 +16,8 @@ from kinetic.protocol.context import Context
 from kinetic.protocol.followers import Followers
 from kinetic.protocol.messages import Weights, WeightsSlice
 
-_SLOW_RATIO = 3.0  # a follower is excluded if its passes take this many times as long as the median follower's
+# A follower is excluded if, for a failure timeout, its passes take this many times as long as the median follower's.
+_SLOW_RATIO = 5.0
 _SILENT_HEARTBEAT_COUNT = 3
 # An exclusion lasts this many failure timeouts. The count doubles for a follower that fails again soon afterwards.
 _EXCLUSION_TIMEOUTS_MIN, _EXCLUSION_TIMEOUTS_MAX = 2, 64
@@ -42,6 +43,7 @@ class ReductionGroups:
         self._groups: list[_Group] = []
         self._owners: dict[str, list[str]] = {}  # by member
         self._exclusions: dict[str, _Exclusion] = {}  # by address, recently ended ones included
+        self._slow_since: dict[str, float] = {}  # by address
 
     def get_owners(self, address: str) -> list[str]:
         """Return the owners of the follower's group, or an empty list if it is in none."""
@@ -95,10 +97,11 @@ class ReductionGroups:
             and follower.report.pause != "leader"
             and now - follower.heard_at < _SILENT_HEARTBEAT_COUNT * plan.heartbeat_seconds
         }
-        if seconds := [report.load.work_seconds for report in reports.values() if report.load.work_seconds]:
-            slow_seconds = _SLOW_RATIO * statistics.median_low(seconds)
-            for address, report in reports.items():
-                if report.load.work_seconds > slow_seconds:
-                    self.exclude_follower(address, "is slow")
+        seconds = {address: report.load.work_seconds for address, report in reports.items() if report.load.work_seconds}
+        slow_seconds = _SLOW_RATIO * statistics.median_low(seconds.values() or [0.0])
+        self._slow_since = {key: self._slow_since.get(key, now) for key in seconds if seconds[key] > slow_seconds}
+        for address, slow_since in self._slow_since.items():
+            if now - slow_since > plan.failure_timeout_seconds:
+                self.exclude_follower(address, "is slow")
         excluded = {address for address, exclusion in self._exclusions.items() if now < exclusion.ends_at}
         return sorted(reports.keys() - excluded, key=lambda address: (reports[address].member.slot, address))

@@ -5,6 +5,7 @@ number, and sums exactly those that a leader names. Any of this state may be los
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -12,8 +13,17 @@ from kinetic.interfaces import TermReducer
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Contribution, SumReply, SumRequest, TermsSlice, Weights, WeightsSlice
 
-_SLICE_TIMEOUT_HEARTBEATS = 1.5  # half of the leader's timeout, so that it learns whose slice is missing
+# In failure timeouts. An owner waits half as long as the leader, which therefore learns whose slice is missing.
+_REQUEST_TIMEOUTS, _SLICE_TIMEOUTS = 0.5, 4
 _PARTIAL_VERSIONS_MAX = 8
+
+
+@dataclass(slots=True)
+class _PendingRequest:
+    sender: str
+    message: SumRequest
+    missing: set[tuple[int, int]]  # the session and number of each slice that has not arrived
+    started_at: float  # of its timeout
 
 
 class SliceExchange:
@@ -22,7 +32,7 @@ class SliceExchange:
         self._plan = context.plan
         self._reducer, self._on_weights = reducer, on_weights
         self._slices: dict[tuple[int, int], tuple[bytes, float]] = {}  # with the arrival time, by session and number
-        self._requests: list[tuple[str, SumRequest, float]] = []  # that lack a slice, with sender and arrival time
+        self._requests: list[_PendingRequest] = []
         self._weights: dict[tuple[int, int], dict[int, bytes]] = {}  # slices by index, by term and sequence
 
     def scatter_terms(self, contribution: Contribution, owners: list[str]) -> Contribution:
@@ -35,10 +45,10 @@ class SliceExchange:
     def handle_message(self, sender: str, message: TermsSlice | SumRequest | WeightsSlice) -> None:
         match message:
             case TermsSlice():
-                self._slices[message.session, message.number] = message.terms, self._context.now
-                self._answer_requests()
+                self._add_slice(message)
             case SumRequest():
-                self._requests.append((sender, message, self._context.now))
+                missing = {key for key in message.contributions if key not in self._slices}
+                self._requests.append(_PendingRequest(sender, message, missing, self._context.now))
                 self._answer_requests()
             case WeightsSlice():
                 self._relay_weights(message)
@@ -46,24 +56,34 @@ class SliceExchange:
     def handle_tick(self) -> None:
         """Report the slices that did not arrive, and discard those of offers that were refused or lost."""
         self._answer_requests()
-        expired_at = self._context.now - self._plan.failure_timeout_seconds
+        expired_at = self._context.now - _SLICE_TIMEOUTS * self._plan.failure_timeout_seconds
         self._slices = {key: value for key, value in self._slices.items() if value[1] > expired_at}
 
     def count_slices(self) -> int:
         return len(self._slices)
 
+    def _add_slice(self, message: TermsSlice) -> None:
+        self._slices[message.session, message.number] = message.terms, self._context.now
+        for pending in self._requests:
+            pending.missing.discard((message.session, message.number))
+            # On a congested link, a slice waits behind its sender's earlier ones.
+            if any(session == message.session and number > message.number for session, number in pending.missing):
+                pending.started_at = self._context.now
+        self._answer_requests()
+
     def _answer_requests(self) -> None:
+        timeout_seconds = _REQUEST_TIMEOUTS * self._plan.failure_timeout_seconds
         requests, self._requests = self._requests, []
-        for sender, request, received_at in requests:
+        for pending in requests:
+            if pending.missing and self._context.now - pending.started_at <= timeout_seconds:
+                self._requests.append(pending)
+                continue
+            request, terms = pending.message, b""
             missing = [index for index, key in enumerate(request.contributions) if key not in self._slices]
             if not missing:
                 slices = [self._slices.pop(key)[0] for key in request.contributions]
                 terms = self._reducer.sum_terms(slices, is_feedback=request.is_feedback)
-                self._context.send_message(sender, SumReply(request.term, request.round, [], terms))
-            elif self._context.now - received_at > _SLICE_TIMEOUT_HEARTBEATS * self._plan.heartbeat_seconds:
-                self._context.send_message(sender, SumReply(request.term, request.round, missing, b""))
-            else:
-                self._requests.append((sender, request, received_at))
+            self._context.send_message(pending.sender, SumReply(request.term, request.round, missing, terms))
 
     def _relay_weights(self, message: WeightsSlice) -> None:
         """A leader cuts each sequence once, so the slices of one term and sequence always fit together."""
