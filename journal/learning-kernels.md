@@ -22,6 +22,57 @@ element-wise passes, the 1 ms step, and products of these shapes running below t
 | Column means by a matrix-vector product | `einsum` | 7 against 10 us at 64x512 |
 | Head of hidden size 128 at width 256 | 256 (not timed) | The head takes 25 to 29% of a backpropagation cycle, and 40 to 58% at width 64 |
 
-**Fused kernels were rejected.** A Numba version of the norm's backward pass is four times faster (6 against 27 us at
+**Fused kernels were rejected at first.** A Numba version of the norm's backward pass is four times faster (6 against 27 us at
 64x512), but Numba takes the process from 35 to 201 MiB, against a limit of 80. A throwaway C++ version of the whole
 rule ran five times faster at 32x128, which bounds what fusion could gain for small batches.
+They were adopted later: see `compiled-kernels.md`.
+
+## The first stage
+
+The first stage was 100% busy and the others 65%. With 440 features at 64 x 512 it did 231 MFLOP against 115, and
+gathered 900 kB of random rows twice. The figures from here on are ratios of CPU time, with the variants interleaved in
+one process: on the busy machine, separate runs of the same code differed by up to 40%.
+
+| Change | Gain by itself at the first stage |
+|---|---|
+| Stash the projection, so that the late pass does not repeat it | 9% |
+| Gather with a software prefetch four rows ahead | 188 against 356 us a gather |
+| Stash the features in bfloat16 instead of gathering them again | 4%; costs 450 kB a batch |
+
+Prefetch distances of 1 to 8 rows, and a separate prefetch of each row's pages, all gave 175 to 190 us; none gave 280.
+The guess that address translation dominates was therefore wrong, or prefetching already hides it.
+
+The first stage still takes about twice a middle stage's time. Its three products with the features (projection, update
+term, feedback term) are 87 MFLOP, and the rule needs each of them, so 1.76 times is the floor. Not built: bfloat16 dot
+products for those three. They exist on few processors, and a fair peer would get mixed precision too.
+
+The protocol holds a stash until every stage has saved the batch, long after the backward pass. The backward pass
+therefore frees the stash's results, and a repeated pass recomputes them.
+
+## Stashed against recomputed activations
+
+`training.stash_activations` keeps the hidden layer in bfloat16 and saves one product of ten.
+
+| | 64 x 64 | 64 x 512 | 256 x 512 |
+|---|---|---|---|
+| Numerics, stashed over recomputed | 0.99 to 1.04 | 0.95 to 1.00 | 0.95 to 0.96 |
+| Frames/s of a 4 x 1 run, recomputed (seeds 0, 1, 2) | | 87,986, 99,831, 89,697 | 16,771, 18,729, 16,160 |
+| The same, stashed | | 103,347, 87,446, 92,067 | 15,880, 17,812, 16,054 |
+
+The loss is the same (table below). The guess from the FLOP count was 7 to 11%. In a whole run the gain disappears, and
+at width 256 the stash lost all three pairs; the likely cause is that it is written to and read from main memory. It also
+adds about 40% to a buffered batch at width 64, which leaves less buffer for lag. The default stays recomputation.
+
+## Stashed against current weights
+
+`training.backward_weights = "current"` saves decoding the old version: 1 to 3% of the numerics at 512 rows and 6% at 64.
+Held-out loss from `benchmarks.quality.run` with 12 stages of width 32, 4,000 steps, delay 100 and seeds 0, 1 and 2:
+
+| | Speech | Depth |
+|---|---|---|
+| 069e239 | 0.969, 1.003, 0.964 | 0.604, 0.589, 0.602 |
+| Compiled kernels | 0.979, 0.995, 0.980 | 0.599, 0.591, 0.602 |
+| ... with stashed activations | 0.979, 0.999, 0.972 | 0.593, 0.587, 0.600 |
+| ... with current weights | 1.010, 1.013, 1.018 | 0.682, 0.666, 0.686 |
+
+Current weights cost 2 to 4% of loss on speech and 13 to 14% on the depth task. The default stays `stashed`.

@@ -15,3 +15,19 @@ run passed the audit.
 The guess was 1.8x the rate; it is 1.18x. The likely reasons are that the first stage, which limits the chain, still reads
 every row twice, and that a sampled pass recomputes the head instead of using the stashed update term. The noisier bias
 costs about 0.01 of loss, which cancels the gain. The default stays 1.
+
+## A cheaper sampled pass
+
+Both causes are removed. The forward pass stashes the gradient that it descended for the sampled rows, and the first
+stage stashes their features, so the late pass runs neither the head nor the data set. The stash also fixes a small
+error: the transport penalty's curvature was recomputed from the sample, not from the whole batch as in the update term.
+Numerics of one cycle at a fraction of 0.25, relative to a fraction of 1, interleaved in one process:
+
+| Stage, width x rows | 069e239 | Now |
+|---|---|---|
+| Middle, 64 x 64 | 1.06 | 1.00 |
+| Middle, 64 x 512 | 0.88 | 0.82 |
+| First, 64 x 512 | 0.85 | 0.82 |
+| Middle, 256 x 512 | 0.78 | 0.72 |
+
+The late pass is 35 to 40% of a cycle and not half, so no fraction can save more than that.

@@ -23,6 +23,8 @@ CLASS_COUNT, DELAY_STEPS, REPEAT_COUNT = 30, 20, 120
 VARIANTS: dict[str, dict[str, Any]] = {
     "default": {},
     "backlogged": {"is_backlogged": True},
+    "stashed activations": {"stash_activations": True},
+    "current weights": {"backward_weights": "current"},
     "matching": {"match_weight": 0.1},
     "float32": {"wire_dtype": "float32"},
     "backprop": {"rule": "backprop"},

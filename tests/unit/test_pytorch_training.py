@@ -357,6 +357,23 @@ def test_update_and_feedback_terms_sum_to_the_true_gradient(kind, is_backlogged)
         np.testing.assert_allclose(update + feedback, expected, atol=1e-4)
 
 
+@pytest.mark.parametrize("is_backlogged", [False, True])
+def test_payload_gradient_and_weights_may_be_read_only_views(is_backlogged):
+    results = []
+    for convert in (bytes, lambda data: memoryview(b"x" + data)[1:]):
+        chain = Chain(lambda: [nn.Linear(6, 8), nn.Linear(8, 8), nn.Linear(8, CLASS_COUNT)])
+        payload, stashes = b"", []
+        for stage, leader in zip(chain.stages, chain.leaders, strict=True):
+            weights = stage.load_weights(convert(leader.dump_weights()))
+            payload, stash = stage.forward(
+                weights, range(1), convert(payload), accumulate=True, is_backlogged=is_backlogged
+            )
+            stashes.append(stash)
+        gradient = chain.stages[1].backward(stashes[1], convert(payload), accumulate=True)
+        results.append((payload, gradient, chain.stages[1].take_feedback(is_remote=False)))
+    assert results[0] == results[1]
+
+
 def test_weights_that_reach_only_a_second_output_learn_from_late_true_gradients():
     class TwoOutputs(nn.Linear):
         def forward(self, features):

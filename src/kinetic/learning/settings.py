@@ -32,12 +32,13 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
     # Type of activations, gradients, replicas' weights and remote terms. The leader's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
-    # Keep the dense block's hidden activations for the late backward pass, which otherwise recomputes them
-    # (journal/learning-kernels.md).
+    # Keep the hidden activations for the late backward pass instead of recomputing them (dense chain only). It saves
+    # 3 to 5% of the numerics. It is off because it takes 4 * width more bytes a buffered frame and whole runs were no
+    # faster. Turn it on for wide models with ample buffers and memory bandwidth (journal/learning-kernels.md).
     stash_activations: bool = False
-    # "current" backpropagates late gradients through the newest weights (dense chain only), which saves decoding an old
-    # version. It is off because the loss rises, and the gradients no longer match their version tags. Use it for
-    # comparisons (journal/learning-kernels.md).
+    # "current" backpropagates late gradients through the newest weights (dense chain only), which saves 1 to 6% of the
+    # numerics. It is off because the loss rises by 2 to 14%, and the gradients no longer match their version tags. Use
+    # it for comparisons (journal/learning-kernels.md).
     backward_weights: Literal["stashed", "current"] = "stashed"
 
 
@@ -58,8 +59,8 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # 0.05. It is off because it costs two more head passes a batch and did not lower the loss. Turn it on for a
     # head whose own loss differs from the model's (journal/learning-rule.md).
     match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.0
-    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 gives 18% more frames a second.
-    # It is off because the loss rises by as much as that gains. Turn it on where the gradients' bytes limit the links
+    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 saves 18 to 28% of the numerics.
+    # It is off because the loss rises by about 0.01. Turn it on where the gradients' bytes limit the links
     # (journal/sampled-feedback.md).
     feedback_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     drift_monitor: bool = True  # damp and then pause a stage whose training diverges
