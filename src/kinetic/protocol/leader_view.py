@@ -26,6 +26,8 @@ class LeaderView:
         self.saved_step = -1
         self.pinned_cut = 0
         self.is_store_silent = False
+        self.unapplied_batch: int | None = None  # the last batch of the newest full update, until weights list it
+        self.contributed_at = 0.0  # when that update was sent
         self._pause_reason: str | None = None
         self._sync_number = 0
         self._weights: Weights | None = None
@@ -70,7 +72,7 @@ class LeaderView:
         if message.term != self.synced_term:
             self.updates.discard_contributions()
             self.feedback.discard_contributions()
-            self._weights = None
+            self._weights = self.unapplied_batch = None
         self.synced_term, self._sync_number, self.heard_at = message.term, message.number, self._context.now
         self.saved_step, self.pinned_cut = message.saved_step, message.pinned_cut
         self._pause_reason, self.is_store_silent = message.pause_reason, message.is_store_silent
@@ -85,6 +87,8 @@ class LeaderView:
         """Relayed weights do not show that the leader reaches this replica."""
         if message.term == self.synced_term and (not self._weights or message.sequence > self._weights.sequence):
             self._weights = message
+            if self.unapplied_batch in message.batches:
+                self.unapplied_batch = None
             if not is_relayed:
                 self.heard_at = self._context.now
 
@@ -130,6 +134,7 @@ class LeaderView:
         ):
             self._send_contribution(feedback, buffer_bytes)
         if is_update_due:
+            self.unapplied_batch, self.contributed_at = updates.open[-1].batch, self._context.now
             self._send_contribution(updates, buffer_bytes)
 
     def flush_idle_contributions(self, buffer_bytes: int) -> None:

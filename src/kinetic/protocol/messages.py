@@ -87,6 +87,7 @@ class Weights(_Message):
     feedback_step: int
     applied_count: int
     data: bytes
+    batches: list[Index] = []  # of the newest weight step, if this term made it
 
 
 class Sync(_Message):

@@ -30,6 +30,7 @@ class Stepper:
         self.records: list[StepRecord] = []  # since the last snapshot
         self._open_updates: list[Contribution] = []
         self._open_batches: list[int] = []
+        self._step_batches: list[int] = []  # of the newest weight step
         self._update_accepted_at = 0.0
         self._open_feedback: list[int] = []
         self._open_tags: list[bytes] = []
@@ -78,9 +79,8 @@ class Stepper:
 
     def create_weights(self) -> Weights:
         data = self.optimizer.dump_weights()
-        return Weights(
-            self._term, self.sequence, self._weights_term, self.step, self.feedback_step, len(self.applied), data
-        )
+        version = self._term, self.sequence, self._weights_term, self.step, self.feedback_step
+        return Weights(*version, len(self.applied), data, self._step_batches)
 
     def update_state(self, state: StageState) -> StageState:
         return replace(
@@ -175,7 +175,7 @@ class Stepper:
             self.step += 1
             self._weights_term = self._term
             self.applied.update(batches)
-            self._open_updates, self._open_batches = [], []
+            self._open_updates, self._open_batches, self._step_batches = [], [], batches
         self.sequence += 1
         self.fed_back.update(self._open_feedback)
         self.feedback_step = self._open_feedback_step
