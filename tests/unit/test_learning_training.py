@@ -44,6 +44,27 @@ def test_chain_learns_under_a_varying_delay_without_drift_reports(delay):
     assert evaluate_chain(chain)["accuracy"] > 0.75
 
 
+def test_published_weights_extrapolate_the_last_step_and_survive_a_restore():
+    model = build_model(2, lookahead_steps=2.0, wire_dtype="float32")
+    chain = train_chain(model, 20, 2, total_steps=100)
+    optimizer, name = chain.optimizers[0], "model/blocks.0.up"
+    previous = copy_state(optimizer)[name].ravel()
+    chain.run_step()
+    state = copy_state(optimizer)
+    current, published = state[name].ravel(), np.frombuffer(optimizer.dump_weights(), np.float32)
+    assert np.abs(current - previous).max() > 1e-4
+    np.testing.assert_allclose(published[: current.size], current + 2 * (current - previous), atol=1e-6)
+    assert model.create_optimizer(0, state).dump_weights() == optimizer.dump_weights()
+
+
+def test_lookahead_can_be_turned_on_and_off_for_a_saved_state():
+    plain_model, lookahead_model = build_model(2), build_model(2, lookahead_steps=2.0)
+    optimizer = train_chain(plain_model, 20, 2).optimizers[0]
+    restored = lookahead_model.create_optimizer(0, copy_state(optimizer))
+    assert restored.dump_weights() == optimizer.dump_weights()
+    assert plain_model.create_optimizer(0, copy_state(restored)).dump_weights() == optimizer.dump_weights()
+
+
 def test_regression_targets_are_learned():
     dataset = ToyDataset(is_regression=True)
     metrics = evaluate_chain(train_chain(build_model(3, dataset, learning_rate=5e-3), 600, 20), dataset)

@@ -25,6 +25,8 @@ from kinetic.learning.workspace import get_scratch
 
 STATE_VERSION = 4
 BIAS_MASS_MAX = 1.6  # periodic bursts peak at 1 / (1 - 1 / e) while their mean is 1, so a lower limit discards feedback
+_PUBLISHED_NAME = "optimizer/published_weights"
+_OPTIONAL_NAMES = ("predictor/late_match", _PUBLISHED_NAME)  # their settings may have been turned on since the save
 _AVERAGE_RATE = 0.02
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -69,6 +71,7 @@ class FlatOptimizer:
         self._predictor_adamw = AdamW(self._predictor_layout, predictor_weights, (0.9, 0.99), settings.weight_decay)
         self._bias = np.zeros(layout.size if predictor else 0, np.float32)
         self._match = np.zeros(predictor_weights.size if is_matching_gradients(predictor, settings) else 0, np.float32)
+        self._published = np.zeros_like(self._weights) if training.lookahead_steps else self._weights
         self._update = TermSum(self._weights.size)
         self._feedback: list[tuple[bytes, float]] = []
         self._averages, drift = _Averages(), DriftState()
@@ -78,6 +81,8 @@ class FlatOptimizer:
             self.stage_weights[:] = initial_weights
             if predictor:
                 predictor_weights[:] = predictor.create_weights(create_shared_generator(training.seed))
+        if state is None or _PUBLISHED_NAME not in state:
+            self._published[:] = self._weights
         is_enabled = settings.drift_monitor and training.rule == "synthetic"
         self._monitor = DriftMonitor(
             stage, drift, training.learning_rate, is_enabled=is_enabled, can_pause=predictor is not None
@@ -108,7 +113,7 @@ class FlatOptimizer:
             self._feedback.clear()
 
     def dump_weights(self) -> bytes:
-        return encode_floats(b"", self._weights, self._training.wire_dtype)
+        return encode_floats(b"", self._published, self._training.wire_dtype)
 
     def dump_state(self) -> Tensors:
         state = self._get_buffers()
@@ -140,6 +145,8 @@ class FlatOptimizer:
             buffers["optimizer/predictor_moments"] = self._predictor_adamw.moments
         if self._match.size:
             buffers["predictor/late_match"] = self._match
+        if self._training.lookahead_steps:
+            buffers[_PUBLISHED_NAME] = self._published
         return buffers
 
     def _load_state(self, state: Tensors) -> DriftState:
@@ -147,7 +154,7 @@ class FlatOptimizer:
         if version != STATE_VERSION:
             raise DataError(f"The saved optimizer state has version {version:g}; expected {STATE_VERSION}.")
         for name, buffer in self._get_buffers().items():
-            if name in state or name != "predictor/late_match":  # match_weight may have been turned on since
+            if name in state or name not in _OPTIONAL_NAMES:
                 buffer[...] = Layout({name: buffer.shape}).join_tensors(state).reshape(buffer.shape)
         self._averages = _Averages(*averages)
         return DriftState(*state["optimizer/drift"].tolist())
@@ -195,6 +202,8 @@ class FlatOptimizer:
         if update_count % CHECK_STEPS == 0:
             self._check_drift()
         learning_rate = self._training.learning_rate * schedule_factor * self._monitor.state.damping
+        if lookahead_steps := self._training.lookahead_steps:
+            np.multiply(self._weights, -lookahead_steps, self._published)
         if self._predictor:
             predictor_gradient = update[size:] * scale
             self._add_match(predictor_gradient)
@@ -204,6 +213,8 @@ class FlatOptimizer:
         else:
             np.multiply(update, scale, stage_gradient)
         self._stage_adamw.apply_gradient(stage_gradient, learning_rate, update_count)
+        if lookahead_steps:
+            native.add_scaled(self._published, self._weights, 1 + lookahead_steps)
 
     def _add_bias(self, update: Array, scale: float, out: Array) -> None:
         """Write `scale * update`, plus the bias where `update` is not zero.

@@ -29,6 +29,9 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.1  # decoupled; parameters of one dimension are exempt
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
     decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with linear decay to zero
+    # Replicas compute with the weights plus this multiple of the last step, which damps the oscillation that gradients
+    # of older weights cause. None: 2 under the synthetic rule with several replicas, else 0 (journal/weight-age.md).
+    lookahead_steps: Annotated[float, Meta(ge=0, le=100)] | None = None
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
     # Type of activations, gradients, replicas' weights and remote terms. The leader's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"

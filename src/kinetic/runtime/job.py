@@ -22,6 +22,7 @@ from kinetic.runtime.credentials import compute_authority_digest
 from kinetic.runtime.store import Store
 
 _BATCH_FRAMES_MAX = 1024
+_LOOKAHEAD_STEPS = 2.0
 _WORKER_COUNT_MAX = 4096
 _BUFFER_BYTES_MIN = 1 << 20
 # Settings that saved versions or ledgers depend on, and that a restore from a checkpoint must keep.
@@ -65,7 +66,10 @@ def open_job_dataset(config: JobConfig) -> Dataset:
 def create_job_model(config: JobConfig, dataset: Dataset, import_paths: list[str]) -> Model:
     if config.model.factory:
         sys.path[:0] = [path for path in import_paths if path not in sys.path]
-    return create_model(config.model, config.training, config.predictor, dataset)
+    training = config.training
+    if training.lookahead_steps is None and training.rule == "synthetic" and config.cluster.replicas > 1:
+        training = replace(training, lookahead_steps=_LOOKAHEAD_STEPS)
+    return create_model(config.model, training, config.predictor, dataset)
 
 
 def create_job_reducer(config: JobConfig) -> TermReducer:
