@@ -56,6 +56,7 @@ class Context:
     member: Member
     session: int  # positive, and different in every process
     now: float
+    wake_at: float | None = None  # when work that waits for a timeout is due; without a timer, the next tick serves
     spill: Spill | None = None
     load: ProcessLoad = field(default_factory=ProcessLoad)
     outgoing: list[tuple[str, Message]] = field(default_factory=list)

@@ -23,8 +23,10 @@ from kinetic.protocol.leader_view import LeaderView
 from kinetic.protocol.messages import Acknowledge, Backward, Sync
 from kinetic.protocol.records import TAG, ReplicaReport
 from kinetic.protocol.router import Router
+from kinetic.protocol.version_wait import VersionWait
 
 _LINK_COUNT = 4
+_SAVED_GRADIENT_COUNT = 32  # gradients arrive in bursts, and this many may be spread over the waits for versions
 
 
 class Replica:
@@ -40,6 +42,8 @@ class Replica:
         self.router: Router[Attempt] = Router(context, context.session, _LINK_COUNT)
         self.leader = LeaderView(context, model)
         self._updates, self._feedback = self.leader.updates, self.leader.feedback
+        self._version_wait = VersionWait(context, self.leader)
+        self._backward_quota = 0  # backward passes that precede the next forward pass
         self._tickets = itertools.count()
         self._buffer = Buffer(plan, self.leader, context.spill)
         self._awaiting: dict[int, Attempt] = {}  # forwarded and not returned, by ticket
@@ -83,26 +87,14 @@ class Replica:
         self.leader.flush_idle_contributions(self._buffer.byte_count)
 
     def run_work(self) -> bool:
-        """Run a few forward and backward passes. Return whether there may be more to do."""
+        """Run one forward or backward pass. Return whether there may be more to do."""
         if not self.leader.is_ready():
             return False
-        has_worked = False
-        # Feedback has priority over new work, so that a backlog of gradients shrinks.
-        for _ in range(min(2, len(self._returnable))):
-            self._run_backward(self._returnable.popleft())
-            has_worked = True
-        if self._feedback.retries:
-            self._retry_feedback(self._feedback.retries.popleft())
-            has_worked = True
-        if self.leader.is_leader_behind:
-            pass  # more contributions would only queue, and then be refused for their age
-        elif self._updates.retries and self._retry_update():
-            has_worked = True
-        elif self.inbox and (attempt := self.inbox.pop_oldest(self._is_eligible)):
-            self._run_forward(attempt)
-            has_worked = True
+        # A replica that waits for each version keeps its backward passes for that wait.
+        is_feedback_due = self._backward_quota > 0 and not (self._updates.open and self._version_wait.is_active)
+        has_worked = (is_feedback_due and self._run_feedback()) or self._run_update() or self._run_feedback()
         self.leader.flush_full_contributions(self._buffer.byte_count, is_drained=not (self.inbox or self._awaiting))
-        return has_worked and bool(self.inbox or self._returnable or self._updates.retries or self._feedback.retries)
+        return has_worked and bool(self._returnable or self.inbox or self._updates.retries or self._feedback.retries)
 
     def create_report(self) -> ReplicaReport:
         attempt = self.inbox.get_oldest()
@@ -145,13 +137,44 @@ class Replica:
         for part in (self._buffer, self.router, self._updates, self._feedback):
             part.check_invariants()
 
+    def _run_feedback(self) -> bool:
+        if self._feedback.retries:
+            self._retry_feedback(self._feedback.retries.popleft())
+        elif self._returnable:
+            self._run_backward(self._returnable.popleft())
+        else:
+            self._backward_quota = 0
+            return False
+        self._backward_quota = max(0, self._backward_quota - 1)
+        return True
+
+    def _run_update(self) -> bool:
+        if not (self.inbox or self._updates.retries) or self.leader.is_leader_behind:
+            return False
+        if not (self._updates.retries and self._retry_update()):
+            if not self.inbox or self._version_wait.should_wait():
+                return False
+            if not (attempt := self.inbox.pop_oldest(self._is_eligible)):
+                return False
+            self._run_forward(attempt)
+        # Two backward passes for each forward pass make a backlog of gradients shrink.
+        is_saving = self._version_wait.is_active and len(self._returnable) < _SAVED_GRADIENT_COUNT
+        self._backward_quota += 1 if is_saving else 2
+        return True
+
     def _is_eligible(self, attempt: Attempt) -> bool:
         if self._buffer.get_hold_reason(attempt):
             return False
         if not self.leader.get_update_pause(attempt.batch) or not self._updates.needs_batch(attempt.batch):
             return True
         # A paused stage with no feedback on its way forwards one batch with its update deferred, to get some.
-        return self._has_predictor and not self._awaiting and self._feedback.is_settled
+        if not (self._has_predictor and self._feedback.is_settled):
+            return False
+        if not (newest := next(reversed(self._awaiting.values()), None)):
+            return True
+        # The awaited gradients may be stuck behind a later stage's step, which is kept open for a batch in this inbox.
+        is_overdue = self._context.now - newest.forwarded_at > 2 * self._plan.failure_timeout_seconds
+        return is_overdue and len(self._updates.retries) <= self._plan.batches_per_step
 
     def _call_forward(self, attempt: Attempt, version: Version, *, accumulate: bool) -> None:
         """Run the model on the attempt. The first pass of an attempt defines its output and stash."""

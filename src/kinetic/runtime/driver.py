@@ -20,9 +20,10 @@ from kinetic.runtime.load_meter import LoadMeter
 from kinetic.runtime.store import Store
 
 _PENDING_WRITES_MAX = 12
-# Passes that fit in this time share one poll and one write for each peer. The baseline rules wait for each message.
-# Replicas that share a stage poll more often, because their credits and weights age in the meantime.
-_TURN_SECONDS, _SHARED_STAGE_TURN_SECONDS = 0.008, 0.004
+# Passes that fit in this time share one poll and one write for each peer. Replicas that share a stage poll after every
+# pass instead, because their weights age in the meantime, and so do the baseline rules, which wait for each message.
+_TURN_SECONDS = 0.008
+_TIMER_RESOLUTION_SECONDS = 0.001  # uvloop rounds to milliseconds, and a timer must not fire early
 _DISK_REQUEST_TYPES = frozenset((messages.WriteVersion, messages.ReadVersion, messages.ReadSegment))
 _DROPPABLE_TYPES = frozenset((messages.Weights, messages.WeightsSlice, messages.Sync, messages.Report, messages.Probe))
 
@@ -43,10 +44,10 @@ class Driver:
         self._store_threads = ThreadPoolExecutor(3)
         self._disk_thread = ThreadPoolExecutor(1)
         self._pending_write_count = 0
-        turn_seconds = _TURN_SECONDS if job.plan.replica_count == 1 else _SHARED_STAGE_TURN_SECONDS
-        self._turn_seconds = turn_seconds if job.plan.rule == "synthetic" else 0.0
+        self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" and job.plan.replica_count == 1 else 0.0
         self._local_messages: deque[messages.Message] = deque()
         self._is_turn_scheduled = False
+        self._wake_at: float | None = None  # of the newest timer
         self.meter = LoadMeter()
         self._sampled_at = time.monotonic()
 
@@ -107,14 +108,18 @@ class Driver:
             context.now = started_at = time.monotonic()
             while True:
                 has_more = self.is_working and node.run_work()
+                self.meter.pass_seconds += time.monotonic() - context.now
                 has_more = self._deliver_messages(node) or has_more
                 context.now = time.monotonic()
                 if not has_more or context.now - started_at >= self._turn_seconds:
                     break
             self.transport.flush()
-            self.meter.work_seconds += context.now - started_at
+            self.meter.turn_seconds += context.now - started_at
             if has_more:
                 self._schedule_turn()
+            elif context.wake_at is not None and context.wake_at != self._wake_at:
+                self._wake_at = context.wake_at
+                self._loop.call_later(context.wake_at - context.now + _TIMER_RESOLUTION_SECONDS, self._schedule_turn)
         except Exception as error:
             self._stop_node(error)
             return

@@ -55,7 +55,8 @@ class _TimedProxy:
 
 class LoadMeter:
     def __init__(self) -> None:
-        self.work_seconds = 0.0  # wall time in forward and backward passes since the last sample
+        # Wall time since the last sample: in forward and backward passes, and in the turns that contain them.
+        self.pass_seconds = self.turn_seconds = 0.0
         self._numerics_seconds = [0.0, 0.0]
         self._sampled_at, self._runnable_seconds = time.monotonic(), _read_runnable_seconds()
         self._process_seconds = time.process_time()
@@ -72,24 +73,25 @@ class LoadMeter:
         now, runnable_seconds, process_seconds = time.monotonic(), _read_runnable_seconds(), time.process_time()
         forwards, backwards = forward_count - self._forward_count, backward_count - self._backward_count
         busy_seconds = runnable_seconds - self._runnable_seconds
-        pass_seconds = self._load.work_seconds
+        work_seconds = self._load.work_seconds
         if self._forward_count and forwards + backwards:  # the first passes share their sample with start-up work
             self._update_capacity(forwards, backwards, busy_seconds)
-            pass_seconds = self.work_seconds / (forwards + backwards)
+            work_seconds = self.pass_seconds / (forwards + backwards)
         rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
         self._load = ProcessLoad(
             capacity=self._batch_sum / self._busy_seconds_sum if self._batch_sum else 0.0,
-            work_seconds=pass_seconds,
+            work_seconds=work_seconds,
             utilization=round(busy_seconds / (now - self._sampled_at), 3),
             rss_bytes=rss_bytes,
             peak_rss_bytes=max(rss_bytes, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024),
             messages_sent=messages_sent,
             bytes_sent=bytes_sent,
-            slowdown=round(max(1.0, self.work_seconds / busy_seconds), 2),
+            slowdown=round(max(1.0, self.turn_seconds / busy_seconds), 2),
             numerics_share=round(sum(self._numerics_seconds) / (process_seconds - self._process_seconds), 3),
         )
         self._numerics_seconds[:] = 0.0, 0.0
-        self.work_seconds, self._sampled_at, self._runnable_seconds = 0.0, now, runnable_seconds
+        self.pass_seconds = self.turn_seconds = 0.0
+        self._sampled_at, self._runnable_seconds = now, runnable_seconds
         self._forward_count, self._backward_count = forward_count, backward_count
         self._process_seconds = process_seconds
         return self._load
