@@ -63,6 +63,21 @@ def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedbac
     assert [forward.batch for forward in forwards] == [0]
 
 
+def test_paused_replica_forwards_a_bounded_number_of_batches_once_its_gradients_are_overdue():
+    plan, registry = replace(DEFAULT_PLAN, max_staleness_steps=2, replica_count=1), Registry()
+    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0)
+    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
+    replica.handle_sync("replica", FIRST_SYNC)
+    replica.leader.handle_weights(Weights(1, 2, 1, 2, 0, 0, registry.encode_value(State(1))))
+    for batch in range(6):
+        payload = registry.encode_value((0, plan.get_microbatch_ids(batch)))
+        replica.inbox.handle_forward("upstream", Forward(1, batch, batch, 0, payload))
+    forwarded_batches = []
+    for context.now in (0, 1, 3, 6, 9):
+        forwarded_batches.append([forward.batch for forward in run_replica(replica, context, Forward)])
+    assert forwarded_batches == [[0], [], [1], [2], []]
+
+
 def test_replica_pushes_back_when_its_disk_cannot_take_spilled_batches():
     plan, registry = replace(DEFAULT_PLAN, replica_count=1), Registry()
     spill = Spill(int(2.5 * STASH_BYTES), lambda data: None)

@@ -40,11 +40,11 @@ def test_only_shared_first_stages_of_the_synthetic_rule_wait(changes):
 def test_waits_that_keep_timing_out_are_suspended_and_tried_again():
     wait, context, leader = create_wait()
     waited_steps = []
-    for leader.step in range(300):
+    for leader.step in range(1100):
         leader.contributed_at = context.now
         if wait.should_wait():
             waited_steps.append(leader.step)
             context.now = context.wake_at
             assert not wait.should_wait()
         context.now += 0.02
-    assert waited_steps == [*range(7), *range(256, 263)]
+    assert waited_steps == [start + index for start in (0, 32, 64, 128, 256, 512, 1024) for index in range(7)]

@@ -9,22 +9,24 @@ keeps timing out, as it does beside a slow replica. journal/weight-age.md has th
 from kinetic.protocol.context import Context
 from kinetic.protocol.leader_view import LeaderView
 
-_TIMEOUT_PASSES = 2.5  # for each batch of the replica's share; a batch takes one pass in each direction
+# The timeout covers a replica that is a whole share behind, at two passes a batch, and the leader's pass and step.
+_PASSES_PER_BATCH, _LEADER_PASSES = 2, 3
+_INITIAL_PASS_SECONDS = 0.005  # until the first load sample
 _AVERAGE_RATE = 0.125
 _TIMEOUT_SHARE_MAX = 0.6
-# Suspensions end at a multiple of this step count, because waiting succeeds only if all replicas do it.
-_SUSPENSION_STEPS = 256
+# Successive suspensions double. Each ends at a multiple of its length, because all replicas must resume together.
+_SUSPENSION_STEPS_MIN, _SUSPENSION_STEPS_MAX = 32, 512
 
 
 class VersionWait:
     def __init__(self, context: Context, leader: LeaderView) -> None:
         plan = context.plan
         self._context, self._leader = context, leader
-        self._timeout_passes = _TIMEOUT_PASSES * max(1, plan.batches_per_step // plan.replica_count)
+        self._timeout_passes = _PASSES_PER_BATCH * max(1, plan.batches_per_step // plan.replica_count) + _LEADER_PASSES
         self._is_enabled = context.stage == 0 and plan.replica_count > 1 and plan.rule == "synthetic"
         self._timeout_share = 0.0  # a moving average over the contributions
         self._counted_at: float | None = None  # the time of the newest contribution in that average
-        self._resume_step = 0
+        self._resume_step = self._suspension_steps = 0
 
     @property
     def is_active(self) -> bool:
@@ -36,14 +38,18 @@ class VersionWait:
         if not self.is_active or leader.contributed_at == self._counted_at:
             return False
         is_unapplied = leader.unapplied_batch is not None
-        timeout = min(self._timeout_passes * context.load.work_seconds, context.plan.heartbeat_seconds)
+        pass_seconds = context.load.work_seconds or _INITIAL_PASS_SECONDS
+        timeout = min(self._timeout_passes * pass_seconds, context.plan.heartbeat_seconds)
         if is_unapplied and context.now < leader.contributed_at + timeout:
             context.wake_at = leader.contributed_at + timeout
             return True
         self._counted_at = leader.contributed_at
-        if timeout:  # it is unknown before the first load sample
-            self._timeout_share += _AVERAGE_RATE * (is_unapplied - self._timeout_share)
+        self._timeout_share += _AVERAGE_RATE * (is_unapplied - self._timeout_share)
         if self._timeout_share > _TIMEOUT_SHARE_MAX:
-            self._timeout_share = 0.0
-            self._resume_step = (leader.step // _SUSPENSION_STEPS + 1) * _SUSPENSION_STEPS
+            self._suspend_waits(leader.step)
         return False
+
+    def _suspend_waits(self, step: int) -> None:
+        is_repeated = step - self._resume_step < _SUSPENSION_STEPS_MIN
+        steps = min(max(_SUSPENSION_STEPS_MIN, 2 * self._suspension_steps * is_repeated), _SUSPENSION_STEPS_MAX)
+        self._timeout_share, self._suspension_steps, self._resume_step = 0.0, steps, (step // steps + 1) * steps
