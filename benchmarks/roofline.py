@@ -1,8 +1,9 @@
 """Measure how close a busy replica is to the core's matrix-product rate: `python -m benchmarks.roofline [GRID]`.
 
-For each trial of the grid it prints one JSON line with the CPU time of one batch at a middle stage, measured twice:
-in a training run, and for the numerics alone. The numerics and the GEMM rate are measured in as many processes as the
-run has, so that they share caches and hardware threads as the run's processes do.
+For each trial of the grid it prints one JSON line about the middle stages of a training run: the CPU time of one batch,
+and the share of it that the workers spent outside the model and the optimizer. For comparison it times the numerics
+alone. Those and the GEMM rate are measured in as many processes as the run has, so that they share caches and hardware
+threads as the run's processes do.
 """
 
 import argparse
@@ -75,7 +76,8 @@ def count_frame_flops(trial: Trial) -> int:
     state = open_job(trial)[0].create_optimizer(1, None).dump_state()
     block_weight_count = state["model/blocks.1.down"].size
     head_weight_count = sum(state[f"predictor/{name}"].size for name in ("up", "down", "out"))
-    return 10 * 2 * block_weight_count + 3 * 2 * head_weight_count
+    block_product_count = 9 if trial.overrides.get("training.stash_activations") else 10
+    return block_product_count * 2 * block_weight_count + 3 * 2 * head_weight_count
 
 
 def measure_roofline(trial: Trial) -> dict[str, object]:
@@ -94,8 +96,11 @@ def measure_roofline(trial: Trial) -> dict[str, object]:
         "frames_per_second": round(result.frames_per_second),
         "held_out_loss": result.final_loss,
         "replica_ms": round(1000 * replica_s, 2),
-        "numerics_ms": round(1000 * numerics_s, 2),
-        "non_numeric_share": round(1 - numerics_s / replica_s, 2),
+        "busy_share": round(statistics.median(result.busy_fractions), 2),
+        "non_numeric_share": round(1 - statistics.median(result.numerics_shares), 2),
+        "first_stage_busy_share": round(result.busy_fractions[0], 2),
+        "first_stage_non_numeric_share": round(1 - result.numerics_shares[0], 2),
+        "isolated_numerics_ms": round(1000 * numerics_s, 2),
         "replica_gflops": round(replica_rate / 1e9, 1),
         "gemm_gflops": round(gemm_rate / 1e9, 1),
         "idle_machine_gemm_gflops": round(measure_gemm_rate() / 1e9, 1),
