@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from kinetic.protocol.messages import Contribution, SumReply, TermsSlice, Weights
+from kinetic.protocol.messages import Contribution, SumReply, TermsSlice, Weights, WeightsSlice
 from kinetic.protocol.slice_exchange import SliceExchange
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
@@ -79,6 +79,34 @@ def test_job_finishes_through_the_leader_if_every_slice_is_lost(reduction):
     cluster.network.filters.append(lambda _, __, message: [] if type(message) is TermsSlice else None)
     finish_job(cluster)
     assert any(process.node.replica.create_report().recompute_count for process in cluster.get_processes())
+
+
+@pytest.mark.parametrize("message_type", [TermsSlice, SumReply])
+def test_congested_links_fail_no_round(reduction, message_type):
+    cluster, _, _ = start_training(reduction)
+    free_at, delays = {}, []
+
+    def queue_on_link(sender, receiver, message):
+        if type(message) is not message_type:
+            return None
+        now = cluster.scheduler.now
+        free_at[sender, receiver] = max(now, free_at.get((sender, receiver), now)) + 0.15
+        delays.append(free_at[sender, receiver] - now)
+        return delays[-1:]
+
+    cluster.network.filters.append(queue_on_link)
+    assert count_applied(cluster, 8)
+    assert max(delays) > cluster.plan.failure_timeout_seconds
+    groups = cluster.get_leader(0).process.node.leader.collector.groups
+    assert sum(bool(groups.get_owners(machine.address)) for machine in cluster.machines) == REPLICA_COUNT - 1
+
+
+def test_weights_are_resent_once_a_failure_timeout(reduction):
+    cluster, _, sent = start_training(reduction)
+    cluster.network.filters.append(lambda _, __, message: [] if type(message) in (Weights, WeightsSlice) else None)
+    cluster.scheduler.run_for(4 * cluster.plan.failure_timeout_seconds)
+    counts = Counter(receiver for _, receiver, message in sent if type(message) is Weights)
+    assert len(counts) == REPLICA_COUNT - 1 and max(counts.values()) <= 4
 
 
 def test_checkers_report_an_owner_that_omits_a_contribution(reduction, monkeypatch):
