@@ -43,6 +43,7 @@ def create_plan(**fields):
         "stage_count": 3,
         "replica_count": 1,
         "rule": "synthetic",
+        "reduction": "leader",
         "first_microbatch": 0,
         "microbatch_count": 119,
         "batch_microbatches": 10,

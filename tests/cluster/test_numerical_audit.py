@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from kinetic.config import load_config
+from kinetic.learning.layout import Layout
 from kinetic.learning.wire import decode_floats
 from kinetic.protocol import messages
 from kinetic.protocol.context import Context, ReadRecords, SwapRecord
@@ -41,7 +42,7 @@ SETTINGS = [
 
 
 class RecordingOptimizer:
-    """Maps each result of `dump_weights` to the parameters that it was made from."""
+    """Maps each result of `dump_weights` to the look-ahead parameters in the state that it was made from."""
 
     def __init__(self, optimizer, parameters_by_data):
         self._optimizer, self._parameters_by_data = optimizer, parameters_by_data
@@ -51,7 +52,8 @@ class RecordingOptimizer:
 
     def dump_weights(self):
         data, state = self._optimizer.dump_weights(), self._optimizer.dump_state()
-        self._parameters_by_data[data] = {name: state[name].copy() for name in state if name.startswith("model/")}
+        layout = Layout({name: state[name].shape for name in state if name.startswith("model/")})
+        self._parameters_by_data[data] = layout.split_buffer(state["optimizer/published_weights"].copy())
         return data
 
 

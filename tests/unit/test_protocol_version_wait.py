@@ -47,4 +47,4 @@ def test_waits_that_keep_timing_out_are_suspended_and_tried_again():
             context.now = context.wake_at
             assert not wait.should_wait()
         context.now += 0.02
-    assert waited_steps == [start + index for start in (0, 32, 64, 128, 256, 512, 1024) for index in range(7)]
+    assert waited_steps == [start + index for start in (0, 32, 64, 128, 256, 512, 1024) for index in range(6)]

@@ -3,7 +3,7 @@
 The first stage always has input, so its replicas would start their next batch before the leader has stepped, and most
 gradients would be a step or two old. Here a replica that has contributed its share first waits for the version that
 includes it, and runs backward passes meanwhile. This is no barrier: the wait has a timeout, and is suspended while it
-keeps timing out, as it does beside a slow replica. journal/weight-age.md has the measurements.
+takes long, as it does beside a slow replica. journal/weight-age.md has the measurements.
 """
 
 from kinetic.protocol.context import Context
@@ -13,7 +13,7 @@ from kinetic.protocol.leader_view import LeaderView
 _PASSES_PER_BATCH, _LEADER_PASSES = 2, 3
 _INITIAL_PASS_SECONDS = 0.005  # until the first load sample
 _AVERAGE_RATE = 0.125
-_TIMEOUT_SHARE_MAX = 0.6
+_TIMEOUT_SHARE_MAX = 0.5  # longer waits would cost more than fresh weights gain
 # Successive suspensions double. Each ends at a multiple of its length, because all replicas must resume together.
 _SUSPENSION_STEPS_MIN, _SUSPENSION_STEPS_MAX = 32, 512
 
@@ -24,7 +24,8 @@ class VersionWait:
         self._context, self._leader = context, leader
         self._timeout_passes = _PASSES_PER_BATCH * max(1, plan.batches_per_step // plan.replica_count) + _LEADER_PASSES
         self._is_enabled = context.stage == 0 and plan.replica_count > 1 and plan.rule == "synthetic"
-        self._timeout_share = 0.0  # a moving average over the contributions
+        self._timeout_share = 0.0  # the moving average of the part of the timeout that a wait takes
+        self._deadline = float("-inf")  # of the wait in progress
         self._counted_at: float | None = None  # the time of the newest contribution in that average
         self._resume_step = self._suspension_steps = 0
 
@@ -37,14 +38,17 @@ class VersionWait:
         context, leader = self._context, self._leader
         if not self.is_active or leader.contributed_at == self._counted_at:
             return False
-        is_unapplied = leader.unapplied_batch is not None
         pass_seconds = context.load.work_seconds or _INITIAL_PASS_SECONDS
         timeout = min(self._timeout_passes * pass_seconds, context.plan.heartbeat_seconds)
-        if is_unapplied and context.now < leader.contributed_at + timeout:
-            context.wake_at = leader.contributed_at + timeout
+        deadline = leader.contributed_at + timeout
+        if leader.unapplied_batch is not None and context.now < deadline:
+            context.wake_at = self._deadline = deadline
             return True
         self._counted_at = leader.contributed_at
-        self._timeout_share += _AVERAGE_RATE * (is_unapplied - self._timeout_share)
+        has_waited = self._deadline > leader.contributed_at
+        share = min(1.0, (context.now - leader.contributed_at) / timeout) if has_waited else 0.0
+        self._timeout_share += _AVERAGE_RATE * (share - self._timeout_share)
+        self._deadline = float("-inf")
         if self._timeout_share > _TIMEOUT_SHARE_MAX:
             self._suspend_waits(leader.step)
         return False
