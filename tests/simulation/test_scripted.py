@@ -185,6 +185,19 @@ def test_failover_completes_although_loading_takes_longer_than_the_resignation_t
     finish_job(cluster, faults)
 
 
+def test_replacement_at_another_address_cancels_the_attempts_of_its_predecessor():
+    cluster = start_training(create_cluster(stage_count=4, replica_count=1, microbatch_count=400))
+    faults = Faults(cluster)
+    faults.block_links(lambda sender, receiver: "s3r0" in (sender, receiver), 25)
+    cluster.scheduler.run_for(10)
+    machine = cluster.machines[1]
+    cluster.stop_process(machine, is_power_loss=True)
+    machine.address = "replacement"
+    cluster.start_process(machine)
+    finish_job(cluster, faults)
+    assert cluster.checkers.forward_counts[3] < 1.25 * cluster.plan.batch_count
+
+
 def test_successive_crashes_behind_a_backlog_do_not_multiply_the_replays():
     cluster = start_training(create_cluster(stage_count=7, replica_count=1, microbatch_count=400))
     faults = Faults(cluster)

@@ -52,9 +52,13 @@ class Inbox:
 
     def handle_tick(self) -> None:
         now, plan = self._context.now, self._context.plan
+        heard_at = max((upstream.heard_at for upstream in self._upstreams.values()), default=now)
         for upstream in list(self._upstreams.values()):
             if now - upstream.acknowledged_at > plan.commit_seconds / 3:
                 self._send_acknowledgement(upstream)
+            # While other senders are heard, a silent one's batches are being replayed through them.
+            if heard_at - upstream.heard_at > 2 * plan.failure_timeout_seconds:
+                self._discard_attempts(upstream, upstream.held.copy())
             if now - upstream.heard_at > 10 * plan.failure_timeout_seconds:
                 self._discard_attempts(upstream, upstream.queued.copy())
                 if not upstream.held:
