@@ -6,6 +6,7 @@ cutoff, cutoff_buffer, cutoff_staleness  SIGSTOP a whole stage, with large limit
 deaths                                   SIGKILL (restarted at once) and SIGSTOP (silent) a follower and a leader
 slow_follower, slow_leader               slow one replica down tenfold
 random                                   kill and stop replicas, stages and all workers, while checkpoints are requested
+disks                                    kill one or two workers and empty their directories, with checkpoints too
 """
 
 import argparse
@@ -13,6 +14,7 @@ import json
 import math
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -47,6 +49,7 @@ SCENARIO_SETTINGS = {
     "slow_follower": {},
     "slow_leader": {},
     "random": {},
+    "disks": {},
 }
 WARM_UP_S = 10.0
 DEATH_REPEAT_COUNT = 3
@@ -152,14 +155,45 @@ def inject_random_faults(run: Run, launcher: psutil.Process, duration_s: float) 
     return {"fault_count": fault_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
+def lose_disks(run: Run, duration_s: float) -> dict[str, Any]:
+    """Empty fewer than `durable_copies` directories of a stage at once, and wait until every head has new copies."""
+    generator, disk_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        head, workers = run.read_heads()[generator.randrange(run.plan.stage_count)], run.read_workers()
+        members = sorted(head.get_members(), key=lambda member: member.slot)
+        members = generator.sample(members, generator.randint(1, min(len(members), run.plan.durable_copies - 1)))
+        processes = [psutil.Process(workers[member.worker_id].pid) for member in members]
+        for process in processes:
+            process.suspend()
+        for member, process in zip(members, processes, strict=True):
+            wait_until(lambda process=process: process.status() == psutil.STATUS_STOPPED)
+            shutil.rmtree(workers[member.worker_id].data_dir)
+        for process in processes:
+            process.kill()
+        lost_ids = {member.worker_id for member in members}
+        wait_until(lambda lost_ids=lost_ids: has_replaced_workers(run, lost_ids))
+        disk_count += len(members)
+        time.sleep(generator.uniform(0, 3))
+    return {"lost_disk_count": disk_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
+
+
+def has_replaced_workers(run: Run, worker_ids: set[str]) -> bool:
+    return is_whole(run) and all(
+        worker_ids.isdisjoint([*head.commit.locations, *(member.worker_id for member in head.get_members())])
+        for head in run.read_heads().values()
+    )
+
+
 def run_scenario(name: str, output_directory: Path, duration_s: float, overrides: list[str]) -> dict[str, Any]:
     settings = [f"{key}={value}" for key, value in (BASE_SETTINGS | SCENARIO_SETTINGS[name]).items()]
     run_directory = output_directory / "run"
     command = [sys.executable, "-m", "kinetic", "train", f"--run-dir={run_directory}"]
     output_directory.mkdir(parents=True)
     # The commands compete for the cores, which would distort the other scenarios' rates and gaps.
-    command_period_s = 2.0 if name == "random" else 0.0
+    command_period_s = 2.0 if name in ("random", "disks") else 0.0
     periods_s = DEFAULT_PERIODS_S | {"checkpoints": command_period_s, "status": command_period_s}
+    if name == "disks":
+        periods_s["blocks"] = 1.0  # lost step records are not copied again
     with (output_directory / "train.log").open("wb") as log:
         launcher = subprocess.Popen(
             command + [f"--set={text}" for text in settings + overrides], stdout=log, stderr=log
@@ -175,6 +209,8 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
                 result |= kill_replicas(run)
             elif name == "random":
                 result |= inject_random_faults(run, psutil.Process(launcher.pid), duration_s)
+            elif name == "disks":
+                result |= lose_disks(run, duration_s)
             else:
                 result |= slow_replica(run, int(name == "slow_follower"), duration_s)
     finally:
