@@ -119,3 +119,80 @@ The replacement was not as strict as it should be, in two ways:
 - It trusted stage 0's reported pause and byte count. Now stage 0's saved ids must also stop growing for a failure timeout.
 
 The stricter test passed in 4 of 4 runs. It was not tried against a planted bug.
+
+## The third check
+
+By a model that had not written the changes since the release 069e239. Each scenario ran once, on 2 or 3 cores of a busy
+machine, at 96d7bf7 or, where marked with *, after the last source change that it saw (22770f0). No record shows a violation.
+
+### Findings
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Spilling filled the disk and stopped the job for good | 4 x 1 on a 100 MiB tmpfs, stage 2 stopped for 21 s. Only commits free spilled batches, and commits and the store had no space left: no step in the 30 s after the stage continued. The unit test had faked the failed write, and the simulator does not spill | Fixed in 22770f0. The same script pauses at 24 MiB free, and saves steps within 3 s of the continuation |
+| The numerical audit failed with look-ahead | It differentiated at the `model/` tensors, but replicas compute with the published weights: an error of 5e-3 against a limit of 2e-5 | The test was wrong; see the review below |
+
+Not faults, but worth knowing:
+
+- Version files are no longer immutable once they are obsolete. A backup made of hard links (`cp -al`) to a running job's
+  files is overwritten; the checksums would refuse it. By reading only: a power loss can tear only a file that no head
+  names, because the new name appears after the `fsync`. No power loss was injected into real processes.
+- Spilled pages count in RSS until the kernel evicts them. With a PyTorch model and a threshold of 4 MiB, the buffer grew
+  from 14 to 319 MiB, anonymous memory by 3 MiB, and file-backed memory by 212 MiB.
+
+### Scenarios
+
+| `deaths` on 2 cores: longest gap of 3, in seconds | No fault | Follower killed | Leader killed | Follower silent | Leader silent |
+|---|---|---|---|---|---|
+| 069e239 | 0.26 | 0.25 | 0.48 | 0.35 | 1.77 |
+| 96d7bf7 | 0.37 | 0.32 | 0.47 | 0.44 | 1.82 |
+
+The gap without a fault grew, as expected from busy leaders committing less often.
+
+| Scenario | Faults | Held-out losses of successive checkpoints |
+|---|---|---|
+| `random`, 120 s, 3 cores | 57 | 2.47, 2.34, 2.88, 2.42, 2.37, 2.29, 3.15, 2.85, 2.53, 2.35, 2.86, 2.57, 2.34, 2.27 |
+| The same, 2 cores * | 57 | 2.66, 2.53, 2.31, 2.27, 2.87, 2.60, 2.54, 2.96, 2.65 |
+| The same, 2 cores, 069e239 | 57 | 2.45, 2.58, 2.79, 2.63, 2.72, 2.47, 2.52, 3.33, 2.38 |
+| `random`, tree, 3 x 5 | 22 | 2.84, 2.56, 2.36, 2.63, 2.50 |
+| `random`, sharded, 3 x 4 | 22 | 2.71, 3.01, 2.88, 2.70, 2.53 |
+| `random`, spilling above 256 KiB | 23 | 2.59, 2.42, 2.35, 2.73, 2.26 |
+| The same with a PyTorch model, 3 x 2 | 18 | 3.41, 2.54, 2.42 |
+| `disks`, which is new | 17 disks | 2.45, 2.35, 2.27, 2.23 |
+| `disks`, 069e239 | 19 disks | 2.41, 3.15, 3.01 |
+
+**Open: the loss spikes remain**, and these runs do not show that they are smaller than in the release.
+
+Under `disks` the longest gap was 4.5 s (12.4 s at 069e239). That is above the target for one death, but the scenario also
+destroys both replicas of a stage at once, and the gaps were not split by fault. The longest gap under `random` with the
+dense model was 8.0 s at stage 0, across two restarts of every worker.
+
+A leader that was 10 times slower handed over once, with no gap above 0.53 s; the stages kept 86 to 91% of their rate,
+and all of it under sharded reduction *. These also passed: `cutoff` with spilling (dense, and PyTorch *),
+`cutoff_buffer` *, `cutoff_staleness` *, and `random` with spilling under `backprop` * and, sharded, under `delayed` *.
+So did 450 new simulator seeds for each reduction, 350 of them *.
+
+### Compiled kernels
+
+24,000 payloads, gradients, weights and terms were truncated, extended, misaligned or given wrong headers, labels or bytes.
+None crashed the process, and every class label out of range raised `DataError`. 126 combinations of feature type, byte
+order, layout, label type, width, row count and predictor gave the same result as 069e239: 72 the same loss to three
+decimals after three steps, and 54 the same error.
+
+### Compatibility
+
+`tests/cluster/test_compatibility.py` opens a killed run and a checkpoint that 069e239 wrote, for the dense chain and for a
+PyTorch model with two replicas each. `status`, `audit`, `evaluate`, a resume and `--from` all work. A resumed run with
+replicas gets look-ahead, which is the new default. A cluster job of 069e239 in etcd was not tried.
+
+### Review of the changed tests
+
+No fault test's limits, seeds or timing changed, and the simulator's checkers only gained checks. Its seeds draw the same
+scenarios and faults under the default reduction.
+
+| Change | Verdict |
+|---|---|
+| The numerical audit differentiates at `optimizer/published_weights` | As strict: the same limits, the same check that a tag names one set of weights across a failover, and the same sensitivity check. An independently written version of the change passes too |
+| `kinetic audit` allows one more step of batches, each with its weights, above `buffer_bytes` | Looser, but bounded, and only at a stage that applied a batch after its feedback. It matches what 069e239 already admitted. The observer still allows no excess |
+| AdamW against PyTorch: 1e-9 became 1e-5 | Looser; the kernel accepts only float32, and the test had used float64 |
+| Sampled feedback is compared with `transport_weight = 0` | Narrower: this test no longer covers sampling together with the penalty. Sampling is off by default |
