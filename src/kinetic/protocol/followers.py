@@ -9,6 +9,8 @@ from kinetic.protocol.records import ReplicaReport
 
 # A leader hands over when its passes take this many times as long as those of the median follower.
 _SLOW_LEADER_RATIO = 3.0
+# It does so sooner if it is also stopped or throttled this many times as much, which leading cannot cause.
+_THROTTLED_RATIO = 2.0
 
 
 @dataclass(slots=True)
@@ -26,6 +28,8 @@ class Followers:
         self._context = context
         self.by_address: dict[str, Follower] = {}
         self._slow_since: float | None = None
+        self._started_at, self._follower_seconds = context.now, context.load.work_seconds
+        self._role_factor = 1.0  # the time of a pass as leader over that as follower
         self._successor: str | None = None  # set during a handover
         self._handover_at = 0.0
         self._stall_timer = StallTimer(context)
@@ -75,18 +79,27 @@ class Followers:
             self._context.send_message(self._successor, Handover(term))
 
     def _find_successor(self) -> str | None:
-        """Return the fastest follower's address once this leader has been much slower for half a failure timeout."""
-        context = self._context
-        seconds = {
-            address: follower.report.load.work_seconds
+        """Return the fastest follower's address once this leader has been much slower for long enough."""
+        context, plan, load = self._context, self._context.plan, self._context.load
+        loads = {
+            address: follower.report.load
             for address, follower in self.by_address.items()
             if address != context.member.address and follower.report.load.work_seconds
         }
-        if not seconds or context.load.work_seconds < _SLOW_LEADER_RATIO * statistics.median(seconds.values()):
+        # Leading slows the passes of any replica, so what it adds at the start of a term is no reason to hand over.
+        if self._follower_seconds and context.now - self._started_at < 4 * plan.failure_timeout_seconds:
+            self._role_factor = max(self._role_factor, load.work_seconds / self._follower_seconds)
+        if not loads:
+            self._slow_since = None
+            return None
+        is_throttled = load.slowdown >= _THROTTLED_RATIO * statistics.median(other.slowdown for other in loads.values())
+        work_seconds = load.work_seconds / (1.0 if is_throttled else self._role_factor)
+        timeout = 3 * plan.heartbeat_seconds if is_throttled else 2 * plan.failure_timeout_seconds
+        if work_seconds < _SLOW_LEADER_RATIO * statistics.median(other.work_seconds for other in loads.values()):
             self._slow_since = None
         elif self._slow_since is None:
             self._slow_since = context.now
-        elif context.now - self._slow_since > 3 * context.plan.heartbeat_seconds:
+        elif context.now - self._slow_since > timeout:
             self._slow_since = None
-            return min(seconds, key=seconds.__getitem__)
+            return min(loads, key=lambda address: loads[address].work_seconds)
         return None
