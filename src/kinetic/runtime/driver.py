@@ -63,6 +63,7 @@ class Driver:
                 function(*arguments)
             except Exception as error:
                 self._stop_node(error)
+            self.meter.node_seconds += time.monotonic() - node.context.now
             self._schedule_turn()
 
     def _stop_node(self, error: Exception) -> None:
@@ -103,9 +104,10 @@ class Driver:
             return
         context = node.context
         try:
+            started_at = time.monotonic()
             self._deliver_messages(node)
             self.transport.flush()
-            context.now = started_at = time.monotonic()
+            context.now = time.monotonic()
             while True:
                 has_more = self.is_working and node.run_work()
                 self.meter.pass_seconds += time.monotonic() - context.now
@@ -114,7 +116,7 @@ class Driver:
                 if not has_more or context.now - started_at >= self._turn_seconds:
                     break
             self.transport.flush()
-            self.meter.turn_seconds += context.now - started_at
+            self.meter.node_seconds += time.monotonic() - started_at
             if has_more:
                 self._schedule_turn()
             elif context.wake_at is not None and context.wake_at != self._wake_at:

@@ -55,8 +55,8 @@ class _TimedProxy:
 
 class LoadMeter:
     def __init__(self) -> None:
-        # Wall time since the last sample: in forward and backward passes, and in the turns that contain them.
-        self.pass_seconds = self.turn_seconds = 0.0
+        # Wall time since the last sample: in forward and backward passes, and in all work for the node.
+        self.pass_seconds = self.node_seconds = 0.0
         self._numerics_seconds = [0.0, 0.0]
         self._sampled_at, self._runnable_seconds = time.monotonic(), _read_runnable_seconds()
         self._process_seconds = time.process_time()
@@ -86,11 +86,11 @@ class LoadMeter:
             peak_rss_bytes=max(rss_bytes, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024),
             messages_sent=messages_sent,
             bytes_sent=bytes_sent,
-            slowdown=round(max(1.0, self.turn_seconds / busy_seconds), 2),
+            slowdown=round(max(1.0, self.node_seconds / busy_seconds), 2),
             numerics_share=round(sum(self._numerics_seconds) / (process_seconds - self._process_seconds), 3),
         )
         self._numerics_seconds[:] = 0.0, 0.0
-        self.pass_seconds = self.turn_seconds = 0.0
+        self.pass_seconds = self.node_seconds = 0.0
         self._sampled_at, self._runnable_seconds = now, runnable_seconds
         self._forward_count, self._backward_count = forward_count, backward_count
         self._process_seconds = process_seconds
