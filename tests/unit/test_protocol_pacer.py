@@ -81,6 +81,11 @@ def test_rate_is_kept_behind_a_stage_that_completes_nothing(chain, load):
     assert rates == [approximate_rate(PACED_RATE)] * 40
 
 
+def test_throttled_stage_does_not_lower_the_rate(chain):
+    load = replace(SLOW_LOAD, capacity=25, slowdown=10.0)
+    assert chain.run_for(300, (FAST_LOAD, load), service_rate=5) == approximate_rate(PACED_RATE)
+
+
 def test_rate_follows_a_lasting_loss_of_capacity(chain):
     load = replace(SLOW_LOAD, capacity=25)
     assert chain.run_for(300, (FAST_LOAD, load), service_rate=50) == approximate_rate(PACED_RATE / 2)

@@ -21,6 +21,7 @@ _DRAIN_SECONDS = 6.0  # the time constant with which an excess backlog shrinks
 _IDLE_SHARE = 0.85  # of the target utilization
 _PROBE_RATIO = 1.4  # of the paced rate, while every stage is idle
 _LAG_RATIO = 1.35  # a stage lags while it is slowed by this factor, or its passes are so in two samples
+_THROTTLED_SLOWDOWN = 2.0
 _LAG_MEMORY_SECONDS = 3.0  # for this long after a stage has lagged, `backlog_seconds` applies
 
 
@@ -80,7 +81,9 @@ class Pacer:
     def _sample_stage(self, stage: int, loads: list[ProcessLoad]) -> None:
         if not loads:
             return
-        self._capacities[stage].append(statistics.fmean(load.capacity for load in loads) * self._plan.replica_count)
+        # Fixed costs and cold caches make a throttled replica's processor time a poor measure of its usual capacity.
+        if capacities := [load.capacity for load in loads if load.slowdown < _THROTTLED_SLOWDOWN]:
+            self._capacities[stage].append(statistics.fmean(capacities) * self._plan.replica_count)
         self._service_rates[stage].append(sum(load.capacity / load.slowdown for load in loads))
         work_seconds = self._work_seconds[stage]
         work_seconds.append(statistics.fmean(load.work_seconds for load in loads))
