@@ -1,5 +1,8 @@
 """Kinetic's dense chain and optimizer in PyTorch, with Kinetic's initial weights and learning-rate schedule."""
 
+import contextlib
+from collections.abc import Iterator
+
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
@@ -43,14 +46,19 @@ class Block(nn.Module):
 
 
 class FlatAdamW:
-    """Fused AdamW on one flat buffer, so that a step makes one all-reduce and one kernel call."""
+    """Fused AdamW on one flat buffer, so that a step makes one all-reduce and one kernel call.
+
+    With `training.lookahead_steps` = k, the module holds the weights plus k times their last change, as Kinetic's
+    replicas do, and the gradient is taken there.
+    """
 
     def __init__(self, module: nn.Module, training: TrainingSettings, group: dist.ProcessGroup | None) -> None:
         parameters = list(module.parameters())
-        self._weights = nn.utils.parameters_to_vector(parameters).detach()
+        self._module_weights = nn.utils.parameters_to_vector(parameters).detach()
+        self._weights = self._module_weights.clone() if training.lookahead_steps else self._module_weights
         self.gradient = self._weights.grad = torch.zeros_like(self._weights)
         sizes = [parameter.numel() for parameter in parameters]
-        views = zip(parameters, self._weights.split(sizes), self.gradient.split(sizes), strict=True)
+        views = zip(parameters, self._module_weights.split(sizes), self.gradient.split(sizes), strict=True)
         for parameter, weights, gradient in views:
             parameter.data, parameter.grad = weights.view_as(parameter), gradient.view_as(parameter)
         self._adamw = torch.optim.AdamW(
@@ -70,5 +78,17 @@ class FlatAdamW:
         self._mean_norm += max(0.02, 1 / (step + 1)) * (norm - self._mean_norm)
         factor = compute_schedule_factor(self._training, step, progress)
         self._adamw.param_groups[0]["lr"] = self._training.learning_rate * factor
+        if lookahead_steps := self._training.lookahead_steps:
+            self._module_weights.copy_(self._weights)
         self._adamw.step()
+        if lookahead_steps:
+            self._module_weights.lerp_(self._weights, 1 + lookahead_steps)
         self.gradient.zero_()
+
+    @contextlib.contextmanager
+    def suspend_lookahead(self) -> Iterator[None]:
+        """Give the module the trained weights while the context is open."""
+        module_weights = self._module_weights.clone()
+        self._module_weights.copy_(self._weights)
+        yield
+        self._module_weights.copy_(module_weights)

@@ -128,7 +128,8 @@ class RankTrainer:
             self._accumulate_gradient(*self._reader.read_step(step, self._rank))
             self._optimizer.apply_gradient(step, step / step_count)
             if step in snapshot_steps:
-                items = (item for block in self._recorded_blocks for item in block.copy_parameters().items())
+                with self._optimizer.suspend_lookahead():
+                    items = [item for block in self._recorded_blocks for item in block.copy_parameters().items()]
                 snapshots.append((time.time() - start_time, dict(items)))
         cpu_s = time.process_time() - start_cpu_s
         dist.barrier()
