@@ -46,7 +46,9 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
-    # How terms reach the leader and weights leave it (journal/reduction.md).
+    # "tree" and "sharded" sum terms and relay weights at the followers, which halves the time to a target loss where
+    # the leader's link binds. They are off because their extra hops raise the loss elsewhere. Turn one on for many
+    # replicas of a large stage, when the followers are mostly idle (journal/reduction.md).
     reduction: Literal["leader", "tree", "sharded"] = "leader"
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd

@@ -1,0 +1,83 @@
+# Leader, tree and sharded reduction
+
+The leader stays the default. It reaches the target loss first at width 64, although the tree passes 1.7 times the
+frames. At width 256 with small steps the leader's link binds, and the other two reach the target in about half the time.
+The table and the method are in docs/sizing.md.
+
+## Why the other two were first left out
+
+On 3 x 20 one-core machines (width 64, 102,400 frames a step, 15 steps a second), the leaders of the two stages with
+predictors forwarded 4,132 and 3,341 batches while their median followers forwarded 5,150 and 4,869. Credit routes work
+away from the leader, so leading cost 20 to 31% of one machine, or 1.0 to 1.6% of the stage. That bound holds for large
+steps only. With 2 to 4 replicas the fan-in is already that of a tree.
+
+Wrong guess: the first estimate was 60 MB/s at the leader. It assumed float32 weights and feedback with every step.
+bfloat16, and feedback every second step, brought it to 28 MB/s sent, data included.
+
+## Design
+
+A tree whose relays merge whole contributions was considered and not built. A merged contribution is refused whole, so
+one replayed id would discard a subtree's sum; a report would overtake a relayed contribution and settle it early; and a
+relay cannot know when a `backprop` step is complete. Sharding needs the ledger decision before the sum anyway, so both
+topologies share one mechanism:
+
+1. A follower sends its terms in slices to its group's owners, and the metadata (an offer) to the leader. Offers and
+   reports share a link, so they stay in order.
+2. The leader checks each offer. Once they fill a step, it asks each owner for the sum of exactly those slices.
+3. The joined sum enters the stepper as one contribution. Until then nothing is in a ledger, so a failed round is a refusal.
+4. Weights go to the owners in slices, and each owner relays its slice to the group.
+
+A tree is about sqrt(R) groups with one owner each, and sharding is one group in which all are owners. The price is three
+more hops from a gradient to the weights that include it, and the leader still handles one small message a contribution.
+
+## What failed
+
+- **Fixed timeouts on congested links.** The first version gave a round 0.75 s, sent every retry to the leader, and
+  excluded a follower on one sample 3 times slower than the median. At width 256 the slices queued, rounds failed, most
+  followers fell back to the leader, and the tree did not finish in 90 s (at least 23 terms). Now a timeout restarts
+  while earlier slices or sums arrive, retries go through the owners, and slowness must be 5x for a failure timeout. The
+  leader also resends weights at most once a failure timeout, not with every report. With all four changes, 2 million
+  frames took 16 s. They were not measured separately.
+- **One batch a step.** A round then sums nothing and only adds age: 9 of 950 simulated runs without failures exceeded
+  the bound on recomputation, against 5 through the leader. No groups form in that case, which leaves the same 5.
+- **Judging by rate.** The first cluster run showed the tree at 2.8 times the leader's rate, and its loss was far worse:
+  2.40 against 2.16 on 12 million frames. The sums are right: under `backprop` on 2 x 3 the three end at 2.040, 2.042 and
+  2.042. The likely cause is the age of the weights, which the extra hops and the higher step rate both raise. That age
+  was not measured, but more look-ahead helped the tree most (below).
+- **Handovers under the leader topology.** A saturated leader looked slow and handed over, and so did each successor. At
+  width 256 three runs of three did not finish; the one whose log was read then went through elections without a commit.
+  The comparison therefore ran with slow-leader handovers disabled. One run at `f0ed59a`, after the handover rule had
+  been changed and with handovers enabled, still did not finish 2 million frames in 65 s. Its log was not kept, and the
+  cause is open.
+
+## Tuning
+
+2 x 20 machines, one run each, handovers enabled. Each cell is seconds and final held-out loss.
+
+| Width, million frames | Frames a step | Rate | Look-ahead | Leader | Tree | Sharded |
+|---|---|---|---|---|---|---|
+| 64, 10 | 10,240 | 0.0015 | 2 | 23.3, 2.091 | 19.2, 2.333 | 18.7, 2.449 |
+| 64, 10 | 10,240 | 0.004 | 2 | 25.7, 2.068 | 12.1, 2.476 | 19.4, 2.673 |
+| 64, 10 | 10,240 | 0.002 | 5 | 23.5, 2.058 | 13.6, 2.231 | 18.6, 2.417 |
+| 64, 10 | 20,480 | 0.002 | 3 | 15.9, 2.250 | 8.7, 2.414 | 12.7, 2.561 |
+| 256, 2 | 10,240 | 0.0005 | 2 | over 100 | 14.6, 2.727 | 14.4, 2.744 |
+| 256, 2 | 10,240 | 0.0015 | 2 | over 100 | 16.6, 2.760 | 13.8, 2.875 |
+
+The third row had each topology's lowest loss and was used. Width 256 took its look-ahead untested, and the case with
+81,920 frames a step was not tuned.
+
+## Further figures of the comparison
+
+First stage, medians of three runs, as leader / tree / sharded:
+
+| Case | Leader's utilization | Median follower's utilization | Messages that a follower sends a second |
+|---|---|---|---|
+| Width 64 | 0.86 / 0.83 / 0.84 | 0.30 / 0.60 / 0.79 | 165 / 436 / 2,731 |
+| Width 256 | 0.85 / 0.82 / 0.86 | 0.22 / 0.76 / 0.79 | 31 / 108 / 735 |
+| Width 64, 81,920 frames a step | 0.85 / 0.84 / 0.85 | 0.77 / 0.83 / 0.84 | 186 / 251 / 948 |
+
+Sharding at width 64 spends its followers on messages. A follower that is 10x slower lowered no topology's rate, but it
+was in the last stage, which has spare capacity.
+
+No automatic choice is made: two widths on one kind of link do not locate the crossover. Not tried: fewer owners than
+members, and a leader that is tuned to larger steps at width 256, which might close the gap.
