@@ -76,3 +76,19 @@ Held-out loss from `benchmarks.quality.run` with 12 stages of width 32, 4,000 st
 | ... with current weights | 1.010, 1.013, 1.018 | 0.682, 0.666, 0.686 |
 
 Current weights cost 2 to 4% of loss on speech and 13 to 14% on the depth task. The default stays `stashed`.
+
+## By time to target loss
+
+24 x 1, speech, moving 4x lag, 1.7M frames, on 32 AMD EPYC (Zen 5) vCPUs; median (worst) of three alternating runs.
+
+| Choice | Seconds to 0.799 | Frames/s | Final loss |
+|---|---|---|---|
+| Defaults | 17.5 (18.8) | 87,000 | 0.790 |
+| float32 on the wire | 19.0 (21.4) | 82,600 | 0.779 |
+| Stashed activations | 19.0 (19.0) | 85,500 | 0.791 |
+| Current weights in the late pass | never | 89,400 | 3.339 (3.431) |
+| NumPy kernels (0564123) | 26.3 (28.4) | 56,900 | 0.781 |
+| Fused kernels alone (35d6d05) | 19.6 (21.9) | 74,200 | 0.778 |
+
+Wrong guess: one process had put the cost of current weights at 2 to 14% of the loss. On the engine, where lag makes the
+delay jump by about 1,000 steps, all three runs ended at chance. The cause was not traced.

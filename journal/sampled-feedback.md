@@ -31,3 +31,8 @@ Numerics of one cycle at a fraction of 0.25, relative to a fraction of 1, interl
 | Middle, 256 x 512 | 0.78 | 0.72 |
 
 The late pass is 35 to 40% of a cycle and not half, so no fraction can save more than that.
+
+With that pass and the compiled kernels, in the `tradeoffs` suite (24 x 1, moving lag, median and worst of three), a
+fraction of 0.25 reaches 0.799 in 13.6 s (14.0) against 17.5 s (18.8), at 110,000 against 87,000 frames/s and a final loss
+of 0.782 (0.798) against 0.790 (0.791). It now wins on speech. The default stays 1, because speech needs little of the true
+gradient, the depth task has not been run with a sample, and PyTorch models cannot use one.

@@ -43,7 +43,7 @@ spec:
     spec:
       containers:
         - name: worker
-          image: kinetic-trainer:0.1.0
+          image: kinetic-trainer:0.2.0
           # Pods on one node share its fate, so the node is the failure domain.
           command: [kinetic, worker, /job/job.toml, --data-dir, /data, --port, "7000", --failure-domain, $(HOST_NAME)]
           env:

@@ -40,8 +40,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # faster. Turn it on for wide models with ample buffers and memory bandwidth (journal/learning-kernels.md).
     stash_activations: bool = False
     # "current" backpropagates late gradients through the newest weights (dense chain only), which saves 1 to 6% of the
-    # numerics. It is off because the loss rises by 2 to 14%, and the gradients no longer match their version tags. Use
-    # it for comparisons (journal/learning-kernels.md).
+    # numerics. It is off because runs under lag diverge, and the gradients no longer match their version tags. Use it
+    # for comparisons (journal/learning-kernels.md).
     backward_weights: Literal["stashed", "current"] = "stashed"
 
 
@@ -62,8 +62,8 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # 0.05. It is off because it costs two more head passes a batch and did not lower the loss. Turn it on for a
     # head whose own loss differs from the model's (journal/learning-rule.md).
     match_weight: Annotated[float, Meta(ge=0, le=10)] = 0.0
-    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 saves 18 to 28% of the numerics.
-    # It is off because the loss rises by about 0.01. Turn it on where the gradients' bytes limit the links
-    # (journal/sampled-feedback.md).
+    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 reaches the speech target 22%
+    # sooner. It is off because its effect on tasks that need the whole depth is unmeasured. Turn it on for tasks like
+    # speech, or where the gradients' bytes limit the links (journal/sampled-feedback.md).
     feedback_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     drift_monitor: bool = True  # damp and then pause a stage whose training diverges
