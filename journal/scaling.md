@@ -24,7 +24,7 @@ audited, and the 3 x 20 run had no held-out evaluation, so their rates only guid
 - The periodic loss spikes were not seen in the single-process runs, whose steps have 128 to 2,048 rows against 102,400
   here. Their cause is open.
 
-## 24 x 4 against PyTorch
+## 24 x 4 against PyTorch: the first attempt, on generated frames
 
 Peer, frames/s by frames a step: 14,500 at 4,096; 22,600 at 8,192; 48,000 at 32,768. It makes about 3.5 steps a second
 or fewer whatever their size. Its loss on 800,000 frames at rates of 0.002, 0.004, 0.008 and 0.016:
@@ -42,5 +42,33 @@ Kinetic, as (frames a step, rate, million frames): loss. (1,024, 0.004, 0.8): 1.
 (4,096, 0.004, 2.4): 1.828. (1,024, 0.002, 1.0): 1.771.
 
 The last was chosen and alternated with the peer, and **missed the target in all six runs** (1.91 to 2.07 in 10 to 15 s).
-Its tuning run had been slowed by a pacer fault, which also kept its feedback fresher. The table in the docs is a second
-set of runs, on the same seeds, with larger steps and more frames.
+Its tuning run had been slowed by a pacer fault, which also kept its feedback fresher. A second set of runs, on the same
+seeds with 4,096 frames a step and 3.2M frames, took 15 s (20 s under lag) against the peer's 50 s (65 s), and missed the
+target of 1.84 in two of six. It was not alternated. The weights' age ([weight-age.md](weight-age.md)) probably explains
+why Kinetic needed four times the peer's frames.
+
+## 24 x 4 against PyTorch: the second attempt, on speech frames
+
+Sample efficiency was tuned on one machine ([benchmark-tuning.md](benchmark-tuning.md)). The budget behind the target is
+500,000 frames, not 1M, so that 18 runs fit in half an hour. Pilot runs on the cluster, without lag unless stated:
+
+| System | Frames a step / a message | Frames/s | Final loss (million frames) |
+|---|---|---|---|
+| PyTorch | 4,096 / 256, 512, 1,024 | 12,400, 11,900, 10,200 | |
+| PyTorch, lag | 4,096 / 256, 512 | 10,600, 11,400 | |
+| PyTorch | 2,048 / 512 | 6,800 | |
+| `backprop` | 4,096 / 256, 512 | 18,700, 15,100 | |
+| `backprop` | 2,048 / 256 | 10,400 | |
+| `synthetic` | 1,024 / 256 | 96,600 | 0.831 (1.5) |
+| `synthetic`, lag | 1,024 / 256 | 77,900; 89,200 | 0.832 (1.5); 0.812 (2.0) |
+| `synthetic`, lag | 2,048 / 512 | 103,600; 134,700 | 0.846 (2.0); 0.839 (2.6, rate 0.005) |
+
+For both synchronous systems the smallest message tried was the fastest without lag, so 128 frames might gain a few
+percent more. Steps of 8,192 frames need 16% fewer steps, and were not timed.
+
+Wrong guess: 96 workers on 10 cores of one machine would predict the loss. They ended at 0.791 on 1.5M frames, and the
+cluster at 0.831. We did not find out why. The budget became 2M frames, and two of the six reported runs still ended within
+0.005 of the target.
+
+A machine was lost during the peer's third lag-free run, which timed out. It was repeated on a replacement. In all, the
+comparison took 86 core-hours.
