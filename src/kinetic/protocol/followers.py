@@ -5,12 +5,23 @@ from dataclasses import dataclass
 
 from kinetic.protocol.context import Context, StallTimer
 from kinetic.protocol.messages import Handover, Report
-from kinetic.protocol.records import ReplicaReport
+from kinetic.protocol.records import ProcessLoad, ReplicaReport
 
-# A leader hands over when its passes take this many times as long as those of the median follower.
+# A leader hands over when its passes take this many times as long as those of the median follower, multiplied by the
+# ratio of their send rates: network processing preempts the passes of any leader, so a successor would be as slow.
 _SLOW_LEADER_RATIO = 3.0
-# It does so sooner if it is also stopped or throttled this many times as much, which leading cannot cause.
+# It does so sooner, and at any send rate, if it is also stopped or throttled this many times as much.
 _THROTTLED_RATIO = 2.0
+
+
+@dataclass(frozen=True, slots=True)
+class _TrafficBaseline:
+    bytes_sent: int
+    sampled_at: float
+
+    def compute_send_rate(self, load: ProcessLoad, now: float) -> float:
+        """Return the bytes a second since the baseline. The minimum of 1 keeps a ratio of two rates defined."""
+        return max(1.0, (load.bytes_sent - self.bytes_sent) / (now - self.sampled_at)) if now > self.sampled_at else 1.0
 
 
 @dataclass(slots=True)
@@ -18,6 +29,7 @@ class Follower:
     session: int
     report: ReplicaReport
     heard_at: float
+    baseline: _TrafficBaseline  # at its first report in this term
     contribution_number: int = 0
     reported_sequence: int = -1
     weights_resent_at: float = float("-inf")
@@ -30,6 +42,7 @@ class Followers:
         self._slow_since: float | None = None
         self._started_at, self._follower_seconds = context.now, context.load.work_seconds
         self._role_factor = 1.0  # the time of a pass as leader over that as follower
+        self._baseline = _TrafficBaseline(context.load.bytes_sent, context.now)
         self._successor: str | None = None  # set during a handover
         self._handover_at = 0.0
         self._stall_timer = StallTimer(context)
@@ -41,7 +54,8 @@ class Followers:
     def handle_report(self, sender: str, message: Report) -> Follower:
         follower = self.by_address.get(sender)
         if not follower or follower.session != message.session:
-            follower = self.by_address[sender] = Follower(message.session, message.replica, self._context.now)
+            baseline = _TrafficBaseline(message.replica.load.bytes_sent, self._context.now)
+            follower = self.by_address[sender] = Follower(message.session, message.replica, self._context.now, baseline)
         follower.report, follower.heard_at = message.replica, self._context.now
         follower.contribution_number = max(follower.contribution_number, message.contribution_number)
         return follower
@@ -93,7 +107,8 @@ class Followers:
             self._slow_since = None
             return None
         is_throttled = load.slowdown >= _THROTTLED_RATIO * statistics.median(other.slowdown for other in loads.values())
-        work_seconds = load.work_seconds / (1.0 if is_throttled else self._role_factor)
+        expected_ratio = 1.0 if is_throttled else max(self._role_factor, self._compute_traffic_ratio(loads))
+        work_seconds = load.work_seconds / expected_ratio
         timeout = 3 * plan.heartbeat_seconds if is_throttled else 2 * plan.failure_timeout_seconds
         if work_seconds < _SLOW_LEADER_RATIO * statistics.median(other.work_seconds for other in loads.values()):
             self._slow_since = None
@@ -103,3 +118,9 @@ class Followers:
             self._slow_since = None
             return min(loads, key=lambda address: loads[address].work_seconds)
         return None
+
+    def _compute_traffic_ratio(self, loads: dict[str, ProcessLoad]) -> float:
+        """Return this leader's send rate in this term over the median of the followers in `loads`."""
+        now = self._context.now
+        rates = (self.by_address[address].baseline.compute_send_rate(load, now) for address, load in loads.items())
+        return self._baseline.compute_send_rate(self._context.load, now) / statistics.median(rates)
