@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from kinetic.protocol.context import Context, ReadRecords, Records, SwapRecord
 from kinetic.protocol.records import CONTROL_KEY, Control, Head, get_head_key
 
+_BACKOFF_TERMS_MAX = 4
+
 
 class Election:
     def __init__(
@@ -63,6 +65,11 @@ class Election:
         is_own = head.leader.worker_id == context.member.worker_id
         # Polling began after two silent heartbeat periods, which count towards the failure timeout.
         timeout = context.plan.failure_timeout_seconds - 2 * context.plan.heartbeat_seconds
+        if head.commit:
+            # Followers resend their unsaved terms to a new leader, which delays its heartbeats. With a fixed timeout,
+            # each successor would be replaced before its first commit (journal/reduction.md).
+            uncommitted_term_count = min(_BACKOFF_TERMS_MAX, head.term - head.commit.id.term)
+            timeout += 2 * context.plan.failure_timeout_seconds * uncommitted_term_count
         is_dead = self._polled_at - self._unchanged_since > timeout
         if (is_own or is_dead or head.term == self._offered_term) and context.now >= self._suspended_until:
             self._claim_term(replace(head, term=head.term + 1, leader=context.member), revision)
