@@ -196,3 +196,15 @@ scenarios and faults under the default reduction.
 | `kinetic audit` allows one more step of batches, each with its weights, above `buffer_bytes` | Looser, but bounded, and only at a stage that applied a batch after its feedback. It matches what 069e239 already admitted. The observer still allows no excess |
 | AdamW against PyTorch: 1e-9 became 1e-5 | Looser; the kernel accepts only float32, and the test had used float64 |
 | Sampled feedback is compared with `transport_weight = 0` | Narrower: this test no longer covers sampling together with the penalty. Sampling is off by default |
+
+## Repeat on the final source
+
+At `a802ed2`, all ten scenarios had no violation, and 8,000 simulator seeds passed. After the election backoff, on 4 cores
+each, `deaths` and `slow_leader` had none, but **`disks` and `random` both halted**: the loss rose from about 2.4 to 3.0
+and 3.2, damping failed, and the drift monitor paused stage 2 for good. `disks` reported three violations of progress and
+none of P1 to P5; `random` was ended before its report. Every stage had a leader, so elections were not the direct cause.
+
+To test whether look-ahead causes it, eight more `disks` runs were made. None halted, which does not clear the fault. The
+highest checkpoint losses were 3.08, 4.11 and 2.38 with the defaults, 3.15, 2.75 and 3.15 without look-ahead, and 2.95 and
+2.69 at release 0.1.0. So the spikes are older than both changes. The faster engine makes the same outage more steps of
+delay, which may make a halt likelier. This is open.
