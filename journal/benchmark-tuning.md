@@ -64,3 +64,11 @@ under lag in three noisy pairs, and won one of three without, so `unstacked` has
 
 **Found by tuning:** `synthetic` at 6 x 4 ended at 0.90 where 6 x 1 ended at 0.79. We first suspected merged steps or the
 drift monitor; the step count and the damping were both normal. The cause was the weights' age.
+
+## Runs that missed their targets
+
+At 12 x 2 with the first budgets, PyTorch missed 0.782 in all three seeds at both step sizes (0.785 to 0.793), `backprop`
+in two of six runs and `synthetic` in one of six. The budgets were raised by 10 to 19% and the same seeds run again,
+without the peer's smaller step: PyTorch then missed in two seeds, `backprop` in three of six runs and `synthetic` in one.
+docs/performance.md reports that second set. At 6 x 4 it reports the first set, in which the systems alternated; a second
+set of `synthetic` alone on 2.9M frames took 9.8 s, and 16.6 s under lag, again with one miss.

@@ -2,7 +2,8 @@
 
 **Problem.** A stage that was always 4x slower reached 65% of its fluid bound, a slow leader at 6 x 4 71%, and the time
 outside the numerics was 37 to 45%. The figures below are from 8 or 9 stages on 10 cores of a busy machine, so only large
-differences count. docs/performance.md has the end result.
+differences count. They are probes without an audit or a held-out loss, and their step rates are one stage's.
+docs/performance.md has the end result.
 
 ## Measuring
 
@@ -64,3 +65,7 @@ times in 40 s. Only the passes count now.
 - At K = 2, a paused replica held the batch for which a later stage kept its step open, while its own gradients were stuck
   behind that stage's full buffer. It now forwards up to a step's batches once its gradients are overdue. A link whose
   credit is used up could still block that batch; no seed has shown it.
+- An export waited forever for a pin whose copies were all lost. Copying pins again would need the leader to read and
+  rewrite old versions; the export now requests a new cut after four failure timeouts instead.
+- The audit allowed one batch above `buffer_bytes`, but a replica may also admit a step's batches that were fed back before
+  their update. It now allows those, only where the records show such a batch.

@@ -10,11 +10,11 @@ the protocol would need asynchronous reads in the backward path, the resends and
 
 24 x 1, speech, moving 4x lag, the `tradeoffs` suite; median (worst) of three:
 
-| Buffer | Seconds to 0.799 | Frames/s |
-|---|---|---|
-| 1 GiB in memory | 17.5 (18.8) | 87,000 |
-| 32 MB | 55.5 (56.5) | 24,700 |
-| 32 MB in memory, then files | 18.5 (19.1) | 84,600 |
+| Buffer | Seconds to 0.799 | Frames/s | Final loss |
+|---|---|---|---|
+| 1 GiB in memory | 17.5 (18.8) | 87,000 | 0.790 |
+| 32 MB | 55.5 (56.5) | 24,700 | 0.761 |
+| 32 MB in memory, then files | 18.5 (19.1) | 84,600 | 0.786 |
 
 Spilling recovers nearly all that a small buffer loses, and costs about 5% against enough memory, which is within the
 noise. The machine had spare memory, so the files were read from the page cache; a disk that must serve them is not
