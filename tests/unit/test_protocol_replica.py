@@ -39,6 +39,19 @@ def run_replica(replica, context, message_type):
     return sent
 
 
+def create_lone_replica(leader_address, *, step, batch_count, spill=None, **plan_changes):
+    """Return a stage's only replica and its context, with the weights of `step` and `batch_count` queued batches."""
+    plan, registry = replace(DEFAULT_PLAN, replica_count=1, **plan_changes), Registry()
+    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0, spill=spill)
+    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
+    replica.handle_sync(leader_address, FIRST_SYNC)
+    replica.leader.handle_weights(Weights(1, step, 1, step, 0, 0, registry.encode_value(State(1))))
+    for batch in range(batch_count):
+        payload = registry.encode_value((0, plan.get_microbatch_ids(batch)))
+        replica.inbox.handle_forward("upstream", Forward(1, batch, batch, 0, payload))
+    return replica, context
+
+
 def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedback():
     plan, registry = replace(DEFAULT_PLAN, max_staleness_steps=2), Registry()
     context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0)
@@ -64,14 +77,7 @@ def test_stale_batch_is_forwarded_again_although_a_duplicate_retries_its_feedbac
 
 
 def test_paused_replica_forwards_a_bounded_number_of_batches_once_its_gradients_are_overdue():
-    plan, registry = replace(DEFAULT_PLAN, max_staleness_steps=2, replica_count=1), Registry()
-    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0)
-    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
-    replica.handle_sync("replica", FIRST_SYNC)
-    replica.leader.handle_weights(Weights(1, 2, 1, 2, 0, 0, registry.encode_value(State(1))))
-    for batch in range(6):
-        payload = registry.encode_value((0, plan.get_microbatch_ids(batch)))
-        replica.inbox.handle_forward("upstream", Forward(1, batch, batch, 0, payload))
+    replica, context = create_lone_replica("replica", step=2, batch_count=6, max_staleness_steps=2)
     forwarded_batches = []
     for context.now in (0, 1, 3, 6, 9):
         forwarded_batches.append([forward.batch for forward in run_replica(replica, context, Forward)])
@@ -79,14 +85,7 @@ def test_paused_replica_forwards_a_bounded_number_of_batches_once_its_gradients_
 
 
 def test_replica_pushes_back_when_its_disk_cannot_take_spilled_batches():
-    plan, registry = replace(DEFAULT_PLAN, replica_count=1), Registry()
     spill = Spill(int(2.5 * STASH_BYTES), lambda data: None)
-    context = Context(plan, 1, Member("worker", "replica", "host", 0), SESSION, now=0.0, spill=spill)
-    replica = Replica(context, FakeStageModel(registry, plan, 1, lambda stage, ids: None))
-    replica.handle_sync("leader", FIRST_SYNC)
-    replica.leader.handle_weights(Weights(1, 0, 1, 0, 0, 0, registry.encode_value(State(1))))
-    for batch in range(10):
-        payload = registry.encode_value((0, plan.get_microbatch_ids(batch)))
-        replica.inbox.handle_forward("upstream", Forward(1, batch, batch, 0, payload))
+    replica, context = create_lone_replica("leader", step=0, batch_count=10, spill=spill)
     assert [forward.batch for forward in run_replica(replica, context, Forward)] == [0, 1, 2, 3]
     assert replica.create_report().pause == "buffer"
