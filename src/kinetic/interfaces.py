@@ -5,7 +5,7 @@ travels through the chain as one message and one matrix product.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -23,6 +23,7 @@ class Batch:
     `labels` has the leading dimensions of `features`: int32 classes, or float32 regression targets with a trailing
     dimension. For transcripts it is padded (clips, tokens), token 0 is the CTC blank, and `label_lengths` is set.
     `features` may also be integer tokens, for a PyTorch model. `names` identifies each clip in messages to the user.
+    `extras` holds further model inputs by name, each with the leading dimension of `features`.
     """
 
     features: NDArray[Any]
@@ -30,6 +31,7 @@ class Batch:
     lengths: NDArray[Any] | None = None
     label_lengths: NDArray[Any] | None = None
     names: Sequence[str] | None = None
+    extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
 
 
 class Dataset(Protocol):
@@ -125,6 +127,17 @@ class StageModel(Protocol):
 class TermReducer(Protocol):
     def sum_terms(self, terms: Sequence[bytes], *, is_feedback: bool) -> bytes:
         """Return the sum of several terms of one kind that were taken with `is_remote`, in the same encoding."""
+
+
+class Arrival(Struct, frozen=True):
+    """What a stage's ledgers say about the batches of one sum of late gradients."""
+
+    batch_count: int
+    delay_steps: float  # the mean age of the weights of their forward passes
+    estimate_age_steps: float  # the mean age of their own steps; it exceeds `delay_steps` if they were replayed
+    interim_count: int = 0  # those whose counted estimate is an interim gradient
+    repeated_count: int = 0  # those whose counted estimate is an earlier true gradient that was never confirmed
+    awaiting_count: int = 0  # all batches whose interim gradient awaited a true one before this arrival
 
 
 class StageOptimizer(Protocol):
