@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 from pyroaring import BitMap
 
-from kinetic.monitor.audit import audit_records
+from kinetic.monitor.audit.auditor import audit_records
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, Commit, CommitId, Head, Member, RecordBlock, StageState, StepRecord

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.config import JobConfig
-from kinetic.monitor.audit import audit_records
-from kinetic.monitor.footprint import Footprint
+from kinetic.monitor.audit.auditor import audit_records
+from kinetic.monitor.audit.footprint import Footprint
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (

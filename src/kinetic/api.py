@@ -1,7 +1,5 @@
 """The typed Python API, on which every command except `prepare` is built."""
 
-import logging
-import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -9,16 +7,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
-from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
-from kinetic.monitor import audit
-from kinetic.monitor.audit_report import AuditReport
-from kinetic.monitor.log import Entry
-from kinetic.monitor.observer import Observer, is_job_complete
-from kinetic.monitor.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
-from kinetic.monitor.scores import FINAL_NAME
-from kinetic.monitor.selection import CHECKPOINTS_NAME
-from kinetic.monitor.service import MonitorService
-from kinetic.monitor.status import RunStatus
+from kinetic.errors import ConfigError
+from kinetic.monitor.audit import auditor
+from kinetic.monitor.audit.report import AuditReport
+from kinetic.monitor.outputs.log import Entry
+from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
+from kinetic.monitor.status.observer import Observer
+from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
 from kinetic.runtime.evaluation import create_evaluator
@@ -29,6 +24,8 @@ from kinetic.runtime.registration import resolve_job, resume_job
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.files import create_directory, lock_directory
+from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
+from kinetic.training.service import MonitorService
 
 __all__ = [
     "AuditReport",
@@ -48,12 +45,6 @@ __all__ = [
     "stop_run",
     "train_model",
 ]
-
-_POLL_SECONDS = 0.1
-_FINAL_CHECKPOINT_PATH = Path(CHECKPOINTS_NAME, FINAL_NAME)
-_FINAL_EXPORT_TIMEOUT_SECONDS = 60.0
-
-logger = logging.getLogger(__name__)
 
 
 def train_model(
@@ -85,21 +76,7 @@ def train_model(
     with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
         on_start(run)
         with MonitorService(run, run.config, run_directory, publisher) as service:
-            while not is_job_complete(run):
-                if service.should_stop_early():
-                    return service.conclude_early()
-                try:
-                    check_health()
-                except KineticError:
-                    if failure := run.read_control().failure:
-                        raise service.conclude_failure(failure) from None
-                    raise
-                service.poll_run()
-                on_poll(run)
-                time.sleep(_POLL_SECONDS)
-            service.poll_run(is_final=True)
-            on_poll(run)
-            return _finish_run(run, service, run_directory)
+            return follow_local_run(run, service, run_directory, check_health, on_poll)
 
 
 def run_workers(
@@ -178,7 +155,7 @@ def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
 def audit_run(location: Path | str, records_file: Path | str | None = None) -> AuditReport:
     """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
     with Run(location) as run:
-        return audit.audit_run(run, Path(records_file) if records_file else None)
+        return auditor.audit_run(run, Path(records_file) if records_file else None)
 
 
 def monitor_run(
@@ -191,7 +168,7 @@ def monitor_run(
 ) -> Path:
     """Give a cluster's job the logs, evaluations, checkpoints and result of `train_model`."""
     output_directory = Path(output_directory)
-    final_directory = output_directory / _FINAL_CHECKPOINT_PATH
+    final_directory = output_directory / FINAL_CHECKPOINT_PATH
     with Run(job_file) as run:
         if run.access.run_directory:
             raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
@@ -204,7 +181,7 @@ def monitor_run(
         with lock_directory(output_directory, timeout_seconds=1):
             on_start(run)
             with MonitorService(run, config, output_directory, publisher) as service:
-                return _follow_cluster(run, service, output_directory)
+                return follow_cluster_job(run, service, output_directory)
 
 
 @contextmanager
@@ -220,7 +197,7 @@ def serve_dashboard(
 
     `log_directory` holds the log with the held-out results; it defaults to the run directory.
     """
-    from kinetic.monitor.dashboard import start_server  # no other function needs HTTP or Prometheus
+    from kinetic.monitor.outputs.dashboard import start_server  # no other function needs HTTP or Prometheus
 
     if log_directory and not Path(log_directory).is_dir():
         raise ConfigError(f"the log directory {log_directory} does not exist")
@@ -240,33 +217,3 @@ def _list_callbacks(
 ) -> list[MetricsHandler]:
     name = config.monitor.callback
     return ([import_callback(name, import_paths)] if name else []) + ([on_metrics] if on_metrics else [])
-
-
-def _follow_cluster(run: Run, service: MonitorService, output_directory: Path) -> Path:
-    is_stopping_early = False
-    while not service.status.is_complete:
-        is_stopping_early = is_stopping_early or service.should_stop_early()
-        try:
-            if is_stopping_early:
-                stop_run(run.location)
-                return service.conclude_early()
-            if service.status.state == "failed":
-                raise service.conclude_failure(service.status.reason or "")
-            if service.status.state == "stopped":
-                raise KineticError(f"the job is stopped: {service.status.reason}")
-            service.poll_run()
-        except StoreUnavailableError as error:
-            logger.warning("%s", error)
-        time.sleep(_POLL_SECONDS)
-    return _finish_run(run, service, output_directory)
-
-
-def _finish_run(run: Run, service: MonitorService, output_directory: Path) -> Path:
-    directory = output_directory / _FINAL_CHECKPOINT_PATH
-    service.stop_tasks()
-    if not directory.exists():
-        checkpoints.export_checkpoint(
-            run.location, directory, is_final=True, timeout_seconds=_FINAL_EXPORT_TIMEOUT_SECONDS
-        )
-    service.conclude_run()
-    return directory

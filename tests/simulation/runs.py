@@ -4,8 +4,8 @@ import gc
 from collections import Counter
 from random import Random
 
-from kinetic.monitor.audit import audit_records
-from kinetic.monitor.footprint import Footprint
+from kinetic.monitor.audit.auditor import audit_records
+from kinetic.monitor.audit.footprint import Footprint
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
 from tests.simulation.cluster import Cluster, describe_batches

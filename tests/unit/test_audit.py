@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.errors import DataError
-from kinetic.monitor.audit_report import UnverifiedRange
-from kinetic.monitor.terminal import describe_audit
+from kinetic.monitor.audit.report import UnverifiedRange
+from kinetic.monitor.outputs.terminal import describe_audit
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import TAG, CommitId
 from kinetic.protocol.version_format import encode_block

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import ConfigError
-from kinetic.monitor import log
-from kinetic.monitor.log import LOG_NAME, Entry, append_entries, create_entry
-from kinetic.monitor.observer import Observer
+from kinetic.monitor.outputs import log
+from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
+from kinetic.monitor.status.observer import Observer
 from kinetic.runtime.run import Run
 from tests.browser import open_page
 from tests.monitor_support import SyntheticRun

@@ -7,10 +7,11 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from kinetic.monitor import log, retention
-from kinetic.monitor.dashboard import Curve
-from kinetic.monitor.rates import RateMeter
-from kinetic.monitor.tensorboard import EventFile
+from kinetic.monitor.outputs import log
+from kinetic.monitor.outputs.dashboard import Curve
+from kinetic.monitor.outputs.tensorboard import EventFile
+from kinetic.monitor.status.rates import RateMeter
+from kinetic.training import retention
 
 
 def create_entry(saved_microbatches, run_id="run"):

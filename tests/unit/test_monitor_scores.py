@@ -4,8 +4,8 @@ import pytest
 
 from kinetic.config import MonitorSettings
 from kinetic.errors import DataError
-from kinetic.monitor import retention
-from kinetic.monitor.scores import SCORES_NAME, Score, ScoreTable
+from kinetic.training import retention
+from kinetic.training.scores import SCORES_NAME, Score, ScoreTable
 
 
 def create_score(loss, example_count=10_000, name="final", microbatch_count=1, **metrics):

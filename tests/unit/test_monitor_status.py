@@ -11,17 +11,17 @@ from rich.console import Console
 
 from kinetic import api
 from kinetic.errors import KineticError
-from kinetic.monitor import observer as observer_module
-from kinetic.monitor.aligned_versions import fetch_aligned_parameters
-from kinetic.monitor.footprint import Footprint
-from kinetic.monitor.observer import Observer, compute_percentile
-from kinetic.monitor.progress import describe_binding_limit
-from kinetic.monitor.prometheus import encode_metrics
-from kinetic.monitor.terminal import render_status
-from kinetic.monitor.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.audit.footprint import Footprint
+from kinetic.monitor.outputs.progress import describe_binding_limit
+from kinetic.monitor.outputs.prometheus import encode_metrics
+from kinetic.monitor.outputs.terminal import render_status
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.status import observer as observer_module
+from kinetic.monitor.status.observer import Observer, compute_percentile
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import CONTROL_KEY, Control, Move, WorkerRecord
 from kinetic.runtime.run import Run
+from kinetic.training.aligned_versions import fetch_aligned_parameters
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
 
 

@@ -33,7 +33,7 @@ def status_command(
     else:
         from rich.console import Console
 
-        from kinetic.monitor.terminal import render_status
+        from kinetic.monitor.outputs.terminal import render_status
 
         console = Console()
         console.print(render_status(api.get_status(run, with_rates=True), console.width))
@@ -46,7 +46,7 @@ def audit_command(
 ) -> None:
     """Check P1 to P5 against the saved step records. Exit with 1 on a violation, or 3 if records are missing."""
     from kinetic import api
-    from kinetic.monitor.terminal import describe_audit
+    from kinetic.monitor.outputs.terminal import describe_audit
 
     report = api.audit_run(run, records_file)
     if is_json:
@@ -63,7 +63,7 @@ def monitor_command(
 ) -> None:
     """Follow a cluster's job to its end: progress, held-out loss, periodic checkpoints and the final one."""
     from kinetic import api
-    from kinetic.monitor.progress import ProgressDisplay
+    from kinetic.monitor.outputs.progress import ProgressDisplay
 
     try:
         with ProgressDisplay() as display:
@@ -112,8 +112,8 @@ def _watch_status(location: Path, *, is_json: bool) -> None:
     from rich.live import Live
     from rich.text import Text
 
-    from kinetic.monitor.observer import Observer
-    from kinetic.monitor.terminal import render_status
+    from kinetic.monitor.outputs.terminal import render_status
+    from kinetic.monitor.status.observer import Observer
     from kinetic.runtime.run import Run
 
     console = Console(quiet=is_json)

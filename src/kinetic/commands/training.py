@@ -26,7 +26,7 @@ def train_command(
 ) -> None:
     """Start and supervise every process of a job on this machine."""
     from kinetic import api
-    from kinetic.monitor.progress import ProgressDisplay
+    from kinetic.monitor.outputs.progress import ProgressDisplay
 
     try:
         with ProgressDisplay() as display:
@@ -45,7 +45,7 @@ def train_command(
 
 
 def print_result(checkpoint: Path) -> None:
-    from kinetic.monitor.scores import BEST_NAME, FINAL_NAME, read_metrics
+    from kinetic.training.scores import BEST_NAME, FINAL_NAME, read_metrics
 
     best = checkpoint.with_name(BEST_NAME)
     if best.is_symlink() and best.resolve() != checkpoint.resolve():

@@ -18,13 +18,12 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from kinetic.errors import ConfigError
-from kinetic.monitor.checkpoint_list import CheckpointSummary, list_checkpoints
-from kinetic.monitor.log import LOG_NAME, Entry, LogReader, create_training_entry
-from kinetic.monitor.observer import Observer
-from kinetic.monitor.prometheus import encode_metrics
-from kinetic.monitor.selection import CHECKPOINTS_NAME
-from kinetic.monitor.status import RunStatus
-from kinetic.monitor.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, CheckpointSummary, list_checkpoints
+from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, create_training_entry
+from kinetic.monitor.outputs.prometheus import encode_metrics
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.status.observer import Observer
+from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime.network.addresses import format_address
 from kinetic.runtime.run import Run
 

@@ -10,12 +10,12 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import KineticError
-from kinetic.monitor.audit_report import AuditReport, Finding, Findings, StageAudit
-from kinetic.monitor.block_index import BlockIndex
-from kinetic.monitor.feedback_audit import VersionTable
-from kinetic.monitor.footprint import Footprint, measure_footprints
-from kinetic.monitor.record_export import RecordWriter
-from kinetic.monitor.stage_audit import BufferExcess, StageAuditor, describe_batches
+from kinetic.monitor.audit.block_index import BlockIndex
+from kinetic.monitor.audit.feedback import VersionTable
+from kinetic.monitor.audit.footprint import Footprint, measure_footprints
+from kinetic.monitor.audit.record_export import RecordWriter
+from kinetic.monitor.audit.report import AuditReport, Finding, Findings, StageAudit
+from kinetic.monitor.audit.stage import BufferExcess, StageAuditor, describe_batches
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, Head, RecordBlock

@@ -4,8 +4,8 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 
-from kinetic.monitor.log import Entry, create_entry
-from kinetic.monitor.status import ReplicaStatus, RunStatus, StageStatus
+from kinetic.monitor.outputs.log import Entry, create_entry
+from kinetic.monitor.status.schema import ReplicaStatus, RunStatus, StageStatus
 
 _NAMED_REPLICA_COUNT_MAX = 3
 # Sustained pushback pauses and resumes a stage every few steps, which is one event and not many.

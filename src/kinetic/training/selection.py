@@ -13,14 +13,13 @@ from safetensors.numpy import load_file
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
-from kinetic.monitor import retention
-from kinetic.monitor.scores import BEST_NAME, START_NAME, Score, ScoreTable
+from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
 from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.evaluation import Evaluator, create_initial_parameters
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, MODEL_NAME
-
-CHECKPOINTS_NAME = "checkpoints"
+from kinetic.training import retention
+from kinetic.training.scores import BEST_NAME, START_NAME, Score, ScoreTable
 
 
 class CheckpointSelector:

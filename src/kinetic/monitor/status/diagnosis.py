@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from kinetic.monitor.status import StageStatus
+from kinetic.monitor.status.schema import StageStatus
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Head

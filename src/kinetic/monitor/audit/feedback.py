@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.monitor.audit_report import Findings
+from kinetic.monitor.audit.report import Findings
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import TAG, RecordBlock, StageState
 

@@ -7,9 +7,9 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from kinetic.monitor.audit_report import AuditReport
-from kinetic.monitor.status import RunStatus, StageStatus
-from kinetic.monitor.transitions import list_reasons
+from kinetic.monitor.audit.report import AuditReport
+from kinetic.monitor.outputs.transitions import list_reasons
+from kinetic.monitor.status.schema import RunStatus, StageStatus
 from kinetic.monitor.units import format_bytes
 
 _STATE_STYLES = {"running": "green", "complete": "green", "starting": "cyan"}

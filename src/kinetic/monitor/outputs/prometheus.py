@@ -6,7 +6,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from kinetic.monitor.status import RunStatus
+from kinetic.monitor.status.schema import RunStatus
 
 # The fields of `RunStatus`, `StageStatus` and `ReplicaStatus` that are exported under their own names.
 _RUN_GAUGES = {

@@ -14,9 +14,9 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import ConfigError
-from kinetic.monitor.diagnosis import diagnose_stages, discard_replica_figures, find_bottleneck, is_blocked
-from kinetic.monitor.rates import RateMeter
-from kinetic.monitor.status import ReplicaStatus, RunState, RunStatus, StageStatus, WorkerStatus
+from kinetic.monitor.status.diagnosis import diagnose_stages, discard_replica_figures, find_bottleneck, is_blocked
+from kinetic.monitor.status.rates import RateMeter
+from kinetic.monitor.status.schema import ReplicaStatus, RunState, RunStatus, StageStatus, WorkerStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Control, Head, ReplicaReport, StageState, WorkerRecord, get_head_key

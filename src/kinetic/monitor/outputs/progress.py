@@ -11,9 +11,9 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from kinetic.monitor.footprint import Footprint, measure_footprints
-from kinetic.monitor.log import Entry
-from kinetic.monitor.status import RunStatus
+from kinetic.monitor.audit.footprint import Footprint, measure_footprints
+from kinetic.monitor.outputs.log import Entry
+from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.protocol.plan import Plan
 from kinetic.runtime.run import Run

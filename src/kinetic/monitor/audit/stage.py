@@ -8,8 +8,8 @@ from itertools import islice
 
 from pyroaring import BitMap
 
-from kinetic.monitor.audit_report import Finding, Findings, Promise, StageAudit, UnverifiedRange
-from kinetic.monitor.feedback_audit import FeedbackAuditor, VersionTable
+from kinetic.monitor.audit.feedback import FeedbackAuditor, VersionTable
+from kinetic.monitor.audit.report import Finding, Findings, Promise, StageAudit, UnverifiedRange
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, RecordBlock, StageState

@@ -8,6 +8,8 @@ from msgspec import Struct
 
 from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME
 
+CHECKPOINTS_NAME = "checkpoints"
+
 
 class CheckpointSummary(Struct, frozen=True):
     name: str

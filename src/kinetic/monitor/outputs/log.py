@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from kinetic.monitor.status import RunStatus
+from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime.storage.files import write_file
 
 LOG_NAME = "monitor.jsonl"

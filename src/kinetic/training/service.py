@@ -16,16 +16,16 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import TrainingError
-from kinetic.monitor.aligned_versions import fetch_aligned_parameters
-from kinetic.monitor.disk_use import describe_disk_use
-from kinetic.monitor.log import Entry, EntryType, create_entry, create_training_entry
-from kinetic.monitor.observer import Observer
-from kinetic.monitor.publisher import Publisher
-from kinetic.monitor.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
-from kinetic.monitor.selection import CheckpointSelector
-from kinetic.monitor.transitions import TransitionDetector
+from kinetic.monitor.outputs.log import Entry, EntryType, create_entry, create_training_entry
+from kinetic.monitor.outputs.publisher import Publisher
+from kinetic.monitor.outputs.transitions import TransitionDetector
+from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_metrics
 from kinetic.runtime.run import Run
+from kinetic.training.aligned_versions import fetch_aligned_parameters
+from kinetic.training.disk_use import describe_disk_use
+from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
+from kinetic.training.selection import CheckpointSelector
 
 _TRAINING_ENTRY_SECONDS = 2.0
 _POLL_SECONDS = 0.1

@@ -6,9 +6,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from kinetic.errors import ConfigError
-from kinetic.monitor.log import LOG_NAME, Entry, append_entries, create_entry
-from kinetic.monitor.status import RunStatus
-from kinetic.monitor.tensorboard import EventFile
+from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
+from kinetic.monitor.outputs.tensorboard import EventFile
+from kinetic.monitor.status.schema import RunStatus
 
 TENSORBOARD_NAME = "tensorboard"
 # Points are spaced by the job's progress, which bounds the event files however long the job takes.

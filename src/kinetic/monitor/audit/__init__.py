@@ -1,0 +1,1 @@
+"""Checks the promises against a run's saved step records."""

@@ -1,0 +1,1 @@
+"""Presents a run: terminal, log, TensorBoard, Prometheus and the dashboard."""

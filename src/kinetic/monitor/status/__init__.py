@@ -1,0 +1,1 @@
+"""Derives a run's status from the store."""

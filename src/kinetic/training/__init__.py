@@ -1,0 +1,1 @@
+"""The client's training loop: held-out evaluation, checkpoint selection, early stopping and the run's result."""

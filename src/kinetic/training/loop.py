@@ -1,0 +1,77 @@
+"""Follows a job until it completes, fails or stops early, and returns the checkpoint that is its result."""
+
+import logging
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from kinetic.errors import KineticError, StoreUnavailableError
+from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
+from kinetic.monitor.status.observer import is_job_complete
+from kinetic.runtime import checkpoints
+from kinetic.runtime.access import update_control
+from kinetic.runtime.run import Run
+from kinetic.training.scores import FINAL_NAME
+from kinetic.training.service import MonitorService
+
+FINAL_CHECKPOINT_PATH = Path(CHECKPOINTS_NAME, FINAL_NAME)
+_POLL_SECONDS = 0.1
+_FINAL_EXPORT_TIMEOUT_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+def follow_local_run(
+    run: Run,
+    service: MonitorService,
+    run_directory: Path,
+    check_health: Callable[[], None],
+    on_poll: Callable[[Run], None],
+) -> Path:
+    while not is_job_complete(run):
+        if service.should_stop_early():
+            return service.conclude_early()
+        try:
+            check_health()
+        except KineticError:
+            if failure := run.read_control().failure:
+                raise service.conclude_failure(failure) from None
+            raise
+        service.poll_run()
+        on_poll(run)
+        time.sleep(_POLL_SECONDS)
+    service.poll_run(is_final=True)
+    on_poll(run)
+    return _finish_run(run, service, run_directory)
+
+
+def follow_cluster_job(run: Run, service: MonitorService, output_directory: Path) -> Path:
+    is_stopping_early = False
+    while not service.status.is_complete:
+        is_stopping_early = is_stopping_early or service.should_stop_early()
+        try:
+            if is_stopping_early:
+                update_control(run.store, lambda control: replace(control, is_stopped=True))
+                return service.conclude_early()
+            if service.status.state == "failed":
+                raise service.conclude_failure(service.status.reason or "")
+            if service.status.state == "stopped":
+                raise KineticError(f"the job is stopped: {service.status.reason}")
+            service.poll_run()
+        except StoreUnavailableError as error:
+            logger.warning("%s", error)
+        time.sleep(_POLL_SECONDS)
+    return _finish_run(run, service, output_directory)
+
+
+def _finish_run(run: Run, service: MonitorService, output_directory: Path) -> Path:
+    directory = output_directory / FINAL_CHECKPOINT_PATH
+    service.stop_tasks()
+    if not directory.exists():
+        checkpoints.export_checkpoint(
+            run.location, directory, is_final=True, timeout_seconds=_FINAL_EXPORT_TIMEOUT_SECONDS
+        )
+    service.conclude_run()
+    return directory
