@@ -5,7 +5,7 @@ from other work, so rates are low and noisy. The current figures are in `docs/gu
 
 ## What is promised, and what checks it
 
-| Promise | Observer (`benchmarks/promises`) | Test in `tests/cluster` |
+| Promise | Observer (`tests/promises`) | Test in `tests/cluster` |
 |---|---|---|
 | Every version that a client saw saved survives | Each seen commit and pin is an ancestor of the final head, with the ledgers that it showed; the final file is readable | crashes, workers |
 | Saved progress never regresses | Terms, steps and id sets of consecutive reads; counters of `status` | all that observe |
@@ -218,7 +218,7 @@ By a model that had written none of the engine. The machine's load average was 3
 | Promise | Source | Checked by |
 |---|---|---|
 | An interim gradient counts once, never after the true one, and never as feedback | P2, P3; `docs/architecture.md` | Observer: a third ledger in the replay of the step records. `test_lag.py` |
-| The ledgers name the terms that were really summed, and the tags the weights that were really used | P1, P2 | `benchmarks/replay` ([replay.md](replay.md)) |
+| The ledgers name the terms that were really summed, and the tags the weights that were really used | P1, P2 | `tests/replay` ([replay.md](replay.md)) |
 | A buffer holds at most its limit, one batch and that batch's weights | P4 | Observer, which measures both by running the dense model |
 | Only a declared limit slows an earlier stage, and `status` names it | P4 | `test_lag.py`, `test_pushback.py` |
 | A move loses nothing, even with a fault during it | Machine moves | `scenarios moves`, `test_lag.py` |

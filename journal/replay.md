@@ -34,7 +34,7 @@ What failed: with the default 32 threads on a busy machine, a 4 s test had not e
 
 ## Results
 
-`python -m benchmarks.replay`, 15 to 30 s of random kills and stops each. Every sampled version file was bit-identical, and
+`python -m tests.replay`, 15 to 30 s of random kills and stops each. Every sampled version file was bit-identical, and
 no ledger or tag differed. The counts are sums over the stages.
 
 | Job | Steps | Failovers | Rolled-back steps | Late updates | Interim gradients | Files compared |
@@ -64,7 +64,7 @@ remaining loss. The long delays that faults leave behind are the next suspect.
 
 ## The replica count
 
-`python -m benchmarks.promises.losses replicas`: 3 stages, 2,000 steps of 20 microbatches, seeds 0 to 2, on 4 busy cores.
+`python -m tests.promises.losses replicas`: 3 stages, 2,000 steps of 20 microbatches, seeds 0 to 2, on 4 busy cores.
 
 | | 1 replica | 4 | 20 |
 |---|---|---|---|

@@ -17,14 +17,14 @@ import numpy as np
 import psutil
 
 from benchmarks.lag import LagInterval, inject_lag
-from benchmarks.promises.check import Limits, create_report
-from benchmarks.promises.jobs import list_pids
-from benchmarks.promises.observe import Observer, open_run
-from benchmarks.replay import trace
 from kinetic import api
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.version_format import decode_version
+from tests.promises.check import Limits, create_report
+from tests.promises.jobs import list_pids
+from tests.promises.observe import Observer, open_run
+from tests.replay import trace
 
 TIMEOUT_SECONDS = 180
 MICROBATCH_FRAMES = 16

@@ -11,9 +11,6 @@ from pathlib import Path
 import pytest
 from pyroaring import BitMap
 
-from benchmarks.promises.samplers import inspect_checkpoint
-from benchmarks.replay.trace import CreateOptimizer, DumpState
-from benchmarks.replay.tracer import compute_state_digest
 from kinetic import api
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.version_format import decode_block
@@ -32,6 +29,9 @@ from tests.cluster.support import (
     stop_processes,
     wait_until,
 )
+from tests.promises.samplers import inspect_checkpoint
+from tests.replay.trace import CreateOptimizer, DumpState
+from tests.replay.tracer import compute_state_digest
 
 
 def list_trained_ids(job, stage, commit, ledger_name):

@@ -11,15 +11,15 @@ import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
-from benchmarks.replay.comparison import read_lineages
-from benchmarks.replay.replayer import Replayer
-from benchmarks.replay.tracer import compute_digest
 from kinetic.learning.layout import Layout
 from kinetic.learning.wire import decode_floats
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import TAG
 from kinetic.runtime.job import open_job_dataset
+from tests.replay.comparison import read_lineages
+from tests.replay.replayer import Replayer
+from tests.replay.tracer import compute_digest
 
 torch = pytest.importorskip("torch")
 

@@ -5,13 +5,13 @@ import copy
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from benchmarks.promises import events
-from benchmarks.promises.check import Checker, Limits
-from benchmarks.promises.samplers import inspect_checkpoint
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.records import TAG, CommitId
 from kinetic.protocol.version_format import decode_block, encode_block
 from tests.cluster.support import THROTTLED
+from tests.promises import events
+from tests.promises.check import Checker, Limits
+from tests.promises.samplers import inspect_checkpoint
 
 
 def select_events(record, event_type):

@@ -4,9 +4,9 @@ import time
 
 import psutil
 
-from benchmarks.promises.samplers import measure_admission_bytes
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import stop_processes, wait_until
+from tests.promises.samplers import measure_admission_bytes
 
 STOPPED_STAGE = 2
 UPSTREAM_STAGES = range(STOPPED_STAGE)

@@ -7,10 +7,10 @@ import time
 import pytest
 from safetensors.numpy import load_file
 
-from benchmarks.replay.trace import AddTerms, SumTerms
 from kinetic import api
 from kinetic.protocol.messages import Kind
 from tests.cluster.support import MICROBATCH_FRAMES, read_manifest, wait_until, write_shards
+from tests.replay.trace import AddTerms, SumTerms
 
 MODEL_SOURCE = """
 from torch import nn

@@ -4,11 +4,11 @@ import copy
 import os
 import signal
 
-from benchmarks.replay import trace
-from benchmarks.replay.comparison import compare_replay, fetch_saved_versions
-from benchmarks.replay.replayer import Replayer
 from kinetic.protocol.messages import Kind
 from tests.cluster.support import stop_processes
+from tests.replay import trace
+from tests.replay.comparison import compare_replay, fetch_saved_versions
+from tests.replay.replayer import Replayer
 
 
 def has_repeated_step(calls):

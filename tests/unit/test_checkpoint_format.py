@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from benchmarks.promises.samplers import compute_digest
 from kinetic.config import load_config
 from kinetic.errors import ConfigError, DataError
 from kinetic.protocol.ledger import encode_ids
@@ -17,6 +16,7 @@ from kinetic.runtime.job import create_job, create_job_model, open_job_dataset
 from kinetic.runtime.registration import resolve_job
 from kinetic.runtime.storage import checkpoint_format
 from kinetic.runtime.storage.checkpoint_format import Checkpoint, write_checkpoint
+from tests.promises.samplers import compute_digest
 
 STAGE_COUNT = 12  # so that one stage's number is a prefix of another's
 SETTINGS = [f"model.stages={STAGE_COUNT}", "model.width=8", "cluster.batch_microbatches=2"]

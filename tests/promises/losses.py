@@ -1,7 +1,7 @@
 """Train whole jobs, audit them, and print one JSON line with the held-out loss of each.
 
-    python -m benchmarks.promises.losses faults --output DIR --seeds 0 1 2
-    python -m benchmarks.promises.losses replicas --output DIR --seeds 0 1 2
+    python -m tests.promises.losses faults --output DIR --seeds 0 1 2
+    python -m tests.promises.losses replicas --output DIR --seeds 0 1 2
 
 faults    each seed without faults, and with a random kill or stop every 10 s
 replicas  each seed with 1, 4 and 20 replicas, on the same steps
@@ -18,10 +18,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from benchmarks.promises.jobs import inject_random_fault, launch_job, list_overrides
-from benchmarks.promises.observe import open_run
-from benchmarks.promises.scenarios import wait_until
 from kinetic import api
+from tests.promises.jobs import inject_random_fault, launch_job, list_overrides
+from tests.promises.observe import open_run
+from tests.promises.scenarios import wait_until
 
 FAULT_PERIOD_S, STOP_S_MAX = 10.0, 6.0
 FAULT_SETTINGS = {"model.stages": 4, "cluster.replicas": 2, "training.total_frames": 5_000_000}

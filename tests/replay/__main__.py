@@ -1,6 +1,6 @@
 """Trace a job on this machine while its workers are killed and stopped at random, then recompute it in one process.
 
-    python -m benchmarks.replay --output DIR [--duration-s 30] [--set TABLE.KEY=VALUE]
+    python -m tests.replay --output DIR [--duration-s 30] [--set TABLE.KEY=VALUE]
 
 The exit code is 1 if a saved version or a step record differs from the replay. The replay keeps every version and
 activation in memory, so use small stages.
@@ -14,12 +14,12 @@ import time
 from dataclasses import asdict
 from pathlib import Path
 
-from benchmarks.promises.jobs import inject_random_fault, launch_job, list_overrides
-from benchmarks.promises.observe import open_run
-from benchmarks.promises.scenarios import BASE_SETTINGS, PAUSE_S_MAX, is_whole, wait_until
-from benchmarks.replay import trace
-from benchmarks.replay.comparison import SavedVersions, compare_replay, fetch_saved_versions
-from benchmarks.replay.replayer import Replayer
+from tests.promises.jobs import inject_random_fault, launch_job, list_overrides
+from tests.promises.observe import open_run
+from tests.promises.scenarios import BASE_SETTINGS, PAUSE_S_MAX, is_whole, wait_until
+from tests.replay import trace
+from tests.replay.comparison import SavedVersions, compare_replay, fetch_saved_versions
+from tests.replay.replayer import Replayer
 
 
 def main() -> None:

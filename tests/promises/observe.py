@@ -1,13 +1,13 @@
 """Record what clients see of a job while faults are injected into it, then check the record.
 
-    python -m benchmarks.promises.observe RUN --output DIR [--duration-s 600]
+    python -m tests.promises.observe RUN --output DIR [--duration-s 600]
 
 RUN is a run directory or a cluster's job file. Observation ends after --duration-s, on SIGTERM or Ctrl-C, or when the
 job is complete. Remove all faults before then, and keep a cluster's workers running until this command has exited.
 The report goes to DIR/report.json, and the exit code is 1 if a promise was violated.
 
 Disk use is measured only for workers on the same machine. On a cluster, also run this command with --only-usage on the
-workers' machines, copy their output directories into DIR, and run `python -m benchmarks.promises.check DIR`.
+workers' machines, copy their output directories into DIR, and run `python -m tests.promises.check DIR`.
 """
 
 import argparse
@@ -20,9 +20,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Self
 
-from benchmarks.promises import check, events, samplers
 from kinetic.errors import KineticError
 from kinetic.runtime.run import Run
+from tests.promises import check, events, samplers
 
 Sampler = Callable[[Run], Iterator[events.Event]]
 

@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from benchmarks.promises.lineage import Lineage, build_lineages
-from benchmarks.replay.replayer import History, Replayer
 from kinetic.interfaces import Tensors
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import TAG, CommitId
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.disk import split_segment
+from tests.promises.lineage import Lineage, build_lineages
+from tests.replay.replayer import History, Replayer
 
 ERROR_MAX = 1e-6  # relative to a tensor's largest value
 

@@ -1,6 +1,6 @@
 """Inject one kind of fault into a job on this machine, observe it, and print the measurements.
 
-    python -m benchmarks.promises.scenarios SCENARIO --output DIR
+    python -m tests.promises.scenarios SCENARIO --output DIR
 
 cutoff, cutoff_buffer, cutoff_staleness  SIGSTOP a whole stage, with large limits, a small buffer or a small K
 deaths                                   SIGKILL (restarted at once) and SIGSTOP (silent) a follower and a leader
@@ -27,12 +27,12 @@ from typing import Any
 import psutil
 
 from benchmarks.lag import LagInterval, inject_lag
-from benchmarks.promises import check
-from benchmarks.promises.jobs import inject_random_fault, launch_job, list_overrides, list_pids
-from benchmarks.promises.observe import DEFAULT_PERIODS_S, Observer
 from kinetic import api
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.runtime.run import Run
+from tests.promises import check
+from tests.promises.jobs import inject_random_fault, launch_job, list_overrides, list_pids
+from tests.promises.observe import DEFAULT_PERIODS_S, Observer
 
 FAULTY_STAGE = 2
 BASE_SETTINGS = {

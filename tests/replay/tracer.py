@@ -12,12 +12,12 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.replay import trace
 from kinetic.interfaces import Model, StageModel, StageOptimizer, Tensors, TermReducer
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId, StageState
 from kinetic.runtime.process import worker
 from kinetic.runtime.process.driver import Driver
+from tests.replay import trace
 
 
 def compute_digest(data: bytes) -> str:

@@ -12,12 +12,12 @@ from typing import Any
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.replay import trace
 from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId
 from kinetic.runtime.job import create_job_model, create_job_reducer, open_job_dataset
 from kinetic.runtime.run import Run
+from tests.replay import trace
 
 
 @dataclass

@@ -3,6 +3,6 @@
 import sys
 
 if "kinetic.runtime.process.supervisor" in sys.orig_argv:
-    from benchmarks.replay.tracer import install_tracer
+    from tests.replay.tracer import install_tracer
 
     install_tracer()

@@ -1,6 +1,6 @@
 """Check an observer's record against the promises, and measure gaps in saved progress and resource use.
 
-python -m benchmarks.promises.check DIR
+python -m tests.promises.check DIR
 """
 
 import argparse
@@ -15,9 +15,9 @@ from typing import Any, TypeVar
 
 from pyroaring import BitMap
 
-from benchmarks.promises import events
-from benchmarks.promises.lineage import Violation, build_lineages, check_tags, replay_lineage
 from kinetic.protocol.records import Commit, CommitId
+from tests.promises import events
+from tests.promises.lineage import Violation, build_lineages, check_tags, replay_lineage
 
 MIB = 2**20
 REPORTED_GAP_SECONDS = 0.75

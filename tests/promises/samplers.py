@@ -13,7 +13,6 @@ import numpy as np
 import psutil
 import safetensors.numpy
 
-from benchmarks.promises import events
 from kinetic.errors import KineticError
 from kinetic.interfaces import Model, Tensors
 from kinetic.protocol.records import Head
@@ -23,6 +22,7 @@ from kinetic.runtime.job import create_job_model, open_job_dataset
 from kinetic.runtime.run import Run, select_parameters
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.disk import read_identity, split_segment
+from tests.promises import events
 
 STAGE_SAMPLE_SECONDS = 1.0
 
