@@ -19,6 +19,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.runner import run_trial
 from benchmarks.trial import Trial, open_job, parse_grid
+from kinetic.interfaces import Arrival
 
 MEASUREMENT_S = 1.5
 STASH_DEPTH = 32  # batches between a forward pass and its backward pass, so that the stash leaves the cache
@@ -61,7 +62,7 @@ def measure_numerics_seconds(trial: Trial) -> float:
         stashes.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=False)[1])
         if len(stashes) > STASH_DEPTH:
             stage.backward(stashes.popleft(), payloads[3], accumulate=True)
-            optimizer.add_feedback(stage.take_feedback(is_remote=False), STASH_DEPTH)
+            optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, STASH_DEPTH, STASH_DEPTH))
         optimizer.add_update(stage.take_update(is_remote=False))
         optimizer.apply_terms(0, 0.9999)  # a learning rate near zero keeps the repeated batch from being overfitted
 

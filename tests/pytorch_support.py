@@ -7,7 +7,7 @@ import numpy as np
 import torch
 
 from kinetic.backends.pytorch.model import PytorchModel
-from kinetic.interfaces import Batch
+from kinetic.interfaces import Arrival, Batch
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 FEATURE_COUNT, CLASS_COUNT = 6, 4
@@ -94,7 +94,7 @@ class Chain:
         for stage, leader in zip(self.stages, self.leaders, strict=True):
             leader.add_update(stage.take_update(is_remote=True))
             if self.is_synthetic and stage is not self.stages[-1]:
-                leader.add_feedback(stage.take_feedback(is_remote=True), 1.0)
+                leader.add_feedback(stage.take_feedback(is_remote=True), Arrival(1, 1, 1))
             leader.apply_terms(step, 0.2)
         self.publish_weights()
 

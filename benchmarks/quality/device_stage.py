@@ -16,6 +16,7 @@ import torch
 from benchmarks.quality.large_stage import WIDTH, build_stages
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
+from kinetic.interfaces import Arrival
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 STEP_COUNT = 5
@@ -53,7 +54,12 @@ def measure_step(frame_count: int, batch_count: int) -> dict[str, float]:
             options = {"accumulate": True, "is_backlogged": False}
             stash = run_timed("forward", stage.forward, weights, range(1), payloads[1], **options)[1]
             run_timed("backward", stage.backward, stash, payloads[3], accumulate=True)
-        run_timed("optimizer", optimizer.add_feedback, run_timed("terms", stage.take_feedback, is_remote=True), 4.0)
+        run_timed(
+            "optimizer",
+            optimizer.add_feedback,
+            run_timed("terms", stage.take_feedback, is_remote=True),
+            Arrival(1, 4, 4),
+        )
         run_timed("optimizer", optimizer.add_update, run_timed("terms", stage.take_update, is_remote=True))
         run_timed("optimizer", optimizer.apply_terms, step, 0.3)
     return {name: statistics.median(values) for name, values in seconds.items()}

@@ -3,9 +3,10 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from statistics import fmean
 from typing import Any
 
-from kinetic.interfaces import Model
+from kinetic.interfaces import Arrival, Model
 
 # Maps (stage, step) to the age in steps that a forward pass must reach before its true gradient arrives.
 DelaySchedule = Callable[[int, int], int]
@@ -88,18 +89,16 @@ class Chain:
         for index, (stage, optimizer) in reversed(list(enumerate(zip(self.stages, self.optimizers, strict=True)))):
             if self._interim_stage is not None and index < self._interim_stage:
                 delay_steps = compute_hop_delay(index, self._interim_stage, len(self.stages))
-                if (mean_delay := self._run_backward(index, delay_steps, is_interim=True)) is not None:
-                    optimizer.add_interim(stage.take_interim(is_remote=False), mean_delay)
-            if (
-                mean_delay := self._run_backward(index, self._get_delay(index, self.step), is_interim=False)
-            ) is not None:
-                optimizer.add_feedback(stage.take_feedback(is_remote=False), mean_delay)
+                if (arrival := self._run_backward(index, delay_steps, is_interim=True)) is not None:
+                    optimizer.add_interim(stage.take_interim(is_remote=False), arrival)
+            if (arrival := self._run_backward(index, self._get_delay(index, self.step), is_interim=False)) is not None:
+                optimizer.add_feedback(stage.take_feedback(is_remote=False), arrival)
             optimizer.add_update(stage.take_update(is_remote=False))
             optimizer.apply_terms(self.step, self.step / self.step_count)
         self.step += 1
 
-    def _run_backward(self, index: int, delay_steps: int, *, is_interim: bool) -> float | None:
-        """Run the passes that are due, and return their mean delay if there were any."""
+    def _run_backward(self, index: int, delay_steps: int, *, is_interim: bool) -> Arrival | None:
+        """Run the passes that are due, and return their `Arrival` if there were any."""
         queues, stashes, delays = (
             self._interim_messages if is_interim else self._true_messages,
             self._stashes[index],
@@ -111,7 +110,7 @@ class Chain:
             if index:
                 queues[index - 1].append(_Message(step, gradient))
             delays.append(self.step - step)
-        return sum(delays) / len(delays) if delays else None
+        return Arrival(len(delays), fmean(delays), fmean(delays)) if delays else None
 
     def get_parameters(self) -> dict[str, Any]:
         tensors = (item for optimizer in self.optimizers for item in optimizer.dump_state().items())

@@ -17,6 +17,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.dense import head
 from kinetic.backends.models import create_model
+from kinetic.interfaces import Arrival
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 CLASS_COUNT, DELAY_STEPS, REPEAT_COUNT = 30, 20, 120
@@ -58,7 +59,7 @@ def measure_cycle(width: int, row_count: int, *, is_backlogged: bool = False, **
         if step >= DELAY_STEPS:
             stage.backward(stashes.popleft(), payloads[3], accumulate=True)
         times.append(time.thread_time())
-        optimizer.add_feedback(stage.take_feedback(is_remote=False), DELAY_STEPS)
+        optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, DELAY_STEPS, DELAY_STEPS))
         optimizer.add_update(stage.take_update(is_remote=False))
         optimizer.apply_terms(step, 0.1)
         samples.append(np.diff([*times, time.thread_time()]))

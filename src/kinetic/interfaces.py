@@ -99,12 +99,15 @@ class StageModel(Protocol):
         accumulate: bool,
         is_backlogged: bool,
         needs_interim: bool = False,
+        is_shedding: bool = False,
     ) -> tuple[bytes, Stash]:
         """Return the next stage's payload (activations and labels) and the stash.
 
         The first stage gets an empty `payload` and reads `ids` from the data set. The last stage returns the true
         gradient of its *input*, and gets no `backward` call. `is_backlogged` asks for the smallest stash.
-        `needs_interim` asks for `Stash.take_interim`, with or without `accumulate`.
+        `needs_interim` asks for `Stash.take_interim`, with or without `accumulate`. `is_shedding` skips the head and
+        the synthetic backward pass: the rows still count in the update terms, but the stage learns them from their late
+        gradients alone, and there is no interim gradient. It has no effect at a stage without a head.
         """
 
     def backward(self, stash: Any, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
@@ -149,11 +152,11 @@ class StageOptimizer(Protocol):
     def add_update(self, terms: bytes) -> None:
         """Add update terms to the open sum, which is not part of `dump_state`."""
 
-    def add_feedback(self, terms: bytes, delay_steps: float) -> None:
-        """Add feedback terms to the saved state. Their forward passes are `delay_steps` old on average."""
+    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
+        """Add feedback terms to the saved state."""
 
-    def add_interim(self, terms: bytes, delay_steps: float) -> None:
-        """Add interim terms to the saved state. Their forward passes are `delay_steps` old on average."""
+    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
+        """Add interim terms to the saved state."""
 
     def apply_terms(self, step: int, progress: float) -> None:
         """Make a step from the open sum, unless that is empty.

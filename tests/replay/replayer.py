@@ -127,7 +127,7 @@ class Replayer:
                     term.open_passes += passes
                 else:
                     add_terms = optimizer.add_interim if call.kind == Kind.INTERIM else optimizer.add_feedback
-                    add_terms(terms, call.delay_steps)
+                    add_terms(terms, call.arrival)
                     history.corrections[call.kind] += passes
             case trace.ApplyTerms():
                 optimizer.apply_terms(len(history.steps), call.progress)
@@ -174,7 +174,9 @@ class Replayer:
         model, ids = self._stages[call.stage], self._plan.get_microbatch_ids(self.get_batch(call))
         payload = self._compute_output(self._origins[call.payload][0], call.first_id) if call.stage else b""
         options = {"accumulate": accumulate, "is_backlogged": call.is_backlogged, "needs_interim": call.needs_interim}
-        return model.forward(model.load_weights(self._weights[call.weights]), ids, payload, **options)
+        return model.forward(
+            model.load_weights(self._weights[call.weights]), ids, payload, **options, is_shedding=call.is_shedding
+        )
 
     def _run_passes(self, forward: trace.Forward, kind: Kind, *, accumulate: bool) -> bytes:
         """Run the passes of one stash up to the one that yields terms of `kind`, and return that pass's result."""

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, field
 
+from kinetic.interfaces import Arrival
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId
 
@@ -31,6 +32,7 @@ class Forward(Call):
     is_accumulated: bool
     is_backlogged: bool
     needs_interim: bool
+    is_shedding: bool
     output: str
 
 
@@ -71,7 +73,7 @@ class CreateOptimizer(OptimizerCall):
 class AddTerms(OptimizerCall):
     kind: Kind
     terms: str
-    delay_steps: float
+    arrival: Arrival | None
 
 
 class ApplyTerms(OptimizerCall):

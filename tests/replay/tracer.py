@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from kinetic.interfaces import Model, StageModel, StageOptimizer, Tensors, TermReducer
+from kinetic.interfaces import Arrival, Model, StageModel, StageOptimizer, Tensors, TermReducer
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId, StageState
 from kinetic.runtime.process import worker
@@ -81,13 +81,20 @@ class _TracedStage:
         accumulate: bool,
         is_backlogged: bool,
         needs_interim: bool = False,
+        is_shedding: bool = False,
     ) -> tuple[bytes, _TracedStash]:
         output, stash = self._model.forward(
-            weights[1], ids, payload, accumulate=accumulate, is_backlogged=is_backlogged, needs_interim=needs_interim
+            weights[1],
+            ids,
+            payload,
+            accumulate=accumulate,
+            is_backlogged=is_backlogged,
+            needs_interim=needs_interim,
+            is_shedding=is_shedding,
         )
         stash_id = next(self._stash_ids)
         self._accumulated[Kind.UPDATE] += [stash_id] * accumulate
-        inputs = ids.start, weights[0], compute_digest(payload), accumulate, is_backlogged, needs_interim
+        inputs = ids.start, weights[0], compute_digest(payload), accumulate, is_backlogged, needs_interim, is_shedding
         _write_call(trace.Forward(self._stage, stash_id, *inputs, compute_digest(output)))
         return output, _TracedStash(stash_id, stash)
 
@@ -119,16 +126,16 @@ class _TracedOptimizer(_Proxy):
         _write_call(trace.CreateOptimizer(self._id, stage, state_digest))
 
     def add_update(self, terms: bytes) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.UPDATE, compute_digest(terms), 0.0))
+        _write_call(trace.AddTerms(self._id, Kind.UPDATE, compute_digest(terms), None))
         self._target.add_update(terms)
 
-    def add_interim(self, terms: bytes, delay_steps: float) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.INTERIM, compute_digest(terms), delay_steps))
-        self._target.add_interim(terms, delay_steps)
+    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
+        _write_call(trace.AddTerms(self._id, Kind.INTERIM, compute_digest(terms), arrival))
+        self._target.add_interim(terms, arrival)
 
-    def add_feedback(self, terms: bytes, delay_steps: float) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.FEEDBACK, compute_digest(terms), delay_steps))
-        self._target.add_feedback(terms, delay_steps)
+    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
+        _write_call(trace.AddTerms(self._id, Kind.FEEDBACK, compute_digest(terms), arrival))
+        self._target.add_feedback(terms, arrival)
 
     def apply_terms(self, step: int, progress: float) -> None:
         _write_call(trace.ApplyTerms(self._id, step, progress))

@@ -6,7 +6,7 @@ from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.terms import encode_terms
@@ -107,7 +107,7 @@ def test_feedback_alone_changes_the_predictor_but_not_the_stage():
     payload, stash = run_forward(chain, range(1), is_backlogged=True)
     assert stash.nbytes <= 2048
     stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
-    optimizer.add_feedback(stage.take_feedback(is_remote=True), 5)
+    optimizer.add_feedback(stage.take_feedback(is_remote=True), Arrival(1, 5, 5))
     changed = {name for name, array in optimizer.dump_state().items() if not np.array_equal(array, before[name])}
     assert "predictor/rule/arrivals" in changed and not any(name.startswith("model/") for name in changed)
 
@@ -151,7 +151,7 @@ def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
         stage.backward(stash, run_forward(chain, range(1), 1, payload)[0][:-2] + b"\xff\xff", accumulate=True)
     assert decode_terms(stage.take_feedback(is_remote=False))[1][0] == 0
     terms = stage.take_update(is_remote=True)[:-2] + b"\xff\xff"
-    for add_terms in (optimizer.add_update, lambda terms: optimizer.add_feedback(terms, 1)):
+    for add_terms in (optimizer.add_update, lambda terms: optimizer.add_feedback(terms, Arrival(1, 1, 1))):
         with pytest.raises(NonFiniteError):
             add_terms(terms)
     optimizer.apply_terms(5, 0.05)

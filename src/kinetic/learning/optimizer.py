@@ -7,7 +7,7 @@ from dataclasses import astuple, dataclass
 import numpy as np
 
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
@@ -122,7 +122,8 @@ class FlatOptimizer:
     def add_update(self, terms: bytes) -> None:
         self._open.add_terms(_view_finite_terms(terms))
 
-    def add_feedback(self, terms: bytes, delay_steps: float) -> None:
+    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
+        delay_steps = max(arrival.delay_steps, arrival.estimate_age_steps)
         items, statistics, _ = _view_finite_terms(terms)
         if not (self._rule and statistics.row_count):
             return
@@ -132,7 +133,8 @@ class FlatOptimizer:
         averages.real_loss += rate * (statistics.loss_sum / statistics.row_count - averages.real_loss)
         averages.delay_steps = delay_steps
 
-    def add_interim(self, terms: bytes, delay_steps: float) -> None:
+    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
+        delay_steps = max(arrival.delay_steps, arrival.estimate_age_steps)
         items, statistics, _ = _view_finite_terms(terms)
         if self._rule and statistics.row_count:
             step_rows = self._averages.step_rows or statistics.row_count

@@ -56,7 +56,6 @@ class DenseModel:
             wire_dtype=self._training.wire_dtype,
             transport_weight=self._predictor.transport_weight,
             feedback_fraction=self._predictor.feedback_fraction if self._training.rule == "synthetic" else 1.0,
-            keeps_early_pass=expects_repeats,
         )
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:

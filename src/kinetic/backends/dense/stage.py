@@ -7,7 +7,6 @@ in their dimensions, as in `layers`; F is the feature count.
 import math
 import struct
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import numpy as np
 
@@ -62,15 +61,6 @@ def project_features(input_WF: Array, features_RF: Array) -> Array:
     return transpose_matrix(product_RW, "x")
 
 
-class _EarlyPass(NamedTuple):
-    """The results of an interim pass with the loss's own gradient, which normally arrives again as the true one."""
-
-    gradient: bytes
-    input_gradient: bytes
-    weight_gradient: Array
-    row_count: int
-
-
 @dataclass(slots=True)
 class DenseStash:
     """References to what the protocol already holds, and encoded results that a backward pass need not recompute."""
@@ -82,13 +72,11 @@ class DenseStash:
     interim: bytes = b""
     projection: bytes = b""  # the first stage's labels and block input, encoded like a payload
     features: Array | None = None  # at the first stage
-    early_pass: _EarlyPass | None = None
-    early_bytes: int = 0  # reserved for `early_pass`
 
     @property
     def nbytes(self) -> int:
         feature_bytes = 0 if self.features is None else self.features.nbytes
-        return self.estimate.nbytes + len(self.interim) + len(self.projection) + feature_bytes + self.early_bytes
+        return self.estimate.nbytes + len(self.interim) + len(self.projection) + feature_bytes
 
     def take_interim(self) -> bytes:
         interim, self.interim = self.interim, b""
@@ -124,12 +112,10 @@ class DenseStage:
         wire_dtype: str,
         transport_weight: float,
         feedback_fraction: float,
-        keeps_early_pass: bool,
     ) -> None:
         self._terms, self._dataset = TermAccumulator(layout, head_layout, wire_dtype), dataset
         self._wire_dtype, self._transport_weight = wire_dtype, transport_weight
         self._has_head, self._feedback_fraction = bool(head_layout.size), feedback_fraction
-        self._layout, self._keeps_early_pass = layout, keeps_early_pass and self._has_head
         self._is_last = "output" in layout.shapes
         self._width = list(layout.shapes.values())[1][0]
         self._forward_weights, self._gradients = (_ParameterViews(layout, head_layout) for _ in range(2))
@@ -157,6 +143,7 @@ class DenseStage:
         accumulate: bool,
         is_backlogged: bool,
         needs_interim: bool = False,
+        is_shedding: bool = False,
     ) -> tuple[bytes, DenseStash]:
         views, stash, features = self._forward_weights.load_weights(weights), DenseStash(weights, ids, payload), None
         if self._dataset is not None:
@@ -172,7 +159,6 @@ class DenseStage:
         if self._is_last:
             return self._backpropagate_loss(views.stage[-1], branch, features, output_WR, labels, accumulate), stash
         output = self._encode_payload(output_WR, labels)
-        stash.early_bytes = len(output) + 4 * self._layout.size if self._keeps_early_pass else 0
         needs_interim = needs_interim and self._dataset is None and weights.interim_trust > 0
         if not (self._has_head and (accumulate or needs_interim)):
             return output, stash
@@ -194,11 +180,8 @@ class DenseStage:
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
-        row_count, early_pass, stash.early_pass = 0, stash.early_pass, None
-        if early_pass and early_pass.gradient == bytes(gradient):
-            _, result, weight_gradient, row_count = early_pass
-            vectors = self._layout.list_vectors(weight_gradient)
-        elif self._dataset is None or accumulate:
+        row_count = 0
+        if self._dataset is None or accumulate:
             items = view_items(gradient, _GRADIENT_HEADER.size, self._wire_dtype)
             gradient_WR = decode_matrix(items.reshape(self._width, -1), "late_gradient")
             sample_count = gradient_WR.shape[1]  # the leading rows, which are all of them unless feedback is sampled
@@ -212,9 +195,6 @@ class DenseStage:
                     self._gradients.buffer[: sum(map(len, vectors))] *= row_count / sample_count
         if is_interim:
             self._terms.add_interim(stash.estimate, vectors if accumulate else None, row_count, trust or 1.0)
-            if self._keeps_early_pass and accumulate and not trust:
-                weight_gradient = self._gradients.buffer[: self._layout.size].copy()
-                stash.early_pass = _EarlyPass(bytes(gradient), result, weight_gradient, row_count)
             return result
         if accumulate and self._has_head:
             self._terms.add_feedback(stash.estimate, vectors, row_count, loss)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.errors import NonFiniteError
-from kinetic.interfaces import StageOptimizer
+from kinetic.interfaces import Arrival, StageOptimizer
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
@@ -107,12 +107,17 @@ class Stepper:
             add_terms = partial(optimizer.add_update, message.data)
         else:
             self._record_correction(message)
-            self.accepted[Kind.INTERIM] |= batches
-            # A replay has new weights, but it corrects an estimate from the batch's own step.
             own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
-            delay_steps = max(self.step - sum(message.steps) / len(batches), self._open_step - own_steps / len(batches))
+            arrival = Arrival(
+                len(batches),
+                self.step - sum(message.steps) / len(batches),
+                self._open_step - own_steps / len(batches),
+                interim_count=self.accepted[Kind.INTERIM].intersection_cardinality(batches),
+                awaiting_count=len(self.accepted[Kind.INTERIM]) - len(self.accepted[Kind.FEEDBACK]),
+            )
+            self.accepted[Kind.INTERIM] |= batches
             add_terms = partial(
-                optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim, message.data, delay_steps
+                optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim, message.data, arrival
             )
         self.accepted[kind] |= batches
         self._buffer_bytes = max(self._buffer_bytes, message.buffer_bytes)
