@@ -26,6 +26,21 @@ _PATH_SETTINGS = (
     ("cluster", "store_certificate_file"),
     ("cluster", "store_key_file"),
 )
+# Settings of earlier releases. A job file with one is refused, and stored jobs and checkpoints open without it.
+REMOVED_SETTINGS = frozenset(
+    {
+        "limits.backlog_seconds",
+        "limits.max_contribution_age_steps",
+        "limits.target_utilization",
+        "predictor.feedback_fraction",
+        "predictor.kind",
+        "predictor.match_weight",
+        "predictor.staleness_weighting",
+        "predictor.transport_weight",
+        "training.backward_weights",
+        "training.stash_activations",
+    }
+)
 
 
 class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -112,11 +127,24 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
     try:
         return msgspec.convert(tables, JobConfig)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"invalid setting in {path or 'the job'}: {_describe_error(error)}") from error
+        raise ConfigError(f"invalid setting in {path or 'the job'}: {_describe_error(error, tables)}") from error
 
 
-def _describe_error(error: msgspec.ValidationError) -> str:
-    """msgspec does not list the values of a `Literal`."""
+def delete_removed_settings(tables: dict[str, Any]) -> list[str]:
+    """Delete the keys of `REMOVED_SETTINGS` from `tables`, and return the dotted names of those that were present."""
+    names, defaults = [], JobConfig()
+    for name in sorted(REMOVED_SETTINGS):
+        table, key = name.split(".")
+        if isinstance(tables.get(table), dict) and key in tables[table] and not hasattr(getattr(defaults, table), key):
+            del tables[table][key]
+            names.append(name)
+    return names
+
+
+def _describe_error(error: msgspec.ValidationError, tables: dict[str, Any]) -> str:
+    """msgspec does not know the removed settings, and does not list the values of a `Literal`."""
+    if names := delete_removed_settings(tables):
+        return f"delete {', '.join(names)}, which this release has removed; CHANGELOG.md has the upgrade steps"
     text = str(error).replace("`$.", "`")
     if match := re.fullmatch(r"Invalid enum value .* - at `(\w+)\.(\w+)`", text):
         choices = get_args(get_type_hints(get_type_hints(JobConfig)[match[1]])[match[2]])

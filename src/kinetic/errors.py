@@ -31,5 +31,9 @@ class TrainingError(KineticError):
         self.healthy_checkpoint = healthy_checkpoint
 
 
+class DeviceError(Exception):
+    """An accelerator has failed. As with `MemoryError`, the job is not at fault, and a new process may succeed."""
+
+
 class StoreUnavailableError(KineticError):
     """The store did not answer. A write that raised this error may still be applied later."""

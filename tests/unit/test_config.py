@@ -118,3 +118,8 @@ def test_setting_that_changes_a_saved_shape_is_refused(override, is_restore):
 def test_invalid_choice_lists_the_valid_ones():
     with pytest.raises(ConfigError, match="expected one of 'leader', 'tree'"):
         load_config(None, ["cluster.reduction=sharded"])
+
+
+def test_the_error_for_removed_settings_says_to_delete_each():
+    with pytest.raises(ConfigError, match=r"delete limits\.backlog_seconds, predictor\.kind, which this release"):
+        load_config(None, ["limits.backlog_seconds=5", "predictor.kind=head"])

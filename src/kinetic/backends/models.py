@@ -33,3 +33,11 @@ def create_model(
     adapter = importlib.import_module("kinetic.backends.pytorch.model")
     result: Model = adapter.PytorchModel(model, training, predictor, dataset, profile, is_validated=is_validated)
     return result
+
+
+def select_evaluation_device(model: ModelSettings) -> str:
+    """Return `model.device`, or "cpu" on a client's machine that lacks that device."""
+    if model.factory is None or model.device == "cpu" or not importlib.util.find_spec("torch"):
+        return "cpu"
+    device_count = importlib.import_module("torch").cuda.device_count()
+    return model.device if int(model.device.partition(":")[2] or 0) < device_count else "cpu"

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kinetic.backends.models import create_model
-from kinetic.config import JobConfig, list_differences
+from kinetic.config import JobConfig, delete_removed_settings, list_differences
 from kinetic.data.datasets import open_dataset, pin_dataset, validate_dataset
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, TermReducer
@@ -100,11 +100,8 @@ def decode_job(data: bytes) -> Job:
 
 def migrate_job(fields: dict[str, Any]) -> dict[str, Any]:
     """Return the fields of a stored job without the settings that this release no longer has."""
-    defaults = msgspec.to_builtins(JobConfig())
-    tables = {
-        table: {key: value for key, value in settings.items() if key in defaults[table]}
-        for table, settings in fields["config"].items()
-    }
+    tables = {table: dict(settings) for table, settings in fields["config"].items()}
+    delete_removed_settings(tables)
     tables["data"].setdefault("bucket_clips", False)  # 0.2.0 shuffled clips without buckets
     reduction = fields["plan"].get("reduction", "leader").replace("sharded", "tree")
     tables["cluster"]["reduction"] = reduction
