@@ -281,22 +281,22 @@ class PushbackChecker:
         self._link_batches = max(_SINGLE_LINK_BATCHES, 2 * plan.batches_per_step) + 1  # its credit, and one pull
         self._link_messages = plan.window_bytes // scenario.weights_bytes + 2  # one crosses the window, one is urgent
 
-    def check_process(self, process):
-        scenario, usage, version_count = self._scenario, process.model.usage, len(process.model.stashed_versions)
-        payload_count = usage["stashes"] if process.stage else 0
+    def check_replica(self, host):
+        scenario, usage, version_count = self._scenario, host.model.usage, len(host.model.stashed_versions)
+        payload_count = usage["stashes"] if host.stage else 0
         byte_count = (payload_count + usage["outputs"] + usage["gradients"]) * scenario.activation_bytes
         byte_count += usage["stashes"] * STASH_BYTES + version_count * scenario.weights_bytes
         # The constant above buffer_bytes is the batch that crosses the limit, and its version.
-        limit = self._plan.buffer_bytes + self._get_batch_bytes(process.stage) + scenario.weights_bytes
+        limit = self._plan.buffer_bytes + self._get_batch_bytes(host.stage) + scenario.weights_bytes
         if byte_count > limit:
-            raise Violation("P4", f"{process.address} holds {byte_count} bytes in {dict(usage)}, above {limit}")
+            raise Violation("P4", f"{host.address} holds {byte_count} bytes in {dict(usage)}, above {limit}")
         if usage["versions"] > version_count + 2:  # the newest, and that of a running pass
-            raise Violation("P4", f"{process.address} holds {usage['versions']} versions for {version_count} in use")
+            raise Violation("P4", f"{host.address} holds {usage['versions']} versions for {version_count} in use")
         # A sender's previous processes may still have their links.
         if (inbox_count := usage["payloads"] - payload_count) > 3 * self._link_batches:
-            raise Violation("P4", f"{process.address} queues {inbox_count} batches")
+            raise Violation("P4", f"{host.address} queues {inbox_count} batches")
         if usage["terms"] > 2 * self._link_messages * len(self._cluster.disks):
-            raise Violation("P4", f"{process.address} queues {usage['terms']} contributions")
+            raise Violation("P4", f"{host.address} queues {usage['terms']} contributions")
 
     def check_link(self, end):
         counts = Counter(type(entry[0]) for entry in end.queue)
@@ -309,7 +309,7 @@ class PushbackChecker:
         plan, available, is_limited = self._plan, (1 << self._plan.batch_count) - 1, False
         for stage, history in enumerate(self._histories[:cut_off_stage]):
             state, head = history.newest, self._cluster.heads[stage]
-            is_full = any(map(self._is_buffer_full, self._cluster.get_processes(stage)))
+            is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
             lead_steps = self._cluster.checkers.alignment.find_open_step(history.applied) - get_fed_back_step(
                 plan, state
             )
@@ -322,15 +322,15 @@ class PushbackChecker:
                     raise Violation("P3" if is_stale else "P4", f"stage {stage} is paused and reports {reasons}")
             available, is_limited = history.applied, is_limited or is_full
             if is_limited:  # a full buffer may have given up a batch that it had applied, and lack space to rerun it
-                processes = self._cluster.get_processes(stage)
-                available &= create_mask(batch for process in processes for batch in +process.model.stashed_batches)
+                hosts = self._cluster.get_hosts(stage)
+                available &= create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
 
     def _get_batch_bytes(self, stage):
         return STASH_BYTES + (bool(stage) + self._output_count) * self._scenario.activation_bytes
 
-    def _is_buffer_full(self, process):
-        byte_count = process.model.usage["stashes"] * (self._get_batch_bytes(process.stage) + _OVERHEAD_BYTES)
-        byte_count += len(process.model.stashed_versions) * self._scenario.weights_bytes
+    def _is_buffer_full(self, host):
+        byte_count = host.model.usage["stashes"] * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
+        byte_count += len(host.model.stashed_versions) * self._scenario.weights_bytes
         return byte_count >= self._plan.buffer_bytes
 
 
@@ -369,12 +369,14 @@ class Checkers:
         self.pushback = PushbackChecker(cluster, self.histories)
         self.consistency = ConsistencyChecker(cluster, self.histories)
         self.forward_counts = Counter()  # by stage
-        self.progressed_at = 0.0
+        self.progressed_at = self.completed_at = 0.0
         self.complete = 0
+        self.issued_count = 0  # one more than the highest batch of any forward pass
 
-    def check_forward(self, process, batch, state):
-        self.forward_counts[process.stage] += 1
-        self._cluster.print_trace(process.address, f"forward pass of batch {batch} at step {state.step}")
+    def check_forward(self, host, batch, state):
+        self.forward_counts[host.stage] += 1
+        self.issued_count = max(self.issued_count, batch + 1)
+        self._cluster.print_trace(host.address, f"forward pass of batch {batch} at step {state.step}")
         self.alignment.check_forward(batch, state)
 
     def check_step(self, state):
@@ -405,12 +407,12 @@ class Checkers:
 
     def find_leak(self):
         """Describe what a process still holds for a finished job, or return None."""
-        for process in self._cluster.get_processes():
-            report, usage = process.node.replica.create_report(has_leader=True), process.model.usage
-            limits = {"versions": 1, "optimizers": int(process.node.leader is not None)}
+        for host in self._cluster.get_hosts():
+            report, usage = host.node.replica.create_report(has_leader=True), host.model.usage
+            limits = {"versions": 1, "optimizers": int(host.node.leader is not None)}
             held = {name: count for name, count in usage.items() if count > limits.get(name, 0)}
             if held or report.buffer_bytes or report.inbox_batches or report.outbox_batches:
-                return f"{process.address} holds {held}, and reports {report}"
+                return f"{host.address} holds {held}, and reports {report}"
         return None
 
     def check_repeated_work(self, max_ratio):
@@ -422,8 +424,9 @@ class Checkers:
 
     def _check_complete(self, complete):
         if complete & ~self.complete:
-            self.progressed_at = self._cluster.scheduler.now
+            self.progressed_at = self.completed_at = self._cluster.scheduler.now
         self.complete |= complete
+        self.issued_count = max(self.issued_count, complete.bit_length())
         # After a restore, a stage's history is unknown until its first commit.
         if not self._cluster.checkpoint or all(history.newest for history in self.histories):
             self.durability.check_complete(complete)

@@ -90,6 +90,10 @@ class Cluster:
     def get_processes(self, stage=None):
         return [machine.process for machine in self.machines if machine.process and stage in (None, machine.stage)]
 
+    def get_hosts(self, stage=None):
+        """Return the `NodeHost` of each running replica."""
+        return [host for process in self.get_processes() for host in process.hosts if stage in (None, host.stage)]
+
     def get_leader(self, stage):
         """Return the machine that the stage's head names, if it still has that address."""
         address = self.heads[stage].leader.address if stage in self.heads else None
@@ -112,7 +116,7 @@ class Cluster:
         if not (process := machine.process):
             return
         self.print_trace(process.address, "loses power" if is_power_loss else "is killed")
-        process.is_alive = process.is_paused = False
+        process.is_alive = process.is_paused = process.is_blocked = False
         machine.process = None
         del self.network.processes[process.address]
         (self.network.refusing_addresses.discard if is_power_loss else self.network.refusing_addresses.add)(
@@ -139,7 +143,7 @@ class Cluster:
         process.sent_count += 1
         process.sent_bytes += byte_count
         if type(message) is Sync:
-            self.checkers.durability.check_sync(process.stage, message)
+            self.checkers.durability.check_sync(end.stage, message)
         if len(end.queue) > 1:
             self.checkers.pushback.check_link(end)
         if self.is_tracing:
@@ -147,7 +151,8 @@ class Cluster:
 
     def _observe_receipt(self, end, message):
         if names := _COUNTED_BLOBS.get(type(message)):
-            getattr(message, names[0]).count_in(end.process.model.usage, names[1])
+            host = next(host for host in end.process.hosts if host.stage == end.stage)
+            getattr(message, names[0]).count_in(host.model.usage, names[1])
 
     def _handle_store_write(self, key, value):
         if not key.startswith(HEAD_PREFIX):

@@ -16,10 +16,10 @@ class Faults:
         self.ends_at = 0.0
         self.counts = Counter()
 
-    def inject_random_fault(self, names):
-        name = self._random.choice(names)
+    def inject_random_fault(self, names, seconds=None):
+        random, name = self._random, self._random.choice(names)
         seconds = (
-            self._random.choice([0.1, 1, 3, 6]) * self._random.random() * self._cluster.plan.failure_timeout_seconds
+            seconds or random.choice([0.1, 1, 3, 6]) * random.random() * self._cluster.plan.failure_timeout_seconds
         )
         self._cluster.print_trace("fault", f"{name} for {seconds:.2f} s")
         self.counts[name] += 1
@@ -100,6 +100,25 @@ class Faults:
             if machine.process:
                 machine.process.pause_for(seconds)
         self._call_at_end(seconds, lambda: None)
+
+    def inject_held_lock(self, seconds):
+        for machine in self._choose_machines():
+            if machine.process:
+                machine.process.block_for(seconds)
+        self._call_at_end(seconds, lambda: None)
+
+    def inject_late_pass(self, seconds):
+        for machine in self._choose_machines():
+            if machine.process:
+                self._hang_thread(machine.process.passes, 2 * seconds)
+
+    def inject_late_step(self, seconds):
+        if process := self._choose_machine().process:
+            self._hang_thread(process.steps, 2 * seconds)
+
+    def _hang_thread(self, thread, seconds):
+        thread.start_hang()
+        self._call_at_end(seconds, thread.end_hang)
 
     def inject_crash(self, seconds):
         is_power_loss = self._random.random() < 0.5
@@ -289,3 +308,4 @@ FAULT_NAMES = [
     for name in vars(Faults)
     if name.startswith("inject_") and name != "inject_random_fault"
 ]
+LONG_FAULT_NAMES = ["stage_cutoff", "partition", "pause", "held_lock", "late_pass", "crash", "store_outage"]

@@ -144,20 +144,20 @@ class Stash:
 
 
 class FakeStageModel:
-    """`work` counts passes, from which the process derives the duration of each job."""
+    """`on_work` gets the cost of each call, as a share of a pass's."""
 
-    def __init__(self, scenario, stage, on_forward):
+    def __init__(self, scenario, stage, on_forward, on_work):
         self._scenario, self._plan, self._stage, self._on_forward = scenario, scenario.plan, stage, on_forward
         self._is_last = stage == scenario.plan.stage_count - 1
         self._is_synthetic = scenario.plan.rule == "synthetic"
         self._updates, self._interim, self._feedback = [], [], []
         self.usage, self.stashed_versions, self.stashed_batches = Counter(), Counter(), Counter()
-        self.work = 0.0
+        self._on_work = on_work
 
     def load_weights(self, data):
         return Blob(data.value, len(data)).count_in(self.usage, "versions")
 
-    def forward(self, weights, ids, payload, *, accumulate, is_backlogged, needs_interim):
+    def forward(self, weights, ids, payload, *, accumulate, is_backlogged, needs_interim, is_shedding=False):
         stage, batch, state = self._stage, get_batch(self._plan, ids), weights.value
         source = payload.value if payload else None
         if ((source.stage, source.batch) if source else (-1, batch)) != (stage - 1, batch) or state.stage != stage:
@@ -166,7 +166,7 @@ class FakeStageModel:
             if not (self._is_synthetic or self._is_last):
                 raise Violation("P1", f"stage {stage} has no gradient to accumulate in the forward pass")
             self._updates.append(Term(batch, state))
-        self.work += 1
+        self._on_work(1)
         self._on_forward(batch, state)
         byte_count = self._scenario.activation_bytes
         if self._is_last:
@@ -187,7 +187,7 @@ class FakeStageModel:
         if accumulate:
             terms = self._interim if is_interim else self._feedback if self._is_synthetic else self._updates
             terms.append(Term(batch, state, lineage, is_interim))
-        self.work += 1
+        self._on_work(1)
         if not self._stage:
             return b""
         return Blob(Gradient(stash.output.source, lineage, is_interim), self._scenario.activation_bytes)
@@ -227,12 +227,12 @@ class FakeOptimizer:
         self._on_work(0.05)
         self._updates += terms.value
 
-    def add_interim(self, terms, delay_steps):
-        mask = self._read_corrections(terms, delay_steps, is_interim=True)
+    def add_interim(self, terms, arrival):
+        mask = self._read_corrections(terms, arrival, is_interim=True)
         self._state = self._state.create_child(interim=terms.value, had_interim=self._state.had_interim | mask)
 
-    def add_feedback(self, terms, delay_steps):
-        mask, state = self._read_corrections(terms, delay_steps, is_interim=False), self._state
+    def add_feedback(self, terms, arrival):
+        mask, state = self._read_corrections(terms, arrival, is_interim=False), self._state
         feedback_step = max(state.feedback_step, *(term.state.step for term in terms.value))
         self._state = state.create_child(
             feedback=terms.value, fed_back=state.fed_back | mask, feedback_step=feedback_step
@@ -260,10 +260,10 @@ class FakeOptimizer:
     def get_notice(self):
         return None
 
-    def _read_corrections(self, terms, delay_steps, *, is_interim):
+    def _read_corrections(self, terms, arrival, *, is_interim):
         state, terms = self._state, terms.value
         if not terms or any(term.is_interim != is_interim or not term.lineage for term in terms):
             raise Violation("P2", f"stage {state.stage} added terms of another kind, with is_interim={is_interim}")
-        self._cluster.checkers.alignment.check_delay(state, terms, delay_steps)
+        self._cluster.checkers.alignment.check_delay(state, terms, max(arrival.delay_steps, arrival.estimate_age_steps))
         self._on_work(0.05)
         return create_mask(term.batch for term in terms)

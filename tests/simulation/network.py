@@ -42,6 +42,7 @@ class LinkEnd:
     def __init__(self, network, process, remote_address):
         self._network, self._scheduler = network, network.scheduler
         self.process, self.remote_address = process, remote_address
+        self.stage = None  # of the node that owns this end
         self.peer = None  # until the dial has succeeded
         self.on_message = self.on_close = _ignore_event
         self.is_open = True  # as the network sees it; the owner learns of a change from its event queue

@@ -8,15 +8,13 @@ from kinetic.monitor.audit.auditor import audit_records
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
-from tests.simulation.cluster import Cluster, describe_batches
-from tests.simulation.faults import FAULT_NAMES, Faults
+from tests.simulation.cluster import Cluster
+from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.legacy import install_legacy_heads
-from tests.simulation.model import STASH_BYTES, Blob, Violation, list_batches
+from tests.simulation.model import STASH_BYTES, Blob, Violation
+from tests.simulation.progress import await_recovery, describe_cluster, run_until
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
 
-# Once faults have ended, some stage must save new work within this many failure timeouts, unless the work itself is
-# slower; see `get_stall_seconds`.
-STALL_TIMEOUT_COUNT = 20
 REPLICA_FAULT_NAMES = [
     "cannot send",
     "cannot receive",
@@ -28,28 +26,6 @@ REPLICA_FAULT_NAMES = [
     "cannot reach the previous stage",
     "cannot reach its own stage",
 ]
-
-
-def get_stall_seconds(cluster):
-    """Allow for one step and one commit at each stage, and for a pass of every batch that may be replayed first."""
-    scenario, plan = cluster.scenario, cluster.plan
-    slowdown = max(machine.slowdown for machine in cluster.machines)
-    step_seconds = plan.replica_count * scenario.estimate_step_seconds()  # all but one replica may have left
-    seconds = plan.stage_count * (step_seconds + 3 * scenario.estimate_commit_seconds())
-    batch_seconds = scenario.pass_seconds + scenario.activation_bytes / scenario.bytes_per_second
-    seconds += (plan.batch_count - cluster.checkers.complete.bit_count()) * batch_seconds
-    return max(STALL_TIMEOUT_COUNT * plan.failure_timeout_seconds, 2 * slowdown * seconds)
-
-
-def run_until(cluster, is_done, faults=None):
-    """Run until `is_done()`, and raise if the job stalls although no fault is active."""
-    started_at = cluster.scheduler.now
-    timeout_seconds = get_stall_seconds(cluster)
-    while not is_done():
-        cluster.scheduler.run_for(0.1)
-        stalled_since = max(started_at, cluster.checkers.progressed_at, faults.ends_at if faults else 0)
-        if cluster.scheduler.now - stalled_since > timeout_seconds:
-            raise Violation("progress", f"nothing was saved for {timeout_seconds:.0f} s\n{describe_cluster(cluster)}")
 
 
 def start_training(cluster):
@@ -77,25 +53,6 @@ def await_checkpoint(cluster, faults=None):
     run_until(cluster, lambda: cluster.served_request == cluster.checkpoint_request or cluster.is_finished(), faults)
 
 
-def describe_cluster(cluster):
-    lines = [f"at {cluster.scheduler.now:.1f} s, {cluster.scenario}"]
-    lines.append(f"complete {describe_batches(list_batches(cluster.checkers.complete))}")
-    for stage, head in sorted(cluster.heads.items()):
-        history = cluster.checkers.histories[stage]
-        applied, fed_back = (describe_batches(list_batches(mask)) for mask in (history.applied, history.fed_back))
-        lines.append(
-            f"stage {stage}: term {head.term} at {head.leader.address}, step {head.step}, feedback_step"
-            f" {head.feedback_step}, applied {applied}, fed back {fed_back}, pause {head.pause_reason}"
-        )
-        for process in cluster.get_processes(stage):
-            report = process.node.replica.create_report(has_leader=True)
-            lines.append(
-                f"  {process.address}: pause {report.pause}, holds {dict(+process.model.usage)},"
-                f" inbox {report.inbox_batches}, outbox {report.outbox_batches}, restarts {report.restart_count}"
-            )
-    return "\n".join(lines)
-
-
 def run_with_faults(cluster):
     """Inject faults from a random subset of the fault types, and request checkpoints among them."""
     random, faults = cluster.random, Faults(cluster)
@@ -113,6 +70,16 @@ def run_with_faults(cluster):
     finish_job(cluster, faults)
     # Each fault can cost one more pass of every batch that is under way.
     cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + faults.count_disruptions())
+    cluster.statistics.update(faults.counts)
+
+
+def run_with_long_faults(cluster):
+    """Inject one long fault at a time, and require a recovery after each."""
+    random, faults = cluster.random, Faults(start_training(cluster))
+    while not cluster.is_finished() and faults.counts.total() < 3:
+        faults.inject_random_fault(LONG_FAULT_NAMES, random.choice([10, 40]) * cluster.plan.failure_timeout_seconds)
+        await_recovery(cluster, faults)
+    finish_job(cluster, faults)
     cluster.statistics.update(faults.counts)
 
 
@@ -215,11 +182,13 @@ def run_with_broken_replica(cluster, stage, fault_name, *, is_leader=True):
         "cannot reach the next stage": {stage + 1},
         "cannot reach the previous stage": {stage - 1},
         "cannot reach its own stage": {stage},
+        "cannot reach its own stage or the previous stage": {stage - 1, stage},
     }.get(fault_name, ())
     unheard = {
         "cannot receive": set(stages.values()),
         "isolated": set(stages.values()),
         "cannot hear the next stage": {stage + 1},
+        "cannot reach its own stage or the previous stage": {stage - 1, stage},
     }.get(fault_name, ())
 
     def is_blocked(sender, receiver):
@@ -230,6 +199,10 @@ def run_with_broken_replica(cluster, stage, fault_name, *, is_leader=True):
     if fault_name == "cannot reach the store":
         cluster.store.outages.append(lambda address: address == machine.address)
     machine.disk.is_full = fault_name == "full disk"
+    if fault_name == "hung pass":
+        machine.process.passes.start_hang()
+        run_until(cluster, cluster.is_finished)
+        machine.process.passes.end_hang()
     finish_despite_partition(cluster, is_blocked)
 
 
@@ -296,6 +269,9 @@ def start_run(scenario, random, is_tracing):
         run_with_broken_replica(cluster, stage, fault_name, is_leader=random.random() < 0.6)
         return cluster, "runs with a broken replica"
     cluster = create_cluster()
+    if 0.42 <= draw < 0.46:
+        run_with_long_faults(cluster)
+        return cluster, "runs with long faults"
     if draw > 0.9:
         install_legacy_heads(cluster)
     run_with_faults(cluster)

@@ -7,7 +7,8 @@ import argparse
 import time
 
 from tests.simulation.faults import FAULT_NAMES, Faults
-from tests.simulation.runs import check_audit, finish_job, run_until
+from tests.simulation.progress import run_until
+from tests.simulation.runs import check_audit, finish_job
 from tests.simulation.scenario import create_cluster
 
 _PASS_SECONDS = 0.04  # about 11 batches a second per replica

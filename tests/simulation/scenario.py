@@ -12,6 +12,7 @@ from tests.simulation.transfers import get_file_bytes
 
 UNLIMITED_BYTES = 1 << 50
 _PROCESS_SECONDS_MAX = 250  # of a fault-free run; most of the simulator's own time goes to ticks and heartbeats
+_COMMIT_EVENT_COUNT = 8  # successive events of control threads in one commit
 
 DEFAULT_PLAN = Plan(
     stage_count=3,
@@ -45,6 +46,7 @@ class Scenario:
     clock_drift: float = 0.0
     event_delay_seconds: float = 0.0  # the longest time for which the control thread collects events
     spill_threshold_bytes: int | None = None
+    passes_hold_lock: bool = False  # no other thread runs during a pass, although the links stay open
 
     @property
     def batch_bytes(self):
@@ -60,7 +62,8 @@ class Scenario:
         return share * batch_seconds + self.step_seconds + transfer_seconds + 4 * self.latency_seconds
 
     def estimate_commit_seconds(self):
-        return self.plan.durable_copies * get_file_bytes(self) * (1 / self.bytes_per_second + 2e-9) + self.step_seconds
+        copy_seconds = self.plan.durable_copies * get_file_bytes(self) * (1 / self.bytes_per_second + 2e-9)
+        return copy_seconds + self.step_seconds + self.passes_hold_lock * _COMMIT_EVENT_COUNT * self.pass_seconds
 
 
 def change_scenario(scenario, **changes):
@@ -89,7 +92,9 @@ def draw_costs(random, replica_count):
         "event_delay_seconds": random.choice([0, 0, 0.002]),
         "weights_bytes": random.choice([2000, 2000, 100_000]),
     }
+    costs["passes_hold_lock"] = random.random() < 0.2  # as the short passes of the dense chain do
     if random.random() < 0.08:
+        costs["passes_hold_lock"] = False
         costs["pass_seconds"] = random.choice([0.1, 0.1, 0.3, 1, 1, 10])
     if random.random() < 0.05:
         costs["step_seconds"] = random.choice([0.1, 0.1, 0.3, 1, 1, 10])

@@ -4,7 +4,8 @@ import pytest
 
 from kinetic.protocol.messages import Contribution, Kind, Weights
 from tests.simulation.model import FakeReducer, Violation
-from tests.simulation.runs import finish_job, run_until, run_without_failures
+from tests.simulation.progress import run_until
+from tests.simulation.runs import finish_job, run_without_failures
 from tests.simulation.scenario import create_cluster
 
 REPLICA_COUNT = 9

@@ -10,11 +10,11 @@ from tests.simulation.faults import Faults
 from tests.simulation.legacy import install_head
 from tests.simulation.model import State, Violation
 from tests.simulation.network import RESET
+from tests.simulation.progress import run_until
 from tests.simulation.runs import (
     REPLICA_FAULT_NAMES,
     await_checkpoint,
     finish_job,
-    run_until,
     run_with_broken_replica,
     run_without_failures,
     start_training,

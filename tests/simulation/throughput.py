@@ -6,7 +6,7 @@ The fluid bound is the capacity of the weakest stage if its replicas never waite
 import argparse
 import multiprocessing
 
-from tests.simulation.runs import run_until
+from tests.simulation.progress import run_until
 from tests.simulation.scenario import create_cluster
 
 _MEASURED_SECONDS = 8

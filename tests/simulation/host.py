@@ -1,0 +1,98 @@
+"""The `Host` of one real `Node`, with its stage's fake model. The threads, links and disk are its process's."""
+
+from functools import partial
+
+from kinetic.protocol.node import Node
+from kinetic.protocol.records import StageState
+from kinetic.protocol.replica.buffer import Spill
+from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
+from tests.simulation.model import Blob, FakeOptimizer, FakeReducer, FakeStageModel, State
+
+
+class NodeHost:
+    def __init__(self, cluster, process, stage, member):
+        self._cluster, self.process, self.stage, self.address = cluster, process, stage, member.address
+        self._claimed_term = 0
+        self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
+        self.copy_version = process.files.copy_version
+        on_forward = partial(cluster.checkers.check_forward, self)
+        self.model = FakeStageModel(cluster.scenario, stage, on_forward, process.passes.add_work)
+        threshold_bytes = cluster.scenario.spill_threshold_bytes
+        self.node = Node(
+            cluster.plan,
+            stage,
+            member,
+            self,
+            self.model,
+            self._create_optimizer,
+            self._read_initial_state,
+            FakeReducer(cluster.statistics),
+            None if threshold_bytes is None else Spill(threshold_bytes, self._spill_bytes),
+        )
+
+    @property
+    def now(self):
+        return self.process.now
+
+    @property
+    def load(self):
+        return self.process.load
+
+    def log_event(self, text, level="info"):
+        self._cluster.print_trace(self.address, text)
+
+    def wake_after(self, seconds):
+        process = self.process
+        process.scheduler.call_later(max(seconds / process.machine.clock_rate, 0) + 1e-6, process.queue_event, int)
+
+    def open_link(self, address):
+        link = self.process.open_link(address)
+        link.stage = self.stage
+        return link
+
+    def read_records(self, keys, on_result):
+        self._cluster.store.start_read(self.address, keys, partial(self.process.queue_event, on_result))
+
+    def swap_record(self, key, revision, value, on_result):
+        def handle_swap(new_revision):
+            if new_revision is not None:
+                self._claimed_term = self._cluster.terms_by_revision[new_revision]
+            on_result(new_revision)
+
+        swap = key, revision, value
+        self._cluster.store.start_swap(self.address, swap, partial(self.process.queue_event, handle_swap))
+
+    def create_snapshot(self, commit_id, state, dump_state, on_result):
+        def publish_snapshot(data):
+            self.process.files.snapshot = (self.stage, commit_id), data
+            on_result(compute_checksum(data))
+
+        self.release_snapshot()
+        self.run_step(lambda: encode_version(state, dump_state()), publish_snapshot)
+
+    def release_snapshot(self):
+        self.process.files.snapshot = None
+
+    def load_version(self, commit, addresses, on_result):
+        def handle_file(data):
+            on_result(decode_version(data)[1] if data else f"no valid copy at {', '.join(addresses)}")
+
+        self.process.files.fetch_file((self.stage, commit.id), commit.sha256, list(addresses), handle_file)
+
+    def _spill_bytes(self, data):
+        self._cluster.statistics["spills"] += 1
+        return None if self.process.disk.is_full else data
+
+    def _read_initial_state(self):
+        if not (checkpoint := self._cluster.checkpoint):
+            return StageState(), None
+        protocol_state, parent = checkpoint.states[self.stage], checkpoint.model_states[self.stage]
+        return protocol_state, self._cluster.registry.dump_state(parent.create_child(weights_term=self._claimed_term))
+
+    def _create_optimizer(self, tensors):
+        cluster, term, add_work = self._cluster, self._claimed_term, self.process.steps.add_work
+        add_work(1)
+        state = cluster.registry.load_state(tensors) if tensors else State(self.stage, weights_term=term)
+        optimizer = FakeOptimizer(cluster, state, term, add_work)
+        optimizer.memory = Blob(None, 0).count_in(self.model.usage, "optimizers")
+        return optimizer
