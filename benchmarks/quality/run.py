@@ -30,7 +30,9 @@ class Experiment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     task: str = "depth"
     stages: int = 48
     width: int = 32
-    rows: int = 128
+    rows: int = 128  # of a microbatch
+    microbatches: int = 1  # of a step
+    stale_microbatches: int = 0  # those of a step that use the previous weights
     steps: int = 36000
     delay: str = "0"
     seed: int = 0
@@ -61,13 +63,22 @@ def run_experiment(options: dict[str, str], speech_path: str | None) -> dict[str
 
 
 def train_chain(experiment: Experiment, speech_path: str | None) -> dict[str, Any]:
-    dataset = open_task(experiment.task, speech_path, experiment.seed, experiment.rows, experiment.steps)
+    dataset = open_task(
+        experiment.task, speech_path, experiment.seed, experiment.rows, experiment.steps * experiment.microbatches
+    )
     shape = ModelSettings(stages=experiment.stages, width=experiment.width)
     model = create_model(shape, experiment.training, experiment.predictor, dataset)
     lagging_stage = get_lagging_stage(experiment.delay, experiment.stages)
     interim_stage = lagging_stage - 1 if lagging_stage and experiment.interim else None
     get_delay = parse_delay(experiment.delay, experiment.stages, experiment.steps)
-    chain = Chain(model, experiment.steps, get_delay, interim_stage)
+    chain = Chain(
+        model,
+        experiment.steps,
+        get_delay,
+        interim_stage,
+        microbatch_count=experiment.microbatches,
+        stale_count=experiment.stale_microbatches,
+    )
     sample = list(dataset.iterate_validation(CURVE_FRAMES))
     result: dict[str, Any] = {"curve": [], "failure": None}
     while chain.step < experiment.steps and not result["failure"]:

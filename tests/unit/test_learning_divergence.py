@@ -75,3 +75,21 @@ def test_resumed_run_may_recover_and_is_still_monitored():
     assert find_alarm_step(np.where(STEPS < 3000, HEALTHY_LOSSES, 2.3), detector)
     assert find_alarm_step(HEALTHY_LOSSES, DivergenceDetector(detector.dump_state())) is None
     assert find_alarm_step(np.full(8000, 2.3), DivergenceDetector(detector.dump_state())) > 500
+
+
+def observe_losses(detector, losses):
+    """Return the excess after each loss."""
+    return [detector.observe_loss(loss, 1) or detector.get_metrics().get("loss_excess", 0) for loss in losses]
+
+
+@pytest.mark.parametrize("noise", [0.01, 0.1, 0.5])
+def test_noise_around_a_constant_loss_is_no_excess(noise):
+    assert not any(observe_losses(DivergenceDetector(), np.random.default_rng(0).lognormal(0.3, noise, 30_000)))
+
+
+def test_a_lasting_rise_is_an_excess_across_a_restore_until_the_loss_recovers():
+    detector, noise = DivergenceDetector(), np.random.default_rng(0).normal(0, 0.05, 640)
+    observe_losses(detector, [*(1.4 + noise), *(1.6 + noise)])
+    restored = DivergenceDetector(detector.dump_state())
+    assert restored.get_metrics() == pytest.approx({"best_loss": 1.4, "loss_excess": 0.2}, abs=0.03)
+    assert observe_losses(restored, 1.4 + noise)[-1] == 0

@@ -5,7 +5,6 @@ import pytest
 
 from kinetic.backends.dense import head
 from kinetic.backends.dense.layers import NORM_EPSILON
-from kinetic.interfaces import Batch
 from kinetic.learning.adamw import AdamW
 from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
@@ -95,7 +94,7 @@ def run_product(model, is_backlogged=False, interim_stage=None):
         interim = stages[index].backward(stashes[index], interim, accumulate=True, is_interim=True)
     assert interim == b""
     for stage, stash in zip(stages[-2::-1], stashes[-2::-1], strict=True):
-        stage.load_weights(bytes(stash.weights.items.nbytes + 4))  # a newer version must not affect the backward pass
+        stage.load_weights(bytes(stash.weights.items.nbytes + 8))  # a newer version must not affect the backward pass
         payload = stage.backward(stash, payload, accumulate=True)
     assert payload == b""
     return stages, [optimizer.dump_state() for optimizer in optimizers]
@@ -119,17 +118,14 @@ def test_true_weight_gradients_match_autograd(rule, stage_count, is_regression):
 @pytest.mark.parametrize("interim_stage", [None, 2])
 def test_update_interim_and_feedback_terms_match_autograd(is_backlogged, interim_stage):
     dataset = ToyDataset()
-    model = build_model(4, dataset, {"transport_weight": 5.0}, wire_dtype="float32")
+    model = build_model(4, dataset, wire_dtype="float32")
     stages, states = run_product(model, is_backlogged, interim_stage)
     batch = dataset.read_microbatches(range(1))
     references, loss = run_reference(states, batch)
     heads = [convert_arrays(state[f"predictor/{name}"] for name in ("up", "down", "out")) for state in states[:-1]]
     interim_loss = compute_head_loss(references[2][2], batch.labels, *heads[2])
-    for index, (parameters, x, output) in enumerate(references[:-1]):
+    for index, (parameters, _, output) in enumerate(references[:-1]):
         local_loss = compute_head_loss(output, batch.labels, *heads[index])
-        if index:
-            mean_square = torch.autograd.grad(local_loss, output, retain_graph=True)[0].square().mean()
-            local_loss = local_loss + 5.0 * mean_square * (output - x).square().sum() / 2
         update = flatten_tensors(torch.autograd.grad(local_loss, parameters + heads[index], retain_graph=True))
         true = flatten_tensors(torch.autograd.grad(loss, parameters, retain_graph=True))
         assert_close(decode_terms(stages[index].take_update(is_remote=False))[0][: update.size], update)
@@ -142,26 +138,10 @@ def test_update_interim_and_feedback_terms_match_autograd(is_backlogged, interim
 
         interim, interim_statistics = decode_terms(stages[index].take_interim(is_remote=False))
         has_interim = index < (interim_stage or 0)
-        assert statistics.interim_rows == interim_statistics.row_count == has_interim * ROW_COUNT
+        assert interim_statistics.row_count == has_interim * ROW_COUNT
         if has_interim:
             expected = flatten_tensors(torch.autograd.grad(interim_loss, parameters, retain_graph=True))
             assert_close(interim[: true.size], expected)
-
-
-@pytest.mark.parametrize("is_backlogged", [False, True])
-def test_sampled_feedback_is_the_scaled_feedback_of_the_leading_rows(is_backlogged):
-    class LeadingRows(ToyDataset):
-        def read_microbatches(self, ids):
-            batch = super().read_microbatches(ids)
-            return Batch(batch.features[: ROW_COUNT // 4], batch.labels[: ROW_COUNT // 4])
-
-    model = build_model(4, ToyDataset(), {"feedback_fraction": 0.25}, wire_dtype="float32")
-    sampled = run_product(model, is_backlogged)[0]
-    reference = run_product(build_model(4, LeadingRows(), wire_dtype="float32"))[0]
-    for stages in zip(sampled[:-1], reference[:-1], strict=True):
-        actual, expected = (decode_terms(stage.take_feedback(is_remote=False)) for stage in stages)
-        assert_close(actual[0][:-3], 4 * expected[0][:-3])
-        assert actual[1][0] == ROW_COUNT
 
 
 def test_adamw_matches_pytorch():

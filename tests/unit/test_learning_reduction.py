@@ -11,7 +11,7 @@ from tests.learning_support import decode_terms
 
 
 def encode_terms(vector, row_count, wire_dtype, trailer=b""):
-    statistics = terms_module.Statistics(*(row_count * factor for factor in range(1, 8)))
+    statistics = terms_module.Statistics(*(row_count * factor for factor in range(7, 0, -1)))
     return terms_module.encode_terms(np.array(vector if row_count else [], np.float32), statistics, wire_dtype, trailer)
 
 
@@ -27,7 +27,7 @@ def test_vectors_and_statistics_are_summed(wire_dtype, size, row_counts):
     terms = [encode_terms(vector, count, wire_dtype) for vector, count in zip(vectors, row_counts, strict=True)]
     vector, statistics = decode_terms(reduce_terms(FlatReducer(wire_dtype), terms))
     assert vector.tolist() == vectors[np.nonzero(row_counts)].sum(axis=0).tolist()
-    assert list(statistics) == [sum(row_counts) * factor for factor in range(1, 8)]
+    assert list(statistics) == [sum(row_counts) * factor for factor in range(7, 0, -1)]
 
 
 def test_bfloat16_sum_is_rounded_once():

@@ -6,6 +6,8 @@ from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
 from kinetic.errors import DivergenceError
+from kinetic.interfaces import Arrival
+from kinetic.learning.filters import HALF_WEIGHT_STEPS
 from kinetic.learning.rule import SyntheticRule
 from kinetic.learning.terms import Statistics, encode_terms
 from tests.learning_support import build_model, copy_state, decode_terms, evaluate_chain, train_chain
@@ -13,22 +15,23 @@ from tests.learning_support import build_model, copy_state, decode_terms, evalua
 SYNTHETIC = np.array([1, 0.5, 0], np.float32)
 
 
-def describe_gradient(gradient, interim_rows=0.0, trust=1.0):
+def describe_gradient(gradient, trust=1.0):
     products = gradient @ SYNTHETIC, SYNTHETIC @ SYNTHETIC, gradient @ gradient
-    return Statistics(trust, 0.0, interim_rows, trust, *(trust * float(value) for value in products))
+    return Statistics(trust, 0.0, 0.0, trust, *(trust * float(value) for value in products))
 
 
-def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, is_interim_lost=False, true_weight=1.0):
+def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, true_weight=1.0):
     """Return the rule, the last descended gradient and its rate factor, for gradients that never change."""
     rule, true = SyntheticRule(3, true_weight=true_weight, is_trusted=False), np.array(true, np.float32)
     for step in range(step_count):
-        if interim is not None and step >= 2 and not is_interim_lost:
+        if interim is not None and step >= 2:
             values = np.array(interim, np.float32)
-            rule.add_interim(trust * values, describe_gradient(values, trust=trust), 2, 1.0)
+            rule.add_interim(trust * values, describe_gradient(values, trust=trust), Arrival(1, 2, 2), 1.0)
         if step >= delay_steps:
-            rule.add_feedback(true, describe_gradient(true, 0.0 if interim is None else trust), delay_steps, 1.0)
+            arrival = Arrival(1, delay_steps, delay_steps, int(interim is not None), awaiting_count=delay_steps - 1)
+            rule.add_feedback(true, describe_gradient(true), arrival, 1.0)
         gradient = SYNTHETIC.copy()
-        rate_factor = rule.mix_gradient(gradient, 1.0, step)
+        rate_factor = rule.mix_gradient(gradient, Statistics(1.0), step)
     return rule, gradient, rate_factor
 
 
@@ -48,27 +51,96 @@ def test_no_step_is_made_without_trust_or_feedback():
     assert run_rule([1, 0, 0], 100, step_count=50)[2] == 0
 
 
-@pytest.mark.parametrize(
-    "options",
-    [{}, {"interim": [2, 2, 0]}, {"interim": [2, 2, 0], "trust": 0.4}, {"interim": [2, 2, 0], "is_interim_lost": True}],
-)
-def test_a_trusted_head_is_corrected_to_the_true_gradient(options):
-    rule, gradient, rate_factor = run_rule([1, -0.5, 0], 100, **options)
+@pytest.mark.parametrize("options", [{}, {"interim": [2, 2, 0]}, {"interim": [2, 2, 0], "trust": 0.4}])
+def test_a_trusted_head_is_corrected_towards_the_true_gradient(options):
+    rule, gradient, rate_factor = run_rule([1, -0.5, 0], 10, **options)
     assert rule.trust == 1 <= rate_factor
-    assert compute_cosine(gradient, [1, -0.5, 0]) > (0.95 if "interim" in options else 0.9999)
+    assert compute_cosine(gradient, [1, -0.5, 0]) > (0.85 if "interim" in options else 0.99)
+
+
+@pytest.mark.parametrize("delay_steps", [100, 300])
+def test_a_correction_loses_weight_with_its_delay(delay_steps):
+    rule = run_rule([1, -0.5, 0], delay_steps, step_count=8000)[0]
+    for step in range(8000, 8012):  # until the direct term has decayed
+        rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step)
+    expected_weight = HALF_WEIGHT_STEPS / (HALF_WEIGHT_STEPS + delay_steps)
+    assert 0.5 - gradient[1] / gradient[0] == pytest.approx(expected_weight, rel=0.05)
+
+
+def test_the_rate_falls_while_no_true_gradient_arrives():
+    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    rates = [rule.mix_gradient(SYNTHETIC.copy(), Statistics(1.0), 0, 1.0, lead_steps) for lead_steps in (0, 300, 1500)]
+    assert rates == pytest.approx([1, 0.5, 0.25])
+
+
+def count_awaiting_rows(state, filter_name):
+    estimate_rows, arrived_rows = state[f"predictor/{filter_name}/rows"][:2]
+    return estimate_rows - arrived_rows
+
+
+@pytest.mark.parametrize(
+    ("arrival", "expected_weight", "awaiting_rows"),
+    [
+        (Arrival(2, 5, 5), 1, 1),
+        (Arrival(2, 5, 5, repeated_count=1), 0.5, 2),
+        (Arrival(2, 5, 5, repeated_count=2), 0, 3),
+        (Arrival(2, 5, 2005), 0.01, 1),
+    ],
+)
+def test_repeated_gradients_are_not_counted_and_replayed_ones_lose_weight(arrival, expected_weight, awaiting_rows):
+    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    rule.mix_gradient(SYNTHETIC.copy(), Statistics(3.0), 0)
+    rule.add_feedback(np.ones(3, np.float32), Statistics(2.0), arrival, 1.0)
+    assert rule.dump_state()["predictor/rule/arrivals"] == pytest.approx(expected_weight)
+    assert count_awaiting_rows(rule.dump_state(), "first_filter") == awaiting_rows
+
+
+def test_the_filters_await_nothing_once_every_batch_has_its_true_gradient():
+    rule, row_counts, trusts = SyntheticRule(3, true_weight=1.0, is_trusted=True), [5.0, 9.0, 7.0, 8.0], [1, 0.3, 0.6]
+    rule.mix_gradient(SYNTHETIC.copy(), Statistics(sum(row_counts)), 0)
+    for row_count, trust in zip(row_counts, trusts, strict=False):
+        rule.add_interim(SYNTHETIC, Statistics(trust * row_count), Arrival(1, 1, 1), 1.0)
+    for index, row_count in enumerate(row_counts):
+        arrival = Arrival(1, 9, 9, int(index < len(trusts)), awaiting_count=len(trusts) - index)
+        rule.add_feedback(SYNTHETIC, Statistics(row_count), arrival, 1.0)
+    for name in ("first_filter", "second_filter"):
+        assert count_awaiting_rows(rule.dump_state(), name) == pytest.approx(0, abs=1e-9)
+
+
+@pytest.mark.parametrize("get_shed_rows", [lambda step: 7.0, lambda step: 8.0 * (step % 400 < 250)])
+def test_shed_rows_build_up_no_bias_for_a_perfect_head(get_shed_rows):
+    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    for step in range(2000):
+        if step >= 10:
+            rule.add_feedback(8 * SYNTHETIC, Statistics(8.0), Arrival(8, 10, 10), 8.0)
+        rule.mix_gradient((8 - get_shed_rows(step)) * SYNTHETIC, Statistics(8.0, shed_rows=get_shed_rows(step)), step)
+        assert np.abs(rule.dump_state()["predictor/first_filter/corrections"]).max() < 0.01
+
+
+@pytest.mark.parametrize("shed_count", [1, 2])
+def test_a_chain_learns_from_shed_batches_and_trains_its_heads_on_the_others(shed_count):
+    options = {"microbatch_count": 2, "is_shedding": lambda stage, microbatch: microbatch % 2 < shed_count}
+    chain = Chain(build_model(3, learning_rate=5e-3), 400, lambda stage, step: 3, **options)
+    initial = copy_state(chain.optimizers[0])
+    for _ in range(400):
+        chain.run_step()
+    final = chain.optimizers[0].dump_state()
+    assert np.array_equal(final["predictor/up"], initial["predictor/up"]) == (shed_count == 2)
+    assert np.abs(final["model/input"] - initial["model/input"]).max() > 0.02
+    assert evaluate_chain(chain)["accuracy"] > 0.75
 
 
 def test_an_interim_gradient_corrects_the_head_before_any_true_gradient_arrives():
     rule, gradient, _ = run_rule([0, 0, 0], 10**6, step_count=2500, interim=[1, -0.5, 0])
     assert (rule.trust, rule.interim_trust) == (1, 0)
-    assert compute_cosine(gradient, [1, -0.5, 0]) > 0.9999
+    assert compute_cosine(gradient, [1, -0.5, 0]) > 0.999
 
 
 def test_the_bias_does_not_move_an_element_without_a_synthetic_gradient():
     rule = run_rule([1, 0.5, 1], 10, step_count=2000)[0]
     for step in range(2000, 2040):
         gradient = SYNTHETIC.copy()
-        rule.mix_gradient(gradient, 1.0, step)
+        rule.mix_gradient(gradient, Statistics(1.0), step)
     assert abs(gradient[2]) < 1e-9 < gradient[0]
 
 
@@ -83,9 +155,9 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
     for step in range(3000):
         gradient = generator.standard_normal(3, np.float32) + 1
         outstanding.append(gradient.copy())
-        rule.mix_gradient(gradient, 1.0, step)
+        rule.mix_gradient(gradient, Statistics(1.0), step)
         while outstanding and step % 700 > 300 and generator.random() < 0.7:
-            rule.add_feedback(outstanding.pop(0), Statistics(1.0), len(outstanding), 1.0)
+            rule.add_feedback(outstanding.pop(0), Statistics(1.0), Arrival(1, len(outstanding), 0), 1.0)
     state = rule.dump_state()
     # With a perfect head, no correction builds up, and the pooled estimates are those of the outstanding batches.
     assert state["predictor/first_filter/rows"][0] == pytest.approx(len(outstanding), abs=1)

@@ -59,12 +59,11 @@ def test_published_weights_extrapolate_the_last_step_and_survive_a_restore():
     assert model.create_optimizer(0, state).dump_weights() == optimizer.dump_weights()
 
 
-def test_lookahead_can_be_turned_on_and_off_for_a_saved_state():
-    plain_model, lookahead_model = build_model(2, lookahead_steps=0.0), build_model(2, lookahead_steps=2.0)
-    optimizer = train_chain(plain_model, 20, 2, 100).optimizers[0]
-    restored = lookahead_model.create_optimizer(0, copy_state(optimizer))
-    assert restored.dump_weights() != optimizer.dump_weights()
-    assert plain_model.create_optimizer(0, copy_state(restored)).dump_weights() == optimizer.dump_weights()
+def test_lookahead_can_be_turned_off_for_a_saved_state():
+    optimizer = train_chain(build_model(2, lookahead_steps=2.0, wire_dtype="float32"), 20, 2, 100).optimizers[0]
+    restored = build_model(2, lookahead_steps=0.0, wire_dtype="float32").create_optimizer(0, copy_state(optimizer))
+    weights = optimizer.dump_state()["model/blocks.0.up"].tobytes()
+    assert restored.dump_weights().startswith(weights) and not optimizer.dump_weights().startswith(weights)
 
 
 def test_regression_targets_are_learned():
@@ -240,10 +239,8 @@ def test_the_first_stage_reads_its_frames_once_unless_backlogged():
 
 
 @pytest.mark.parametrize("index", [0, 1])
-@pytest.mark.parametrize("feedback_fraction", [0.5, 1.0])
-def test_a_backward_pass_frees_the_stash_and_can_be_repeated(index, feedback_fraction):
-    settings = {"feedback_fraction": feedback_fraction, "transport_weight": 0.0}
-    chain = train_chain(build_model(index + 2, predictor=settings, wire_dtype="float32"), 5, 0, 100)
+def test_a_backward_pass_frees_the_stash_and_can_be_repeated(index):
+    chain = train_chain(build_model(index + 2, wire_dtype="float32"), 5, 0, 100)
     payload, stage, results = b"", chain.stages[index], []
     for earlier_index in range(index + 1):
         payload, stash = run_forward(chain, range(1), earlier_index, payload)

@@ -88,8 +88,8 @@ def list_valid_calls():
 
     bits, labels = np.ones(6, np.uint16), np.zeros(6, np.int64)
     return {
-        "extrapolate_adamw": (vector(), vector(), vector(), 1.0, 1.0, 1.0, vector()),
-        "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 7),
+        "extrapolate_weights": (vector(), vector(), 1.0),
+        "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 8),
         "release_corrections": (vector(), vector(), vector(), *[0.5] * 4),
         "add_scaled": (vector(), vector(), 1.0),
         "add_scaled_bfloat16": (vector(), bits, 1.0),

@@ -25,8 +25,6 @@ def create_model(
     """
     if model.factory is None:
         return DenseModel(model, training, predictor, dataset)
-    if predictor.feedback_fraction < 1:
-        raise ConfigError("predictor.feedback_fraction below 1 needs the built-in dense model.")
     # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
     if not importlib.util.find_spec("torch"):
         raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")

@@ -1,6 +1,7 @@
 """The replica's half of the learning rule, for any back end, which only has to compute weight gradients.
 
     forward:    estimate = terms.add_synthetic(stage_gradients, head_gradients, row_count, head_loss, seed)
+                estimate = terms.add_shed(row_count), if the head is skipped
     backward:   terms.add_interim(estimate, stage_gradients, row_count, trust)
                 terms.add_feedback(estimate, stage_gradients, row_count, loss)
 
@@ -32,18 +33,18 @@ class Weights(NamedTuple):
     """Views of one result of `FlatOptimizer.dump_weights`."""
 
     items: Array  # the encoded parameters of the stage and then of the head
+    trust: float  # the weight of synthetic gradients in the stage's next step
     interim_trust: float  # the weight of this version's interim gradients
     trailer: memoryview
 
 
 @dataclass(slots=True)
 class Estimate:
-    """What a stash keeps of the gradients that were counted for its batch. Its size is independent of the stage's."""
+    """What a stash keeps of its batch's synthetic gradient. Its size is independent of the stage's."""
 
     sketch: Array | None = None  # of the synthetic weight gradient
     square_sum: float = 0.0
     seed: int = 0
-    interim_trust: float = 0.0
 
     @property
     def nbytes(self) -> int:
@@ -95,22 +96,24 @@ class TermAccumulator:
         self._wire_dtype, self._size = wire_dtype, layout.size + head_layout.size
         sizes, head_sizes = ([math.prod(shape) for shape in item.shapes.values()] for item in (layout, head_layout))
         self._sizes, self._operations = sizes, operations or HostOperations()
+        self._no_gradients = [None] * len(sizes + head_sizes)
         self._update, self._feedback, self._interim = map(
             self._operations.create_sum, (sizes + head_sizes, sizes, sizes)
         )
 
     def load_weights(self, data: bytes) -> Weights:
-        items, trust = view_items(data, 0, self._wire_dtype, self._size + 1), np.empty(1, np.float32)
-        read_items(items[-1:], trust)
-        return Weights(items[:-1], trust.item(), memoryview(data)[items.nbytes :])
+        items, scalars = view_items(data, 0, self._wire_dtype, self._size + 2), np.empty(2, np.float32)
+        read_items(items[self._size :], scalars)
+        trust, interim_trust = scalars.tolist()
+        return Weights(items[: self._size], trust, interim_trust, memoryview(data)[items.nbytes :])
 
-    def add_update(self, gradients: Gradients, row_count: int, loss: float) -> None:
+    def add_update(self, gradients: Gradients, row_count: float, loss: float) -> None:
         """Add the true gradient of a stage without a head. `loss` is the mean over rows."""
         self._operations.check_gradients(gradients)
         self._update.add_gradients(gradients, Statistics(row_count, loss * row_count))
 
     def add_synthetic(
-        self, gradients: Gradients, head_gradients: Gradients, row_count: int, head_loss: float, seed: int
+        self, gradients: Gradients, head_gradients: Gradients, row_count: float, head_loss: float, seed: int
     ) -> Estimate:
         """Add the gradients of the head's loss. `seed` is any non-negative number that differs between batches."""
         self._operations.check_gradients(head_gradients)
@@ -118,17 +121,20 @@ class TermAccumulator:
         self._update.add_gradients([*gradients, *head_gradients], Statistics(row_count, head_loss * row_count))
         return Estimate(sketch, square_sum, seed)
 
-    def add_interim(self, estimate: Estimate, gradients: Gradients | None, row_count: int, trust: float) -> None:
-        """Replace the share `trust` of a batch's synthetic gradient. `gradients` is None if that is already counted."""
+    def add_shed(self, row_count: float) -> Estimate:
+        """Count a batch whose head and synthetic pass were skipped. The stage learns it from its late gradient."""
+        self._update.add_gradients(self._no_gradients, Statistics(row_count, shed_rows=row_count))
+        return Estimate()
+
+    def add_interim(self, estimate: Estimate, gradients: Gradients | None, row_count: float, trust: float) -> None:
+        """Replace the share `trust` of a batch's synthetic gradient."""
         if gradients is not None:
             comparison = (trust * value for value in self._compare_gradients(estimate, gradients, row_count))
             self._interim.add_gradients(gradients, Statistics(trust * row_count, 0.0, 0.0, *comparison), trust)
-        estimate.interim_trust = trust
 
-    def add_feedback(self, estimate: Estimate, gradients: Gradients, row_count: int, loss: float) -> None:
+    def add_feedback(self, estimate: Estimate, gradients: Gradients, row_count: float, loss: float) -> None:
         comparison = self._compare_gradients(estimate, gradients, row_count)
-        statistics = Statistics(row_count, loss * row_count, estimate.interim_trust * row_count, *comparison)
-        self._feedback.add_gradients(gradients, statistics)
+        self._feedback.add_gradients(gradients, Statistics(row_count, loss * row_count, 0.0, *comparison))
 
     def take_update(self, *, is_remote: bool, trailer: bytes = b"") -> bytes:
         return self._update.take_encoded(self._wire_dtype if is_remote else "float32", trailer)
@@ -139,7 +145,7 @@ class TermAccumulator:
     def take_interim(self, *, is_remote: bool) -> bytes:
         return self._interim.take_encoded(self._wire_dtype if is_remote else "float32")
 
-    def _compare_gradients(self, estimate: Estimate, gradients: Gradients, row_count: int) -> tuple[float, ...]:
+    def _compare_gradients(self, estimate: Estimate, gradients: Gradients, row_count: float) -> tuple[float, ...]:
         """Return the last four fields of `Statistics`."""
         sketch, square_sum = self._operations.sketch_gradients(gradients, self._sizes, estimate.seed)
         if estimate.sketch is None:

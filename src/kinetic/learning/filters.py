@@ -15,6 +15,8 @@ from kinetic.learning.layout import Array, copy_tensors
 
 MEMORY_DELAYS = 4.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
 MEMORY_STEPS_MIN = 150.0
+# A correction of this delay has half its weight. The corrections form a feedback loop whose gain grows with the delay.
+HALF_WEIGHT_STEPS = 100.0
 _BANK_COUNT = 16
 
 
@@ -30,7 +32,7 @@ class CorrectionFilter:
         self.estimates, self.corrections = np.zeros(size, np.float32), np.zeros(size, np.float32)
         self.estimate_rows = 0.0
         self._arrived_rows = 0.0  # whose estimates are still to be removed
-        self._weighted_rows = 0.0  # the same, each with the weight of its gradient
+        self.weighted_rows = 0.0  # the same, each with the weight of its correction
         self._bank_rows: list[float] = []
 
     @property
@@ -42,11 +44,13 @@ class CorrectionFilter:
         """The rows whose estimate is held and whose gradient has not arrived."""
         return max(0.0, self.estimate_rows - self._arrived_rows)
 
-    def count_arrival(self, row_count: float, weight: float, delay_steps: float) -> None:
-        """Count a gradient that the caller has added with the factor `weight`."""
+    def count_arrival(self, row_count: float, weight: float, delay_steps: float) -> float:
+        """Count a gradient, and return the weight of its correction: `weight`, reduced for `delay_steps`."""
+        weight *= HALF_WEIGHT_STEPS / (HALF_WEIGHT_STEPS + delay_steps)
         self._arrived_rows += row_count
-        self._weighted_rows += weight * row_count
+        self.weighted_rows += weight * row_count
         self.count_correction(row_count, delay_steps)
+        return weight
 
     def count_correction(self, row_count: float, delay_steps: float) -> None:
         ratio = min(max(1.0, MEMORY_DELAYS * delay_steps / MEMORY_STEPS_MIN), 2.0 ** (_BANK_COUNT - 2))
@@ -56,28 +60,30 @@ class CorrectionFilter:
         self._bank_rows[index] += faster_share * row_count
         self._bank_rows[index + 1] += (1 - faster_share) * row_count
 
-    def advance_step(self, arrival_share: float) -> tuple[float, float, float]:
+    def advance_step(self, arrival_share: float, step_fraction: float = 1.0) -> tuple[float, float, float]:
         """Take `arrival_share` of the arrivals. Return the shares of `estimates` to remove and to subtract from
-        `corrections`, and the share of `corrections` to release."""
+        `corrections`, and the share of `corrections` that `step_fraction` of a step releases."""
         removed_rows = min(arrival_share * self._arrived_rows, self.estimate_rows)
         estimate_share = removed_rows and removed_rows / self.estimate_rows
-        subtracted_share = removed_rows and estimate_share * self._weighted_rows / self._arrived_rows
+        subtracted_share = removed_rows and estimate_share * self.weighted_rows / self._arrived_rows
         self.estimate_rows -= removed_rows
         self._arrived_rows *= 1 - arrival_share
-        self._weighted_rows *= 1 - arrival_share
+        self.weighted_rows *= 1 - arrival_share
         total_rows = sum(self._bank_rows)
-        self._bank_rows = [rows - rows / (MEMORY_STEPS_MIN * 2**index) for index, rows in enumerate(self._bank_rows)]
+        self._bank_rows = [
+            rows - step_fraction * rows / (MEMORY_STEPS_MIN * 2**index) for index, rows in enumerate(self._bank_rows)
+        ]
         return estimate_share, subtracted_share, total_rows and 1 - sum(self._bank_rows) / total_rows
 
     def dump_state(self) -> Tensors:
         if not self.is_used:
             return {}
-        rows = np.array([self.estimate_rows, self._arrived_rows, self._weighted_rows, *self._bank_rows])
+        rows = np.array([self.estimate_rows, self._arrived_rows, self.weighted_rows, *self._bank_rows])
         return self._get_vectors() | {f"predictor/{self._name}/rows": rows}
 
     def load_state(self, state: Tensors) -> None:
         if (rows := state.get(f"predictor/{self._name}/rows")) is not None:
-            self.estimate_rows, self._arrived_rows, self._weighted_rows, *self._bank_rows = rows.tolist()
+            self.estimate_rows, self._arrived_rows, self.weighted_rows, *self._bank_rows = rows.tolist()
             copy_tensors(state, self._get_vectors())
 
     def _get_vectors(self) -> dict[str, Array]:

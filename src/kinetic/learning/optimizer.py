@@ -6,13 +6,14 @@ from dataclasses import astuple, dataclass
 
 import numpy as np
 
+from kinetic import native
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
-from kinetic.learning.rule import SyntheticRule
+from kinetic.learning.rule import SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
     StepRate,
@@ -24,11 +25,12 @@ from kinetic.learning.schedule import (
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.terms import Terms, TermSum, view_terms
-from kinetic.learning.wire import check_finite, create_encoded, write_items
+from kinetic.learning.wire import allocate_items, check_finite, create_encoded, write_items
 
-STATE_VERSION = 5
-_STATE_COPIES_MAX = 8  # weights, two moments, the waiting gradients, and two vectors of each filter
+STATE_VERSION = 6
+_STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
 _AVERAGES_NAME, _DIVERGENCE_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/divergence", "optimizer/late_flags"
+_LOOKAHEAD_NAME = "optimizer/lookahead_weights"
 _AVERAGE_RATE = 0.02
 _NORM_MIN = 1e-20  # keeps a normalizing factor within float32
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
@@ -64,6 +66,7 @@ class _Averages:
     weight_step_count: float = 0.0  # the steps that changed the stage's weights
     release_factor: float = 0.0  # on the trust; rises from 0 to 1 after the head's warm-up
     reference_norm: float = 1.0  # to which gradients are normalized
+    shed_step_count: float = 0.0  # the steps whose rows were all shed
 
 
 class FlatOptimizer:
@@ -96,7 +99,6 @@ class FlatOptimizer:
                 learning_rate=training.learning_rate,
                 betas=training.betas,
                 weight_decay=training.weight_decay,
-                lookahead_steps=get_lookahead_steps(training),
             )
         self._head_updater = AdamW(
             *(head_layout, self._head_weights, self._head_gradient),
@@ -105,6 +107,8 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
+        self._lookahead_steps, self._has_lookahead = get_lookahead_steps(training), False
+        self._lookahead_items = allocate_items(layout.size if self._lookahead_steps else 0, training.wire_dtype)
         self._rule = None
         if head_layout.size:
             self._rule = SyntheticRule(
@@ -113,9 +117,11 @@ class FlatOptimizer:
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(release_factor=float(not (stage.is_held and self._rule)))
         self._detector = None
-        if stage.is_last and settings.drift_monitor:
+        if stage.is_last:
             saved = state.get(_DIVERGENCE_NAME) if state else None
-            self._detector = DivergenceDetector(None if saved is None else np.frombuffer(saved.tobytes()))
+            self._detector = DivergenceDetector(
+                None if saved is None else np.frombuffer(saved.tobytes()), is_fatal=settings.drift_monitor
+            )
         if state is not None:
             self._load_state(state)
 
@@ -123,42 +129,49 @@ class FlatOptimizer:
         self._open.add_terms(_view_finite_terms(terms))
 
     def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
-        delay_steps = max(arrival.delay_steps, arrival.estimate_age_steps)
         items, statistics, _ = _view_finite_terms(terms)
         if not (self._rule and statistics.row_count):
             return
         averages, step_rows = self._averages, self._averages.step_rows or statistics.row_count
-        self._rule.add_feedback(self._split_late_items(items), statistics, delay_steps, step_rows)
+        self._rule.add_feedback(self._split_late_items(items), statistics, arrival, step_rows)
         rate = min(1.0, _AVERAGE_RATE * statistics.row_count / step_rows) if averages.real_loss else 1.0
         averages.real_loss += rate * (statistics.loss_sum / statistics.row_count - averages.real_loss)
-        averages.delay_steps = delay_steps
+        averages.delay_steps = get_delay_steps(arrival)
 
     def add_interim(self, terms: bytes, arrival: Arrival) -> None:
-        delay_steps = max(arrival.delay_steps, arrival.estimate_age_steps)
         items, statistics, _ = _view_finite_terms(terms)
         if self._rule and statistics.row_count:
             step_rows = self._averages.step_rows or statistics.row_count
-            self._rule.add_interim(self._split_late_items(items), statistics, delay_steps, step_rows)
+            self._rule.add_interim(self._split_late_items(items), statistics, arrival, step_rows)
 
     def apply_terms(self, step: int, progress: float) -> None:
-        averages, (row_count, loss_sum, *_) = self._averages, self._open.take_statistics()
-        if not row_count:
+        averages, statistics = self._averages, self._open.take_statistics()
+        if not statistics.row_count:
             return
         if self._detector:
-            self._detector.observe_loss(loss_sum / row_count, row_count)
+            self._detector.observe_loss(statistics.loss_sum / statistics.row_count, statistics.row_count)
         averages.update_count += 1
         averages.delay_steps += 1
-        rate = max(_AVERAGE_RATE, 1 / averages.update_count)
-        averages.step_rows += rate * (row_count - averages.step_rows)
-        averages.loss += rate * (loss_sum / row_count - averages.loss)
+        # Backpropagation divides by each step's own row count, as PyTorch does.
+        rate = 1.0 if self._training.rule == "backprop" else max(_AVERAGE_RATE, 1 / averages.update_count)
+        averages.step_rows += rate * (statistics.row_count - averages.step_rows)
+        if statistics.has_vector:
+            rate = max(_AVERAGE_RATE, 1 / (averages.update_count - averages.shed_step_count))
+            averages.loss += rate * (
+                statistics.loss_sum / (statistics.row_count - statistics.shed_rows) - averages.loss
+            )
+        else:
+            averages.shed_step_count += 1
+            self._open.vector.fill(0)
         flags, parameter_count = self._open.flags.tolist(), len(self._late_flags)
         has_gradient, rule_factor = flags[:parameter_count], 1.0
         if self._rule:
-            self._step_head(flags[parameter_count:], step, progress)
-            trust_factor = self._advance_release(step, progress)
-            rule_factor = self._rule.mix_gradient(self._gradient, row_count, step, trust_factor)
             has_gradient = [flag or late for flag, late in zip(flags, self._late_flags, strict=False)]
-            self._late_flags = [False] * parameter_count
+            if statistics.has_vector:  # otherwise the flags stay, because arrivals are spread over several steps
+                self._late_flags = [False] * parameter_count
+                self._step_head(flags[parameter_count:], step, progress)
+            trust_factor = self._advance_release(step, progress)
+            rule_factor = self._rule.mix_gradient(self._gradient, statistics, step, trust_factor, averages.delay_steps)
         scale = 0.0
         if rule_factor:
             averages.weight_step_count += 1
@@ -167,10 +180,14 @@ class FlatOptimizer:
             )
         step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
         self._updater.apply_gradient(scale, has_gradient if rule_factor else [False] * parameter_count, step_rate)
+        self._has_lookahead = bool(self._lookahead_steps and rule_factor and any(has_gradient))
+        if self._has_lookahead:
+            native.extrapolate_weights(self._weights, self._gradient, self._lookahead_steps)
+            write_items(self._gradient, self._lookahead_items)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
-        """Return the encoded parameters of the stage and the head, the trust of interim gradients, and `trailer`."""
-        size = len(self._weights) + len(self._head_weights) + 1
+        """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
+        size = len(self._weights) + len(self._head_weights) + 2
         return create_encoded(b"", size, self._training.wire_dtype, self._write_weights, trailer)
 
     def dump_state(self) -> Tensors:
@@ -179,6 +196,8 @@ class FlatOptimizer:
         if self._rule:
             state |= self._get_head_views() | self._head_updater.dump_state() | self._rule.dump_state()
             state[_FLAGS_NAME] = np.array(self._late_flags, np.uint8)
+        if self._has_lookahead:
+            state[_LOOKAHEAD_NAME] = self._lookahead_items
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
         return state
@@ -189,17 +208,20 @@ class FlatOptimizer:
         if rule := self._rule:
             metrics |= {"trust": rule.trust * averages.release_factor, "agreement": rule.true_agreement.cosine}
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
-        return metrics
+        return metrics | (self._detector.get_metrics() if self._detector else {})
 
     def get_notice(self) -> str | None:
         return None
 
     def _write_weights(self, items: Array) -> None:
         size = len(self._weights)
-        self._updater.write_weights(items[:size])
-        self._head_updater.write_weights(items[size:-1])
-        trust = self._rule.interim_trust * self._averages.release_factor if self._rule else 0.0
-        write_items(np.array([trust], np.float32), items[-1:])
+        if self._has_lookahead:
+            items[:size] = self._lookahead_items
+        else:
+            write_items(self._weights, items[:size])
+        write_items(self._head_weights, items[size:-2])
+        trusts = np.array([self._rule.trust, self._rule.interim_trust] if self._rule else [0, 0], np.float32)
+        write_items(trusts * self._averages.release_factor, items[-2:])
 
     def _split_late_items(self, items: Array) -> Array:
         """Record the flags of feedback or interim terms, and return their gradient."""
@@ -208,9 +230,9 @@ class FlatOptimizer:
         return items[: len(self._weights)]
 
     def _step_head(self, has_gradient: list[bool], step: int, progress: float) -> None:
-        averages = self._averages
+        averages, step_count = self._averages, self._averages.update_count - self._averages.shed_step_count
         scale, averages.head_gradient_norm = self._scale_gradient(
-            self._head_updater, self._head_gradient, averages.head_gradient_norm, averages.update_count
+            self._head_updater, self._head_gradient, averages.head_gradient_norm, step_count
         )
         warmup_factor = compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress)
         rate = StepRate(step, warmup_factor * compute_decay_factor(self._training, progress), 1.0)
@@ -250,10 +272,16 @@ class FlatOptimizer:
         if version == 4:
             self._migrate_state(state, averages)
             return
-        if version != STATE_VERSION:
-            raise DataError(f"The saved optimizer state has version {version:g}; expected 4 or {STATE_VERSION}.")
+        if version == 5:  # the first column of "steps" became "counts"
+            names = [name for name in ("optimizer/steps", "optimizer/predictor_steps") if name in state]
+            state = state | {name.replace("steps", "counts"): state[name][:, 0] for name in names}
+        elif version != STATE_VERSION:
+            raise DataError(f"The saved optimizer state has version {version:g}; expected 4 to {STATE_VERSION}.")
         self._averages = _Averages(*averages)
         self._updater.load_state(state)
+        saved, items = state.get(_LOOKAHEAD_NAME), self._lookahead_items
+        if saved is not None and (saved.shape, saved.dtype) == (items.shape, items.dtype):
+            items[:], self._has_lookahead = saved, True
         if self._rule:
             flags = np.array(self._late_flags)
             copy_tensors(state, self._get_head_views() | {_FLAGS_NAME: flags})
@@ -268,7 +296,7 @@ class FlatOptimizer:
         self._averages.weight_step_count = update_count
         self._averages.reference_norm = self._averages.head_gradient_norm = gradient_norm or 1.0  # the moments' scale
         for prefix, layout in (("optimizer/", self._stage.layout), ("optimizer/predictor_", self._stage.head_layout)):
-            state = state | {f"{prefix}steps": np.tile([update_count, 1.0, 0.0, 0.0], (len(layout.shapes), 1))}
+            state = state | {f"{prefix}counts": np.full(len(layout.shapes), update_count)}
         self._updater.load_state(state)
         views = self._get_head_views()
         has_head = all(name in state and state[name].shape == view.shape for name, view in views.items())

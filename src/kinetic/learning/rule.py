@@ -7,10 +7,11 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
     a      = clamp(5 * cosine, 0, 1)                 the trust in the head
     r      = min(1, step / max(1500, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
     c      = 1 / sqrt(1 + 4 d)
-    m      = sqrt(a^2 + c^2)
-    u      = (a * (S + r * bias) * |F| / |S| + c * F) / m
+    u      = (a * (S + r * bias) * |F| / |S| + c * F) / sqrt((a s)^2 + c^2)
+    m      = sqrt((a s)^2 / (1 + lead / 100) + c^2)
 
-The bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both.
+s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
+bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both.
 """
 
 import math
@@ -19,7 +20,7 @@ from dataclasses import astuple, dataclass
 import numpy as np
 
 from kinetic import native
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.filters import CorrectionFilter
 from kinetic.learning.layout import Array, copy_tensors
 from kinetic.learning.terms import Statistics
@@ -28,8 +29,11 @@ from kinetic.learning.wire import add_items
 TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted
 AVERAGE_STEPS_MIN = 20.0
 BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS = 1500.0, 10.0  # early corrections are outdated when they arrive
+LEAD_STEPS = 100.0  # the lead that halves the square of the synthetic gradient's rate
+REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
+DIRECT = 1.0
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
-_NEGLIGIBLE_SHARE = 1e-3
+_NEGLIGIBLE_SHARE, _ROUNDING_SHARE = 1e-3, 1e-9
 _ARRIVALS_NAME, _SCALARS_NAME = "predictor/rule/arrivals", "predictor/rule/scalars"
 
 
@@ -69,11 +73,10 @@ class Agreement:
 
 @dataclass(slots=True)
 class _Arrivals:
-    """The first gradients that wait for a step."""
-
-    row_count: float = 0.0
+    row_count: float = 0.0  # of the first gradients that wait for a step
     weighted_rows: float = 0.0  # each row times its c
     late_weight: float = 0.0  # the c of the newest step that had arrivals
+    shed_share: float = 0.0  # of the rows that await their first gradient
 
 
 class SyntheticRule:
@@ -97,55 +100,68 @@ class SyntheticRule:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
         return self.true_agreement.trust if self._true_weight else 1.0
 
-    def add_interim(self, items: Array, statistics: Statistics, delay_steps: float, step_rows: float) -> None:
-        self._add_first(items, 1.0, statistics.row_count, 1.0, delay_steps)
+    def add_interim(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
+        delay_steps = get_delay_steps(arrival)
+        self._add_first(items, statistics, statistics.row_count, _compute_replay_weight(arrival), delay_steps)
         self.first_agreement.observe_gradients(statistics, statistics.compared_rows / step_rows, delay_steps)
         add_items(self._second.estimates, items)
         self._second.estimate_rows += statistics.row_count
 
-    def add_feedback(self, items: Array, statistics: Statistics, delay_steps: float, step_rows: float) -> None:
-        # Rows whose interim terms never reached this optimizer still have their synthetic gradient counted.
-        second_rows = min(statistics.interim_rows, self._second.awaiting_rows)
-        first_share, weight = 1 - second_rows / statistics.row_count, self._true_weight
-        if first_share < _NEGLIGIBLE_SHARE:
-            first_share, second_rows = 0.0, statistics.row_count
-        if first_share:
-            self._add_first(items, first_share, statistics.row_count - second_rows, weight, delay_steps)
-        if second_rows:
-            add_items(self._second.corrections, items, weight * (1 - first_share))
-            self._second.count_arrival(second_rows, weight, delay_steps)
+    def add_feedback(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
+        """Split a sum of true gradients by the estimates that the ledgers counted. Repeated ones correct nothing."""
+        delay_steps, weight = get_delay_steps(arrival), self._true_weight * _compute_replay_weight(arrival)
+        first_rows = statistics.row_count * (1 - arrival.repeated_count / arrival.batch_count)
+        if arrival.interim_count:
+            second_rows = self._second.awaiting_rows
+            if arrival.interim_count < arrival.awaiting_count:
+                second_rows = min(first_rows, second_rows * arrival.interim_count / arrival.awaiting_count)
+            factor = self._second.count_arrival(second_rows, weight, delay_steps) * second_rows / statistics.row_count
+            add_items(self._second.corrections, items, factor)
+            first_rows -= second_rows
         step_count = statistics.compared_rows / step_rows
         self.true_agreement.observe_gradients(statistics, step_count, delay_steps)
-        self.first_agreement.observe_gradients(statistics, weight * first_share * step_count, delay_steps)
+        if (first_share := first_rows / statistics.row_count) > _ROUNDING_SHARE:
+            self._add_first(items, statistics, first_rows, weight, delay_steps)
+            self.first_agreement.observe_gradients(statistics, weight * first_share * step_count, delay_steps)
 
-    def mix_gradient(self, gradient: Array, row_count: float, step: int, trust_factor: float = 1.0) -> float:
+    def mix_gradient(
+        self, gradient: Array, statistics: Statistics, step: int, trust_factor: float = 1.0, lead_steps: float = 0.0
+    ) -> float:
         """Overwrite a step's summed S with u, and return m. The result is 0 if there is nothing to descend."""
-        agreement, arrivals, trust = self.first_agreement, self._arrivals, trust_factor * self.trust
-        has_arrivals = arrivals.row_count > _NEGLIGIBLE_SHARE * row_count
+        agreement, arrivals, first, second = self.first_agreement, self._arrivals, self._first, self._second
+        trust, synthetic_share = trust_factor * self.trust, 1 - statistics.shed_rows / statistics.row_count
+        has_arrivals = arrivals.row_count > _NEGLIGIBLE_SHARE * statistics.row_count
         if has_arrivals:
             arrivals.late_weight = arrivals.weighted_rows / arrivals.row_count
-        arrivals.row_count *= 1 - _ARRIVAL_SHARE
-        arrivals.weighted_rows *= 1 - _ARRIVAL_SHARE
-        rate_factor = math.hypot(trust, arrivals.late_weight)
+        step_trust = trust * synthetic_share
+        late_weight = arrivals.late_weight * (1 - step_trust * (1 - DIRECT))
+        total_weight = math.hypot(step_trust, late_weight)
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
-        synthetic_factor = rate_factor and trust * norm_ratio / rate_factor
+        synthetic_factor = step_trust and trust * norm_ratio / total_weight
         delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
         ramp_factor = min(1.0, step / max(BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS * delay_steps))
         bias_factor = synthetic_factor * ramp_factor * agreement.measured_trust**2
 
-        first, second = self._first, self._second
-        first.estimate_rows += row_count
-        estimate_share, subtracted_share, release_share = first.advance_step(_ARRIVAL_SHARE)
+        # A shed row has no S to correct, so only the other rows' share of each arrival becomes a correction.
+        shed_rows = arrivals.shed_share * first.estimate_rows + statistics.shed_rows
+        first.estimate_rows += statistics.row_count
+        arrivals.shed_share = shed_rows / first.estimate_rows
+        correction_weight = arrivals.row_count and (1 - arrivals.shed_share) * first.weighted_rows / arrivals.row_count
+        arrivals.row_count *= 1 - _ARRIVAL_SHARE
+        arrivals.weighted_rows *= 1 - _ARRIVAL_SHARE
+        estimate_share, subtracted_share, release_share = first.advance_step(_ARRIVAL_SHARE, synthetic_share)
         native.mix_gradient(
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
-            *(estimate_share, subtracted_share, _ARRIVAL_SHARE, release_share),
-            *(synthetic_factor, bias_factor, rate_factor and arrivals.late_weight / rate_factor),
+            *(estimate_share, subtracted_share, _ARRIVAL_SHARE, correction_weight, release_share),
+            *(synthetic_factor, bias_factor, total_weight and late_weight / total_weight),
         )
         if second.is_used:
-            shares = second.advance_step(1.0)
-            native.release_corrections(gradient, second.estimates, second.corrections, *shares, bias_factor)
-        return rate_factor if trust or has_arrivals else 0.0
+            shares = (*second.advance_step(1.0), synthetic_share * bias_factor)
+            native.release_corrections(gradient, second.estimates, second.corrections, *shares)
+        if self._true_weight:
+            step_trust /= math.sqrt(1 + lead_steps / LEAD_STEPS)
+        return math.hypot(step_trust, late_weight) if step_trust or has_arrivals else 0.0
 
     def dump_state(self) -> Tensors:
         scalars = [*astuple(self.first_agreement), *astuple(self.true_agreement), *astuple(self._arrivals)]
@@ -169,9 +185,21 @@ class SyntheticRule:
         first.estimate_rows = delay_steps * step_rows
         np.multiply(bias, -first.estimate_rows, first.estimates)  # near convergence, S cancels the bias
 
-    def _add_first(self, items: Array, share: float, row_count: float, weight: float, delay_steps: float) -> None:
-        """Add `share` of `items`, which stands for `row_count` rows, as first gradients."""
-        add_items(self._arrival_sum, items, weight * share)
+    def _add_first(
+        self, items: Array, statistics: Statistics, row_count: float, weight: float, delay_steps: float
+    ) -> None:
+        """Add the share of `items` that stands for `row_count` rows, as first gradients."""
+        add_items(self._arrival_sum, items, weight * row_count / statistics.row_count)
         self._first.count_arrival(row_count, weight, delay_steps)
         self._arrivals.row_count += weight * row_count
-        self._arrivals.weighted_rows += weight * row_count / math.sqrt(1 + 4 * max(0.0, delay_steps))
+        self._arrivals.weighted_rows += weight * row_count / math.sqrt(1 + 4 * delay_steps)
+
+
+def get_delay_steps(arrival: Arrival) -> float:
+    """A replay has new weights, but it corrects an estimate from the batch's own step."""
+    return max(0.0, arrival.delay_steps, arrival.estimate_age_steps)
+
+
+def _compute_replay_weight(arrival: Arrival) -> float:
+    """The replays of a backlog use nearly the same weights, so their errors add up instead of averaging out."""
+    return REPLAY_STEPS / max(REPLAY_STEPS, arrival.estimate_age_steps - arrival.delay_steps)

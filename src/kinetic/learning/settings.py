@@ -47,10 +47,4 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.03  # decoupled weight decay of the predictor
     # The weight of true gradients. 0 ignores them and trusts every head, as a control in comparisons.
     bias_weight: Annotated[float, Meta(ge=0, le=1)] = 1.0
-    # Curvature added around a residual block's input, relative to the mean square of the synthetic gradient.
-    transport_weight: Annotated[float, Meta(ge=0, le=10)] = 0.6
-    # The share of each batch's rows that get a true gradient (dense chain only). 0.25 saves about a tenth of the
-    # numerics and most of the gradients' bytes. It is off because it raises the loss by 40% on tasks that need all the
-    # depth. Turn it on for a shallow task where those bytes limit the links (journal/learning-arithmetic.md).
-    feedback_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     drift_monitor: bool = True  # stop the run with `DivergenceError` if the last stage's training loss diverges

@@ -2,7 +2,7 @@
 
 Encoded terms are a header, a vector and a trailer that belongs to the back end. The vector holds the gradient of the
 stage's parameters, then in update terms that of the head's, and last one flag for each of these parameters, which is
-zero unless it got a gradient. Gradients are sums over rows. Terms without rows have no vector.
+zero unless it got a gradient. Gradients are sums over rows. Terms of shed rows need no vector.
 """
 
 import struct
@@ -23,11 +23,15 @@ class Statistics(NamedTuple):
 
     row_count: float = 0.0  # in interim terms, weighted by the sender's trust
     loss_sum: float = 0.0
-    interim_rows: float = 0.0  # in feedback terms, the rows for which an interim gradient was counted first
-    compared_rows: float = 0.0  # the rows of the next three sums; a replayed batch has no S
+    shed_rows: float = 0.0  # in update terms, the part of `row_count` without a gradient or a loss
+    compared_rows: float = 0.0  # the rows of the next three sums; a replayed or shed batch has no S
     product: float = 0.0  # <G, S>
     synthetic_square: float = 0.0  # <S, S>
     gradient_square: float = 0.0  # <G, G>
+
+    @property
+    def has_vector(self) -> bool:
+        return self.row_count > self.shed_rows
 
 
 class Terms(NamedTuple):
@@ -66,7 +70,7 @@ def add_statistics(total: Statistics, statistics: Statistics) -> Statistics:
 
 
 class TermSum:
-    """A sum of terms for parameters of the given `sizes`. `vector` is undefined while there are no rows.
+    """A sum of terms for parameters of the given `sizes`. `vector` is undefined until `has_vector`.
 
     Its memory is not touched before the first term, so an unused sum costs none.
     """
@@ -81,7 +85,10 @@ class TermSum:
 
     def add_gradients(self, gradients: Sequence[Array | None], statistics: Statistics, factor: float = 1.0) -> None:
         """Add `factor` times a flat gradient for each parameter, or None for one that got no gradient."""
-        is_first = not self.statistics.row_count
+        is_first = not self.statistics.has_vector
+        self.statistics = add_statistics(self.statistics, statistics)
+        if not statistics.has_vector:
+            return
         for part, gradient in zip(self._parts, gradients, strict=True):
             if gradient is None:
                 if is_first:
@@ -95,19 +102,16 @@ class TermSum:
         for index, gradient in enumerate(gradients):
             if is_first or gradient is not None:
                 self.flags[index] = gradient is not None
-        self.statistics = add_statistics(self.statistics, statistics)
 
     def add_terms(self, terms: Terms) -> None:
-        if not terms.statistics.row_count:
-            return
-        if self.statistics.row_count:
+        if terms.statistics.has_vector and self.statistics.has_vector:
             add_items(self.vector, terms.items)
-        else:
+        elif terms.statistics.has_vector:
             read_items(terms.items, self.vector)
         self.statistics = add_statistics(self.statistics, terms.statistics)
 
     def take_encoded(self, dtype_name: str, trailer: bytes = b"") -> bytes:
-        vector = self.vector if self.statistics.row_count else self.vector[:0]
+        vector = self.vector if self.statistics.has_vector else self.vector[:0]
         return encode_terms(vector, self.take_statistics(), dtype_name, trailer)
 
     def take_statistics(self) -> Statistics:

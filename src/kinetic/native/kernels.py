@@ -251,6 +251,7 @@ def mix_gradient(
     estimate_share: float,
     subtracted_share: float,
     arrival_share: float,
+    correction_weight: float,
     release_share: float,
     synthetic_factor: float,
     bias_factor: float,
@@ -265,7 +266,7 @@ def mix_gradient(
     for index in range(len(gradient)):
         synthetic, arrived = gradient[index], arrival_share * arrivals[index]
         estimate = estimates[index] + synthetic
-        correction = corrections[index] + arrived - subtracted_share * estimate
+        correction = corrections[index] + correction_weight * arrived - subtracted_share * estimate
         estimates[index] = _flush_small(estimate - estimate_share * estimate)
         arrivals[index] = _flush_small(arrivals[index] - arrived)
         corrections[index] = _flush_small(correction - release_share * correction)
@@ -296,15 +297,15 @@ def step_adamw(
     weights: MutableVector,
     first: MutableVector,
     second: MutableVector,
-    gradient: Vector,
+    gradient: MutableVector,
     gradient_scale: float,
     beta1: float,
     beta2: float,
     epsilon: float,
     step_size: float,
-    retention: float,
+    decay: float,
 ) -> None:
-    """The moments `first` and `second` lack their factors of 1 - beta. `retention` is the weight decay's factor."""
+    """Step `weights`, and overwrite `gradient` with their change. The moments lack their factors of 1 - beta."""
     if not len(weights) == len(first) == len(second) == len(gradient):
         raise ValueError
     for index in range(len(weights)):
@@ -312,23 +313,17 @@ def step_adamw(
         mean = beta1 * first[index] + value
         square = beta2 * second[index] + value * value
         first[index], second[index] = _flush_small(mean), _flush_small(square)
-        weights[index] = retention * weights[index] - step_size * mean / (np.sqrt(square) + epsilon)
+        change = -decay * weights[index] - step_size * mean / (np.sqrt(square) + epsilon)
+        weights[index] += change
+        gradient[index] = change
 
 
-def extrapolate_adamw(
-    weights: Vector,
-    first: Vector,
-    second: Vector,
-    epsilon: float,
-    step_size: float,
-    retention: float,
-    out: MutableVector,
-) -> None:
-    """Write the weights that `step_adamw` would produce from unchanged moments."""
-    if not len(weights) == len(first) == len(second) == len(out):
+def extrapolate_weights(weights: Vector, change: MutableVector, distance: float) -> None:
+    """Overwrite `change` with `weights + distance * change`."""
+    if len(weights) != len(change):
         raise ValueError
     for index in range(len(weights)):
-        out[index] = retention * weights[index] - step_size * first[index] / (np.sqrt(second[index]) + epsilon)
+        change[index] = weights[index] + distance * change[index]
 
 
 def transpose_matrix(source: Matrix, out: MutableMatrix) -> None:

@@ -49,13 +49,9 @@ class DenseModel:
         return parameter_count <= _BRIEF_PARAMETER_COUNT_MAX and parameter_count * frame_count <= _BRIEF_PRODUCT_MAX
 
     def create_stage(self, stage: int, *, expects_repeats: bool = False) -> DenseStage:
+        dataset = self._dataset if stage == 0 else None
         return DenseStage(
-            self._create_layout(stage),
-            self._create_head_layout(stage),
-            self._dataset if stage == 0 else None,
-            wire_dtype=self._training.wire_dtype,
-            transport_weight=self._predictor.transport_weight,
-            feedback_fraction=self._predictor.feedback_fraction if self._training.rule == "synthetic" else 1.0,
+            self._create_layout(stage), self._create_head_layout(stage), dataset, self._training.wire_dtype
         )
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:

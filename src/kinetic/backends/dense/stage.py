@@ -103,19 +103,9 @@ class _ParameterViews:
 class DenseStage:
     """A `StageModel`. `dataset` is None except at the first stage."""
 
-    def __init__(
-        self,
-        layout: Layout,
-        head_layout: Layout,
-        dataset: Dataset | None,
-        *,
-        wire_dtype: str,
-        transport_weight: float,
-        feedback_fraction: float,
-    ) -> None:
+    def __init__(self, layout: Layout, head_layout: Layout, dataset: Dataset | None, wire_dtype: str) -> None:
         self._terms, self._dataset = TermAccumulator(layout, head_layout, wire_dtype), dataset
-        self._wire_dtype, self._transport_weight = wire_dtype, transport_weight
-        self._has_head, self._feedback_fraction = bool(head_layout.size), feedback_fraction
+        self._wire_dtype, self._has_head = wire_dtype, bool(head_layout.size)
         self._is_last = "output" in layout.shapes
         self._width = list(layout.shapes.values())[1][0]
         self._forward_weights, self._gradients = (_ParameterViews(layout, head_layout) for _ in range(2))
@@ -153,8 +143,7 @@ class DenseStage:
                 stash.projection, stash.features = payload, encode_items(features, self._wire_dtype)
         x_WR, labels = self._decode_payload(payload)
         branch = Branch(views.stage[0], views.stage[1], x_WR, "block")
-        change_WR, output_WR = branch.compute_output("change"), x_WR
-        add_scaled(output_WR, change_WR)
+        output_WR = branch.compute_output("output", x_WR)
         check_finite(output_WR, "the stage's output")
         if self._is_last:
             return self._backpropagate_loss(views.stage[-1], branch, features, output_WR, labels, accumulate), stash
@@ -163,15 +152,17 @@ class DenseStage:
         if not (self._has_head and (accumulate or needs_interim)):
             return output, stash
         gradients, row_count = self._gradients, len(labels)
+        if is_shedding:
+            if accumulate:
+                self._terms.add_shed(row_count)
+            return output, stash
         loss_sum, synthetic_WR = predict_gradient(views.head, output_WR, labels, gradients.head)
+        synthetic_HR = branch.compute_hidden_gradient(synthetic_WR)
         if needs_interim:
-            input_gradient_WR = _compute_input_gradient(
-                branch, synthetic_WR, branch.compute_hidden_gradient(synthetic_WR)
-            )
+            input_gradient_WR = _compute_input_gradient(branch, synthetic_WR, synthetic_HR)
             stash.interim = self._encode_gradient(input_gradient_WR, 0.0, weights.interim_trust)
         if accumulate:
-            self._add_transport(synthetic_WR, change_WR)
-            self._write_gradients(branch, features, synthetic_WR, branch.compute_hidden_gradient(synthetic_WR))
+            self._write_gradients(branch, features, synthetic_WR, synthetic_HR)
             stash.estimate = self._terms.add_synthetic(
                 gradients.stage_vectors, gradients.head_vectors, row_count, loss_sum / row_count, ids.start
             )
@@ -180,53 +171,35 @@ class DenseStage:
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
-        row_count = 0
         if self._dataset is None or accumulate:
             items = view_items(gradient, _GRADIENT_HEADER.size, self._wire_dtype)
             gradient_WR = decode_matrix(items.reshape(self._width, -1), "late_gradient")
-            sample_count = gradient_WR.shape[1]  # the leading rows, which are all of them unless feedback is sampled
-            features, row_count, branch = self._restore_forward_pass(stash, sample_count)
+            (features, branch), row_count = self._restore_forward_pass(stash), gradient_WR.shape[1]
             gradient_HR = branch.compute_hidden_gradient(gradient_WR)
             if self._dataset is None:
                 result = self._encode_gradient(_compute_input_gradient(branch, gradient_WR, gradient_HR), loss, trust)
             if accumulate:
                 self._write_gradients(branch, features, gradient_WR, gradient_HR)
-                if sample_count < row_count:
-                    self._gradients.buffer[: sum(map(len, vectors))] *= row_count / sample_count
-        if is_interim:
-            self._terms.add_interim(stash.estimate, vectors if accumulate else None, row_count, trust or 1.0)
-            return result
-        if accumulate and self._has_head:
-            self._terms.add_feedback(stash.estimate, vectors, row_count, loss)
-        elif accumulate:
-            self._terms.add_update(vectors, row_count, loss)
-        stash.projection, stash.features = b"", None
+                if is_interim:
+                    self._terms.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
+                elif self._has_head:
+                    self._terms.add_feedback(stash.estimate, vectors, row_count, loss)
+                else:
+                    self._terms.add_update(vectors, row_count, loss)
+        if not is_interim:
+            stash.projection, stash.features = b"", None
         return result
 
-    def _restore_forward_pass(self, stash: DenseStash, row_count: int) -> tuple[Array | None, int, Branch]:
-        """Return the features (at the first stage) and the branch for the leading rows, and the batch's row count."""
+    def _restore_forward_pass(self, stash: DenseStash) -> tuple[Array | None, Branch]:
+        """Return the features (at the first stage) and the branch."""
         parameters = self._late_weights.load_weights(stash.weights).stage
         features, payload = None, stash.payload
         if stash.features is not None:
-            features, payload = decode_matrix(stash.features[:row_count], "features"), stash.projection
+            features, payload = decode_matrix(stash.features, "features"), stash.projection
         elif self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(stash.ids))
-            features, payload = batch.features[:row_count], self._encode_projection(parameters[2], batch)
-        x_WR, labels = self._decode_payload(payload, row_count)
-        return features, len(labels), Branch(parameters[0], parameters[1], x_WR, "block")
-
-    def _add_transport(self, synthetic_WR: Array, change_WR: Array) -> None:
-        """Add the gradient of a penalty on a residual stage's output minus its input.
-
-        The head's loss is flat in directions that only later stages use, where the bias would move the stage
-        unopposed for a whole round trip. The penalty adds curvature there, and the bias cancels its mean.
-        """
-        if self._dataset is None and self._transport_weight:  # the first stage is not residual
-            mean_square = check_finite(synthetic_WR, "the synthetic gradient") / synthetic_WR.size
-            add_scaled(synthetic_WR, change_WR, self._transport_weight * mean_square)
-
-    def _count_sampled_rows(self, row_count: int) -> int:
-        return math.ceil(self._feedback_fraction * row_count)
+            features, payload = batch.features, self._encode_projection(parameters[2], batch)
+        return features, Branch(parameters[0], parameters[1], self._decode_payload(payload)[0], "block")
 
     def _encode_projection(self, input_WF: Array, batch: Batch) -> bytes:
         x_WR = project_features(input_WF, batch.features)
@@ -239,13 +212,13 @@ class DenseStage:
         header += labels.astype(np.float32 if is_regression else np.int32, copy=False).tobytes()
         return encode_floats(header, x_WR, self._wire_dtype)
 
-    def _decode_payload(self, payload: bytes, row_count_max: int | None = None) -> tuple[Array, Array]:
-        """Return the leading rows of the activations, and all labels."""
+    def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:
+        """Return the activations and the labels."""
         row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
         shape, dtype = ((row_count, target_count), np.float32) if target_count else ((row_count,), np.int32)
         labels: Array = np.ndarray(shape, dtype, payload, _PAYLOAD_HEADER.size)
         items = view_items(payload, _PAYLOAD_HEADER.size + labels.nbytes, self._wire_dtype)
-        return decode_matrix(items.reshape(self._width, row_count)[:, :row_count_max], "x"), labels
+        return decode_matrix(items.reshape(self._width, row_count), "x"), labels
 
     def _backpropagate_loss(
         self, out_CW: Array, branch: Branch, features: Array | None, output_WR: Array, labels: Array, accumulate: bool
@@ -258,7 +231,7 @@ class DenseStage:
         true_HR, loss, result = branch.compute_hidden_gradient(true_WR), loss_sum / row_count, b""
         if self._dataset is None:
             input_gradient_WR = _compute_input_gradient(branch, true_WR, true_HR)
-            result = self._encode_gradient(input_gradient_WR[:, : self._count_sampled_rows(row_count)], loss)
+            result = self._encode_gradient(input_gradient_WR, loss)
         if accumulate:
             self._write_gradients(branch, features, true_WR, true_HR)
             self._terms.add_update(self._gradients.stage_vectors, row_count, loss)

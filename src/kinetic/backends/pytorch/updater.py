@@ -11,17 +11,15 @@ import torch
 from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from kinetic import native
 from kinetic.backends.pytorch.pipeline import OptimizerFactory, SchedulerFactory
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.schedule import StepRate, get_lookahead_steps
 from kinetic.learning.settings import TrainingSettings
-from kinetic.learning.wire import allocate_items, check_finite, write_items
+from kinetic.learning.wire import check_finite
 
 STRUCTURE_NAME = "optimizer/torch/structure"
-_PUBLISHED_NAME = "optimizer/torch/published_weights"
 _TENSOR_EXTENSION = 1  # MessagePack extension code; the data is the name of a saved array
 
 
@@ -44,9 +42,7 @@ class TorchUpdater:
         step_count: int,
     ) -> None:
         self._weights, self._gradient, self._step_count = weights, gradient, step_count
-        self._lookahead_steps = get_lookahead_steps(training)
-        self._published = allocate_items(len(weights) if self._lookahead_steps else 0, training.wire_dtype)
-        self._has_published = False
+        self._has_lookahead = bool(get_lookahead_steps(training))
         parameters = {name: nn.Parameter(torch.from_numpy(view)) for name, view in layout.split_buffer(weights).items()}
         self._gradients = list(
             zip(parameters.values(), map(torch.from_numpy, layout.list_views(gradient)), strict=True)
@@ -66,13 +62,12 @@ class TorchUpdater:
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
         self._advance_schedulers(rate.step)
-        self._has_published = False
         if not any(has_gradient):
             return
         self._gradient *= scale
         for (parameter, view), is_used in zip(self._gradients, has_gradient, strict=True):
             parameter.grad = view if is_used else None
-        previous = self._weights * -self._lookahead_steps if self._lookahead_steps else None
+        previous = self._weights.copy() if self._has_lookahead else None
         groups = self._optimizer.param_groups
         rates = [group["lr"] for group in groups]
         for group in groups:
@@ -82,15 +77,7 @@ class TorchUpdater:
             group["lr"] = learning_rate
         check_finite(self._weights, "the weights after the step of Pipeline.create_optimizer")
         if previous is not None:
-            native.add_scaled(previous, self._weights, 1 + self._lookahead_steps)
-            write_items(previous, self._published)
-            self._has_published = True
-
-    def write_weights(self, out: Array) -> None:
-        if self._has_published:
-            out[:] = self._published
-        else:
-            write_items(self._weights, out)
+            np.subtract(self._weights, previous, self._gradient)
 
     def dump_state(self) -> Tensors:
         """Return the state of each parameter, and the entries of the groups that the optimizer has changed itself."""
@@ -110,7 +97,7 @@ class TorchUpdater:
         content = {"state": self._optimizer.state_dict()["state"], "names": self._names, "changes": changes}
         encoded = msgspec.msgpack.encode((type(self._optimizer).__name__, content), enc_hook=extract_tensor)
         arrays[STRUCTURE_NAME] = np.frombuffer(encoded, np.uint8)
-        return arrays | ({_PUBLISHED_NAME: self._published} if self._has_published else {})
+        return arrays
 
     def load_state(self, state: Tensors) -> None:
         saved_type, content = msgspec.msgpack.decode(
@@ -132,12 +119,6 @@ class TorchUpdater:
         self._initial_groups = [dict(group) for group in self._optimizer.param_groups]
         for group, changes in zip(self._optimizer.param_groups, content["changes"], strict=False):
             group.update(changes)
-        published = state.get(_PUBLISHED_NAME)
-        if published is not None and (published.shape, published.dtype) == (
-            self._published.shape,
-            self._published.dtype,
-        ):
-            self._published[:], self._has_published = published, True
 
     def _advance_schedulers(self, step: int) -> None:
         # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
