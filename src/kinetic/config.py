@@ -44,7 +44,7 @@ REMOVED_SETTINGS = frozenset(
 
 
 class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    # K; under the `delayed` rule, the steps in flight. None: 2,000, or less for a short job of a PyTorch model.
+    # K; under the `delayed` rule, the steps in flight. None: 2,000, or under `delayed` twice the stages.
     max_staleness_steps: PositiveInt | None = None
     buffer_bytes: Size | None = None  # per replica; None: sized to the stage and to the machine's memory
     # Buffered bytes above which a replica holds further batches in files, so that `buffer_bytes` may exceed its memory.
@@ -59,9 +59,8 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
-    # "tree" sums terms and relays weights at some followers, which relieves the leader's link. It is off because its
-    # extra hop lengthens every step. Turn it on for many replicas of a large stage (journal/reduction.md).
-    reduction: Literal["leader", "tree"] = "leader"
+    # "tree" sums terms and relays weights at some followers, which relieves the leader's link but adds a hop.
+    reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
     move_workers: bool = True  # from stages with spare capacity to one that stays slow, with three or more replicas
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd
@@ -148,6 +147,7 @@ def _describe_error(error: msgspec.ValidationError, tables: dict[str, Any]) -> s
     text = str(error).replace("`$.", "`")
     if match := re.fullmatch(r"Invalid enum value .* - at `(\w+)\.(\w+)`", text):
         choices = get_args(get_type_hints(get_type_hints(JobConfig)[match[1]])[match[2]])
+        choices = get_args(choices[0]) or choices  # an optional `Literal`
         return f"{text}; expected one of {', '.join(map(repr, choices))}"
     return text
 

@@ -190,6 +190,7 @@ class ModelProfile(Struct, frozen=True):
     has_random_weights: bool = False  # whether the initial weights of a PyTorch model all depend on the seed
     parameter_counts: list[int] | None = None  # the results of `Model.count_parameters`
     state_bytes: int = 0  # an estimated upper bound of the largest `StageOptimizer.dump_state` result
+    chain: dict[str, Any] | None = None  # the fields of a `ChainProfile` of the PyTorch back end
 
 
 class Model(Protocol):

@@ -61,6 +61,10 @@ class Host(Protocol):
     @property
     def load(self) -> ProcessLoad: ...
 
+    @property
+    def overhead_seconds(self) -> float:
+        """The time so far that the thread which runs passes has spent on other work."""
+
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None: ...
 
     def wake_after(self, seconds: float) -> None:

@@ -5,7 +5,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from kinetic.protocol.records import Member, Move, ReplicaReport
+from kinetic.protocol.records import Move, ReplicaReport
+from kinetic.protocol.routing import Routing
 
 Index = Annotated[int, Meta(ge=0, lt=2**32)]
 
@@ -14,8 +15,8 @@ class Kind(IntEnum):
     """A kind of terms. Each has a ledger, which accepts a batch once."""
 
     UPDATE = 0  # steps the weights
-    INTERIM = 1  # the gradient of a later stage's head; its ledger also holds every batch that is fed back
-    FEEDBACK = 2  # the true gradient
+    INTERIM = 1  # the gradient of a later stage's head; its ledger also holds every batch with a true gradient
+    FEEDBACK = 2  # the true gradient; it counts provisionally, and enters its ledger with a `Confirmation`
 
 
 class _Message(Struct, array_like=True, tag=True, gc=False):
@@ -26,25 +27,22 @@ class _Message(Struct, array_like=True, tag=True, gc=False):
 
 
 class OpenHop(_Message):
-    stage: Index  # of the receiver, whose first `Acknowledge` says that it is ready
+    stage: Index  # of the receiver, whose first `Route` says that it is ready
 
 
 class Forward(_Message):
     ticket: Index
     batch: Index
-    is_cut: bool  # a checkpoint follows the batch's step
-    horizon_steps: Index  # how far the earlier stages can run ahead of their true gradients
+    cuts: tuple[Index, ...]  # the checkpoint cuts at the start and at the end of the batch's step
+    share: Index  # the receiver's number of batches in that step, from all senders
     needs_credit: bool  # acknowledge the batch as soon as it leaves the inbox
     payload: bytes
 
 
-class Offer(_Message):
-    step: Index | None  # of the oldest batch that waits at the sender
-    is_reply: bool  # to a `Pull`, after its batch if there was one
-
-
-class Pull(_Message):
-    step_max: Index
+class Route(_Message):
+    routing: Routing
+    is_lagging: bool  # the receiver's stage is far slower than usual, or cannot step
+    has_lag_downstream: bool  # the same holds for a later stage
 
 
 class Cancel(_Message):
@@ -59,6 +57,7 @@ class Backward(_Message):
 
 class Acknowledge(_Message):
     accepted: list[Index]  # have left the receiver's inbox, which returns their credit
+    confirmed: list[Index]  # every version in the tags of their true gradients is saved
     complete: list[Index]  # saved in the ledgers of the receiver's stage and of every later one
     lost: list[Index]  # must be sent again
 
@@ -86,13 +85,13 @@ class Sync(_Message):
     saved_updates: bytes
     saved_feedback: bytes
     saved_complete: bytes
-    slots: list[Index]  # of this stage's replicas, with the slow ones last
-    active_count: Index  # the replicas after this many take no batches
-    downstream: list[Member]  # with the slow ones last
-    downstream_fast_count: Index
+    routing: Routing
+    is_lagging: bool
+    downstream: list[str]  # the addresses of the next stage's replicas
     is_downstream_reachable: bool  # from any replica
     is_store_silent: bool  # the leader's heartbeats do not reach the store
     parent: str  # the address to which the receiver subscribes: the leader, or a relay
+    children: list[Index]  # of that relay, as indices into `routing`
     move: Move | None  # the newest in the control record
 
 
@@ -122,15 +121,23 @@ class Contribution(_Message):
     steps: list[Index]  # for each batch, the step of the weights of its forward pass
     tags: list[bytes]  # for each batch of feedback
     cut: Index  # the newest checkpoint cut that the sender's batches have announced
-    horizon_steps: Index
     buffer_bytes: int
     data: bytes
+
+
+class Confirmation(_Message):
+    """Follows the feedback contribution of its batches, once every version in their tags is saved."""
+
+    batches: list[Index]
+    tags: list[bytes]
 
 
 class Weights(_Message):
     weights_term: int
     step: int
     step_limit: Index  # the batches of the steps below this one may use these weights
+    allows_overlap: bool  # so may those of the step `step_limit`, on a replica that would otherwise wait
+    is_trusted: bool  # the predictor has some trust
     needs_feedback: bool  # K forbids the next step until more feedback has arrived
     data: bytes
 
@@ -150,8 +157,7 @@ class Receipt(_Message):
 Message = (
     OpenHop
     | Forward
-    | Offer
-    | Pull
+    | Route
     | Cancel
     | Backward
     | Acknowledge
@@ -162,6 +168,7 @@ Message = (
     | Handover
     | Subscribe
     | Contribution
+    | Confirmation
     | Weights
     | Refusal
     | Receipt

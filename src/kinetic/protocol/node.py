@@ -16,7 +16,7 @@ from kinetic.protocol.records import Control, Head, Member, Move
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
-from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS, Election
+from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.stage.relay import Relay
 
@@ -53,6 +53,7 @@ class Node:
         self._leader_term, self._leader_address = 0, ""
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
+        self._reported_state: tuple[bool, bool, float] | None = None
 
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
@@ -74,7 +75,7 @@ class Node:
                 leader.publisher.add_link(link)
             case Subscribe(is_relayed=True) if self._reducer and self._sync and self._sync.term == message.term:
                 if not self._relay or self._relay.is_closed:
-                    self._relay = Relay(self._context, message.term, self._leader_address, self._reducer)
+                    self._relay = Relay(self._context, self._sync, self._leader_address, self._reducer)
                 self._relay.publisher.add_link(link)
             case _:
                 link.close()
@@ -84,7 +85,7 @@ class Node:
         if self.leader and self.leader.is_fenced:
             self._end_term("it has ended")
         elif self.leader and self.leader.should_resign():
-            self._end_term("this leader cannot read its snapshot, or reach the store, enough disks or its successor")
+            self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
         if self.leader:
             self.leader.handle_tick()
@@ -96,16 +97,15 @@ class Node:
             self._relay.close()
             self._relay = None
         elif self._relay:
-            self._relay.send_due_terms(is_flushing=True)
-        was_stranded = replica.is_stranded
+            self._relay.handle_tick()
         replica.handle_tick(
+            is_leader_silent=not sync or now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds,
             is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
         )
-        if self._leader_link and (
-            replica.is_stranded != was_stranded or now - self._reported_at >= plan.heartbeat_seconds
-        ):
-            self._reported_at = now
+        state = replica.is_stranded, replica.is_slow, replica.time_share
+        if self._leader_link and (state != self._reported_state or now - self._reported_at >= plan.heartbeat_seconds):
+            self._reported_at, self._reported_state = now, state
             complete = encode_ids(replica.inbox.complete) if isinstance(replica.inbox, SourceInbox) else EMPTY_IDS
             self._leader_link.send(Report(replica.create_report(has_leader=sync is not None), complete))
 
@@ -177,9 +177,12 @@ class Node:
                 self._close_leader_link()
             case Sync():
                 self._sync, self._leader_term, self.synced_at = message, message.term, self._host.now
-                if self._relay and self._relay.term != message.term:
+                if self._relay and self._relay.sync.term != message.term:
                     self._relay.close()
                     self._relay = None
+                elif self._relay:
+                    self._relay.sync = message
+                self._election.record_sync()
                 replica.handle_sync(message, self._leader_address)
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)

@@ -8,6 +8,8 @@ from msgspec import Struct
 
 from kinetic.errors import NonFiniteError
 
+_CYCLE_STEPS = 4
+
 
 class Plan(Struct, frozen=True, kw_only=True):
     stage_count: int
@@ -25,8 +27,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     failure_timeout_seconds: float
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
-    # The last stage also sends each gradient at once, as an interim one, since the true one must wait for commits.
     sends_early_gradients: bool = False
+    window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
 
     @property
@@ -39,11 +41,21 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     @property
     def quorum(self) -> int:
-        """The number of its batches without which a step cannot close. The rest is one replica's share, or 15%."""
+        """The number of batches without which a step cannot close. The rest is one replica's share, or 15%."""
         count = self.batches_per_step
         if self.rule == "backprop" or self.replica_count == 1:
             return count
         return max(1, count - max(self.get_share(self.replica_count), round(0.15 * count)))
+
+    @property
+    def has_overlap(self) -> bool:
+        """Whether a replica may run the next step's batches while the open step is being reduced."""
+        return self.rule == "synthetic" and self.replica_count > 1
+
+    @property
+    def cycle_steps(self) -> int:
+        """The steps whose batches a routing table divides. Under `backprop` each step must be balanced by itself."""
+        return 1 if self.rule == "backprop" else _CYCLE_STEPS * -(-self.replica_count // self.batches_per_step)
 
     @property
     def heartbeat_seconds(self) -> float:

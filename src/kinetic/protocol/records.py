@@ -8,8 +8,8 @@ from msgspec import Struct, field
 from kinetic.protocol.ledger import EMPTY_IDS
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
-FORMAT_VERSION = 2
-READABLE_FORMAT_VERSIONS = (1, 2)
+FORMAT_VERSION = 3
+READABLE_FORMAT_VERSIONS = (1, 2, 3)
 
 JOB_KEY = "job"
 CONTROL_KEY = "control"
@@ -19,7 +19,9 @@ WORKER_PREFIX = "workers/"
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
 TAG = struct.Struct("<II")
 
-Pause = Literal["leader", "buffer", "staleness", "stranded"]
+Pause = Literal["leader", "buffer", "staleness", "stranded", "window"]
+
+LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
 
 
 def get_head_key(stage: int) -> str:
@@ -64,10 +66,11 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     weights_term: int = 0  # the term in which `step` was made
     step: int = 0
     sequence: int = 0  # the predictor version: counts steps and additions of feedback
-    feedback_step: int = 0  # the forward step of the newest true gradient in the predictor
+    feedback_step: int = 0  # the forward step of the newest confirmed true gradient
     applied: bytes = EMPTY_IDS
     fed_back: bytes = EMPTY_IDS
-    interim: bytes = EMPTY_IDS  # the batches that have had an interim gradient and await their true one
+    interim: bytes = EMPTY_IDS  # the batches that have had an interim gradient and are not fed back
+    provisional: bytes = EMPTY_IDS  # the batches whose true gradient is in the predictor, but not confirmed
     pinned_cut: int = 0  # the newest checkpoint cut that this stage has pinned
     # The allocator's state, at the first stage only.
     complete: bytes = EMPTY_IDS
@@ -105,6 +108,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     member: Member
     # "leader": no weights from a current leader. "buffer": `buffer_bytes` holds a batch back. "staleness": K forbids
     # the next step. "stranded": it alone cannot reach the next stage or the leader, and has given its batches back.
+    # "window": the later stages have enough waiting work, and none of them lags.
     pause: Pause | None
     buffer_bytes: int
     inbox_batches: int
@@ -117,6 +121,14 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     replay_count: int  # forward passes of batches that were already applied
     round_trips: dict[int, int]  # first stage only: counts by floor(8 * log2(milliseconds))
     load: ProcessLoad
+    capacity: float = 0.0  # batches a second if its passes ran without a pause; 0 when unknown
+    slowdown: float = 1.0  # the duration of its recent passes over their usual duration
+    pass_share: float = 0.0  # of wall time
+    overhead_share: float = 0.0  # of wall time, spent by the thread of the passes on other work
+    running_seconds: float = 0.0  # the age of the pass that is running, or 0
+    longest_pass_seconds: float = 0.0  # of the last few hundred steps
+    is_shedding: bool = False
+    time_share: float = 1.0  # of its process, which lends the rest to another stage
 
 
 class Head(Struct, frozen=True):
@@ -133,6 +145,9 @@ class Head(Struct, frozen=True):
     pause_reason: str | None = None
     warning: str | None = None
     metrics: dict[str, float] = {}
+    is_lagging: bool = False
+    shares: tuple[float, ...] = ()  # of the stage's batches, for each of `replicas`
+    overdue: tuple[str, ...] = ()  # the addresses of the replicas whose batches run elsewhere
 
     def get_members(self) -> list[Member]:
         return [replica.member for replica in self.replicas] or [self.leader]
@@ -149,6 +164,7 @@ class StepRecord(Struct, array_like=True):
     tags: list[bytes]  # for each batch of `fed_back`
     buffer_bytes: int  # the fullest buffer that a contribution reported
     interim: list[int] = []
+    provisional: list[int] = []  # true gradients that were counted; `fed_back` holds their confirmations
 
 
 class RecordBlock(Struct):

@@ -135,8 +135,6 @@ def create_job(
     )
     previous_plan = previous.plan if previous else None
     plan = create_plan(config, dataset.microbatch_count, buffer_bytes, previous_plan, first_microbatch)
-    if plan.interim_backlog_steps and config.predictor.bias_weight and model.can_repeat_gradients:
-        plan = replace(plan, sends_early_gradients=True)
     return Job(
         run_id=secrets.token_hex(8),
         config=config,

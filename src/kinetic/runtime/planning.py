@@ -10,7 +10,8 @@ from kinetic.protocol.plan import Plan
 
 _BATCH_FRAMES_MAX = 1024
 _WORKER_COUNT_MAX = 4096
-_STALENESS_STEPS_MIN, _STALENESS_STEPS_MAX = 4, 2000
+_STALENESS_STEPS = 2000
+_TREE_REPLICAS_MIN = 8
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
 
 
@@ -50,20 +51,6 @@ def size_buffer(config: JobConfig, parameter_count: int) -> tuple[int, int | Non
     return buffer_bytes, memory_bytes if not limits.buffer_bytes and buffer_bytes > memory_bytes else None
 
 
-def _size_staleness(config: JobConfig, microbatch_count: int) -> int:
-    """Return K. A stage that is cheaper than a later one runs ahead until a limit binds, even without lag.
-
-    Real models train badly on gradients that are a tenth of the job late. The built-in chain does not, and its steps
-    are so short that it needs hundreds to absorb seconds of lag (journal/staleness-limit.md).
-    """
-    if not config.model.factory:
-        return _STALENESS_STEPS_MAX
-    step_count = microbatch_count // config.training.microbatches_per_step
-    # A full chain needs a round trip's steps, but a very short job is better off slower.
-    round_trip_steps = min(max(8, 2 * (config.model.stages or 0)), step_count // 16)
-    return max(_STALENESS_STEPS_MIN, round_trip_steps, min(_STALENESS_STEPS_MAX, step_count // 50))
-
-
 def _scale_time(config: JobConfig) -> float:
     """Processes that share a core wait for it, so their timers are longer and their buffers fill more slowly."""
     worker_count = (config.model.stages or 0) * config.cluster.replicas
@@ -95,6 +82,7 @@ def create_plan(
         raise ConfigError("limits.max_staleness_steps=1 is too small to make progress; the minimum is 2")
     parse_size("limits.record_bytes", limits.record_bytes)
     time_scale = _scale_time(config)
+    staleness_steps = 2 * stage_count if config.training.rule == "delayed" else _STALENESS_STEPS
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -103,12 +91,12 @@ def create_plan(
         microbatch_count=microbatch_count,
         batch_microbatches=batch_microbatches,
         batches_per_step=config.training.microbatches_per_step // batch_microbatches,
-        max_staleness_steps=limits.max_staleness_steps or _size_staleness(config, microbatch_count),
+        max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
         commit_seconds=cluster.commit_seconds or (0.1 * time_scale if is_local else 0.25),
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
-        reduction=cluster.reduction,
+        reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )

@@ -20,8 +20,8 @@ class Attempt:
 
     batch: int
     step: int  # to which the batch belongs
-    is_cut: bool
-    horizon_steps: int
+    cuts: tuple[int, ...]  # with `share`, see `Forward`
+    share: int
     payload: bytes = b""
     sender: Any = None  # with the next two fields, the inbox's record of its origin
     sender_ticket: int = 0
@@ -43,6 +43,9 @@ class Attempt:
     gradient: bytes | None = None
     tags: bytes = b""
     is_returned: bool = False  # the backward pass is done, and the bytes are released
+    is_feedback_sent: bool = False
+    is_confirmed_downstream: bool = False
+    is_confirmed: bool = False
     is_complete_downstream: bool = False
 
 

@@ -1,8 +1,8 @@
 """A replica's buffer: the bytes that it holds from an attempt's forward pass until its backward pass.
 
-An attempt is admitted while the buffer is below `buffer_bytes`, so one batch may cross that limit. The oldest
-incomplete step always gets through: a full buffer either holds an attempt of that step, whose gradient will free some
-space, or gives up attempts of later steps.
+An attempt is admitted if the buffer has space for the largest one so far, or is empty. So only a batch that exceeds
+`buffer_bytes` by itself can cross that limit. The oldest incomplete step always gets through: a full buffer either
+holds an attempt of that step, whose gradient will free some space, or gives up attempts of later steps.
 """
 
 from collections import Counter
@@ -39,10 +39,13 @@ class Buffer:
         self._step_counts: Counter[int] = Counter()
         self._steps = BitMap()
         self.byte_count = 0  # of the attempts, and once for each version that they use
+        self._largest_bytes = {False: 0, True: 0}  # of any attempt, by the `is_backlogged` of its forward pass
+        self._is_admitted_backlogged = False
 
     @property
-    def is_full(self) -> bool:
-        return self.byte_count >= self._limit_bytes
+    def is_overfull(self) -> bool:
+        """Whether an attempt that was larger than all before it has crossed the limit."""
+        return self.byte_count > self._plan.buffer_bytes and len(self.attempts) > 1
 
     @property
     def is_spilling(self) -> bool:
@@ -52,9 +55,19 @@ class Buffer:
     def is_backlogged(self) -> bool:
         return 2 * self.byte_count > self._plan.buffer_bytes or self.is_spilling
 
-    def get_step_limit(self) -> int:
-        """Return the step below which attempts are admitted."""
-        return self._steps.min() if self.is_full else self._plan.step_count
+    def get_oldest_step(self) -> int:
+        return self._steps.min() if self._steps else self._plan.step_count
+
+    def has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
+        """Return whether further attempts fit, with the version that they would hold."""
+        attempt_bytes = self._largest_bytes[self.is_backlogged] or self._largest_bytes[False]
+        version_bytes = len(version.message.data) if version and not version.reference_count else 0
+        return not self.attempts or self.byte_count + attempt_count * attempt_bytes + version_bytes <= self._limit_bytes
+
+    def admit_attempt(self) -> bool:
+        """Return whether the forward pass that starts must keep the smallest stash."""
+        self._is_admitted_backlogged = self.is_backlogged
+        return self.is_backlogged
 
     def select_eviction(self) -> Attempt:
         newest_step = self._steps.max()
@@ -75,6 +88,8 @@ class Buffer:
         attempt.version = version
         attempt.byte_count = count_attempt_bytes(self._plan, attempt.payload, attempt.output, stash_bytes)
         self.byte_count += attempt.byte_count
+        largest_bytes = max(self._largest_bytes[self._is_admitted_backlogged], attempt.byte_count)
+        self._largest_bytes[self._is_admitted_backlogged] = largest_bytes
         if version:
             self.byte_count += 0 if version.reference_count else len(version.message.data)
             version.reference_count += 1

@@ -3,6 +3,8 @@
 The view may lag behind the leader's. That costs a refusal and a restart, never a second update.
 """
 
+import math
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -11,11 +13,11 @@ from pyroaring import BitMap
 from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
+from kinetic.protocol.messages import Confirmation, Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.subscription import Subscription, count_bytes
 
-_CONFIRMATION_RATIO = 8  # feedback that mostly repeats early gradients is sent this many times less often
+_LATE_PERIOD_STEPS_MAX = 4
 
 
 class Contributor:
@@ -28,16 +30,20 @@ class Contributor:
         self._accepted = [BitMap() for _ in Kind]
         self._claimed: list[set[int]] = [set() for _ in Kind]  # open or sent, and not known to be accepted
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
-        self._is_taking = self._has_synced = self._is_draining = False
+        self._confirmed: list[Attempt] = []  # whose confirmation is not sent yet
+        self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
+        self._is_taking = self._is_draining = self._is_update_due = self._is_stalled = self._has_synced = False
+        self._synced_step, self._has_new_update = -1, False
+        # Late terms feed filters that are slower than their delay, so they cross the network only every few steps.
+        self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
         self._term = 0
         self._leader_address = self._parent_address = ""
         self._closed_at = float("-inf")
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
-        self.share = context.plan.batches_per_step
+        self._share = 1  # of the newest attempt's step
         self.cut = 0
-        self.horizon_steps = context.plan.max_unsaved_steps
 
     @property
     def has_open_update(self) -> bool:
@@ -54,11 +60,20 @@ class Contributor:
     def claim_batch(self, kind: Kind, attempt: Attempt) -> bool:
         """Record that the attempt's pass of `kind` begins. Return whether it must accumulate its terms."""
         attempt.kinds.append(kind)
-        if not self.needs_batch(kind, attempt.batch):
+        if kind == Kind.UPDATE:
+            self._count_pass(attempt)
+        # An earlier attempt's true gradient is confirmed only by that attempt, so it does not stand for this one's.
+        if attempt.batch in self._accepted[kind] or not (
+            kind == Kind.FEEDBACK or self.needs_batch(kind, attempt.batch)
+        ):
             return False
         self._claimed[kind].add(attempt.batch)
         self._open[kind].append(attempt)
         return True
+
+    def confirm_feedback(self, attempt: Attempt) -> None:
+        if attempt.batch not in self._accepted[Kind.FEEDBACK]:
+            self._confirmed.append(attempt)
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         is_new_term = message.term != self._term
@@ -71,7 +86,9 @@ class Contributor:
             else:
                 self._accepted[kind] |= accepted
             self._claimed[kind] = {batch for batch in self._claimed[kind] if batch not in accepted}
-        self.share, self._has_synced = self._plan.get_share(message.active_count), True
+        step = self.version.message.step if self.version else -1
+        self._is_stalled = step == self._synced_step or not self._has_new_update
+        self._synced_step, self._has_synced, self._has_new_update = step, True, False
         # Closing a link loses the terms on it, so a replica changes its parent once they have been accepted.
         is_drained = all(self._claimed[kind] <= {attempt.batch for attempt in self._open[kind]} for kind in Kind)
         self._is_draining = message.parent != self._parent_address
@@ -82,25 +99,45 @@ class Contributor:
         self._open_subscription()
 
     def send_update(self, buffer_bytes: int, *, is_final: bool) -> None:
-        """Send the open update if it is this replica's share of a step, or if `is_final` says that no more is near."""
-        if is_final or len(self._open[Kind.UPDATE]) >= self.share:
+        """Send the open update if it completes this replica's share of a step, or if `is_final`."""
+        self._is_update_due = (self._is_update_due or is_final) and self.has_open_update
+        if self._is_update_due:
             self._send_terms(Kind.UPDATE, buffer_bytes)
+            self._is_update_due = self.has_open_update
 
     def send_corrections(self, buffer_bytes: int, *, is_idle: bool) -> None:
-        """Send open interim or feedback terms if they are many or awaited. An idle replica sends them once a sync."""
+        """Send open interim or feedback terms and confirmations if they are many, or if no more are coming."""
         interim, feedback = self._open[Kind.INTERIM], self._open[Kind.FEEDBACK]
-        if not (interim or feedback):
-            self._has_synced = False
+        if not (interim or feedback or self._confirmed):
             return
-        is_urgent = is_idle and (self._has_synced or bool(self.version and self.version.message.needs_feedback))
-        due_count = self.share * (2 if self._is_remote() else 1)
-        ratio = _CONFIRMATION_RATIO if self._plan.sends_early_gradients else 1
-        is_feedback_due = is_urgent or len(feedback) >= ratio * due_count
+        weights = self.version.message if self.version else None
+        is_urgent = is_idle and (self._is_stalled or bool(weights and weights.needs_feedback))
+        is_deferred = self._is_remote() and weights is not None and weights.is_trusted
+        due_count = self._share * (self._late_period_steps if is_deferred else 1)
+        is_feedback_due = is_urgent or len(feedback) >= due_count
         # The leader refuses an interim gradient after the true one, so interim terms go first.
         if interim and (is_feedback_due or len(interim) >= due_count):
             self._send_terms(Kind.INTERIM, buffer_bytes)
         elif is_feedback_due:
             self._send_terms(Kind.FEEDBACK, buffer_bytes)
+        if self._confirmed and (is_urgent or self._has_synced):
+            self._send_confirmations()
+
+    def _count_pass(self, attempt: Attempt) -> None:
+        counts, self._share, self._has_new_update = self._pass_counts, attempt.share, True
+        counts[attempt.step] += 1
+        if counts[attempt.step] >= attempt.share:
+            self._is_update_due = True
+            self._pass_counts = Counter({step: count for step, count in counts.items() if step > attempt.step})
+
+    def _send_confirmations(self) -> None:
+        attempts = [attempt for attempt in self._confirmed if not attempt.is_dropped]
+        sent = [attempt for attempt in attempts if attempt.is_feedback_sent]
+        if sent and self._subscription:
+            self._subscription.link.send(Confirmation([item.batch for item in sent], [item.tags for item in sent]))
+            self._has_synced = False
+        accepted = self._accepted[Kind.FEEDBACK]
+        self._confirmed = [item for item in attempts if not (item.is_feedback_sent or item.batch in accepted)]
 
     def _is_remote(self) -> bool:
         return self._leader_address != self._context.member.address
@@ -112,15 +149,16 @@ class Contributor:
         if not (subscription.has_reserve if kind == Kind.UPDATE else subscription.has_credit):
             return
         self._open[kind], self._is_taking = [], True
+        self._is_stalled &= kind != Kind.FEEDBACK
 
         def send_contribution(data: bytes) -> None:
             self._is_taking = False
             if subscription is self._subscription:
                 batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
                 tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
-                subscription.send_data(
-                    Contribution(kind, batches, steps, tags, self.cut, self.horizon_steps, buffer_bytes, data)
-                )
+                subscription.send_data(Contribution(kind, batches, steps, tags, self.cut, buffer_bytes, data))
+                for attempt in attempts if kind == Kind.FEEDBACK else ():
+                    attempt.is_feedback_sent = True
 
         self._host.run_pass(partial(self._take_terms[kind], is_remote=self._is_remote()), send_contribution)
 

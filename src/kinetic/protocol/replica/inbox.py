@@ -3,6 +3,7 @@
 import heapq
 import itertools
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -10,7 +11,7 @@ from functools import partial
 from pyroaring import BitMap
 
 from kinetic.protocol.host import Link
-from kinetic.protocol.messages import Acknowledge, Assign, Backward, Cancel, Forward, Offer, Pull
+from kinetic.protocol.messages import Acknowledge, Assign, Backward, Cancel, Forward, Route
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.replica.attempt import Attempt, AttemptQueue, select_oldest_queue, skip_dropped
 
@@ -69,9 +70,13 @@ class SourceInbox(Inbox):
         self.complete = BitMap()  # until a leader has saved that
 
     def handle_assign(self, message: Assign) -> None:
-        for batch in message.batches:
-            if batch not in self.attempts:
-                self._add_batch(batch, self._plan.get_step_end(batch // self._plan.batches_per_step) in message.cuts)
+        step_batches = self._plan.batches_per_step
+        batches = [batch for batch in message.batches if batch not in self.attempts]
+        shares = Counter(batch // step_batches for batch in batches)
+        for batch in batches:
+            step = batch // step_batches
+            cuts = tuple(cut for cut in message.cuts if cut in (step * step_batches, self._plan.get_step_end(step)))
+            self._add_attempt(Attempt(batch, step, cuts, shares[step]))
 
     def forget_batches(self, saved_complete: BitMap) -> None:
         """A batch that was assigned twice, around a failure, needs no second attempt once the first is complete."""
@@ -80,7 +85,7 @@ class SourceInbox(Inbox):
             self._drop_attempt(self.attempts.pop(batch))
 
     def report_lost(self, attempt: Attempt) -> None:
-        self._add_batch(attempt.batch, attempt.is_cut)
+        self._add_attempt(Attempt(attempt.batch, attempt.step, attempt.cuts, attempt.share))
 
     def report_complete(self, attempt: Attempt) -> None:
         del self.attempts[attempt.batch]
@@ -90,9 +95,8 @@ class SourceInbox(Inbox):
         while self.attempts:
             self._drop_attempt(self.attempts.popitem()[1])
 
-    def _add_batch(self, batch: int, is_cut: bool) -> None:
-        step = batch // self._plan.batches_per_step
-        self.attempts[batch] = attempt = Attempt(batch, step, is_cut, self._plan.max_staleness_steps)
+    def _add_attempt(self, attempt: Attempt) -> None:
+        self.attempts[attempt.batch] = attempt
         self._push_attempt(attempt)
 
 
@@ -100,8 +104,7 @@ class SourceInbox(Inbox):
 class _Sender:
     link: Link
     attempts: dict[int, Attempt] = field(default_factory=dict)  # by ticket
-    offered_step: int | None = None
-    unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], []))
+    unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], [], []))
 
 
 class HopInbox(Inbox):
@@ -110,21 +113,21 @@ class HopInbox(Inbox):
     def __init__(self, plan: Plan, drop_attempt: Callable[[Attempt], None], is_replay: Callable[[int], bool]) -> None:
         super().__init__(plan, drop_attempt, is_replay)
         self._senders: list[_Sender] = []
-        self._pulled_sender: _Sender | None = None
-        self._is_open = False
+        self._route: Route | None = None
 
     def add_link(self, link: Link) -> None:
         sender = _Sender(link)
         link.on_message, link.on_close = partial(self._handle_message, sender), partial(self._remove_sender, sender)
         self._senders.append(sender)
-        if self._is_open:
-            link.send(Acknowledge([], [], []))
+        if self._route:
+            link.send(self._route)
 
-    def open_links(self) -> None:
-        """Tell the senders that this replica is ready for batches."""
-        self._is_open = True
-        for sender in self._senders:
-            sender.link.send(Acknowledge([], [], []))
+    def announce_route(self, route: Route) -> None:
+        """The first call tells the senders that this replica is ready for batches."""
+        if route != self._route:
+            self._route = route
+            for sender in self._senders:
+                sender.link.send(route)
 
     def pop_attempt(self, attempt: Attempt) -> None:
         super().pop_attempt(attempt)
@@ -132,19 +135,13 @@ class HopInbox(Inbox):
         if attempt.needs_credit:
             self._send_acknowledgement(attempt.sender)
 
-    def pull_batch(self, step_limit: int) -> None:
-        """Ask for the oldest batch below `step_limit` that waits at a sender, unless a request is outstanding."""
-        if self._pulled_sender:
-            return
-        oldest_step = step_limit
-        for sender in self._senders:
-            if sender.offered_step is not None and sender.offered_step < oldest_step:
-                self._pulled_sender, oldest_step = sender, sender.offered_step
-        if self._pulled_sender:
-            self._pulled_sender.link.send(Pull(step_limit - 1))
-
     def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes | None) -> None:
         attempt.sender.link.send(Backward(attempt.sender_ticket, gradient, tags))
+        if attempt.sender.unsent.confirmed:
+            self._send_acknowledgement(attempt.sender)
+
+    def report_confirmed(self, attempt: Attempt) -> None:
+        attempt.sender.unsent.confirmed.append(attempt.sender_ticket)
 
     def report_lost(self, attempt: Attempt) -> None:
         del attempt.sender.attempts[attempt.sender_ticket]
@@ -155,6 +152,11 @@ class HopInbox(Inbox):
         del attempt.sender.attempts[attempt.sender_ticket]
         attempt.sender.unsent.complete.append(attempt.sender_ticket)
 
+    def send_confirmations(self) -> None:
+        for sender in self._senders:
+            if sender.unsent.confirmed:
+                self._send_acknowledgement(sender)
+
     def send_acknowledgements(self) -> None:
         for sender in self._senders:
             self._send_acknowledgement(sender)
@@ -164,11 +166,11 @@ class HopInbox(Inbox):
             sender.link.close()
             self._remove_sender(sender)
 
-    def _handle_message(self, sender: _Sender, message: Forward | Offer | Cancel) -> None:
+    def _handle_message(self, sender: _Sender, message: Forward | Cancel) -> None:
         match message:
             case Forward():
                 step = message.batch // self._plan.batches_per_step
-                attempt = Attempt(message.batch, step, message.is_cut, message.horizon_steps, message.payload)
+                attempt = Attempt(message.batch, step, message.cuts, message.share, message.payload)
                 attempt.sender, attempt.sender_ticket, attempt.needs_credit = (
                     sender,
                     message.ticket,
@@ -176,10 +178,6 @@ class HopInbox(Inbox):
                 )
                 sender.attempts[message.ticket] = attempt
                 self._push_attempt(attempt)
-            case Offer():
-                sender.offered_step = message.step
-                if message.is_reply:
-                    self._pulled_sender = None
             case Cancel():
                 sender.unsent.accepted += message.tickets
                 for ticket in message.tickets:
@@ -188,13 +186,11 @@ class HopInbox(Inbox):
 
     def _remove_sender(self, sender: _Sender) -> None:
         self._senders.remove(sender)
-        if self._pulled_sender is sender:
-            self._pulled_sender = None
         for attempt in sender.attempts.values():
             self._drop_attempt(attempt)
 
     def _send_acknowledgement(self, sender: _Sender) -> None:
         unsent = sender.unsent
-        if unsent.accepted or unsent.complete or unsent.lost:
+        if unsent.accepted or unsent.confirmed or unsent.complete or unsent.lost:
             sender.link.send(unsent)
-            sender.unsent = Acknowledge([], [], [])
+            sender.unsent = Acknowledge([], [], [], [])

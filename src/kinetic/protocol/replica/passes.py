@@ -20,10 +20,15 @@ class Passes:
         self._is_last = context.stage == context.plan.stage_count - 1
 
     def run_forward(
-        self, attempt: Attempt, version: Version, accumulate: bool, on_result: Callable[[ForwardResult], None]
+        self,
+        attempt: Attempt,
+        version: Version,
+        accumulate: bool,
+        is_shedding: bool,
+        on_result: Callable[[ForwardResult], None],
     ) -> None:
         batch, payload, needs_interim = attempt.batch, attempt.payload, attempt.has_interim
-        is_backlogged = self._buffer.is_backlogged
+        is_backlogged = self._buffer.admit_attempt()
         place_bytes = self._buffer.spill_bytes if self._buffer.is_spilling else _keep_bytes
 
         def run_pass() -> ForwardResult:
@@ -40,6 +45,7 @@ class Passes:
                     accumulate=accumulate,
                     is_backlogged=is_backlogged,
                     needs_interim=needs_interim,
+                    is_shedding=is_shedding,
                 )
             except NonFiniteError as error:
                 raise self._plan.locate_error(error, [batch]) from None

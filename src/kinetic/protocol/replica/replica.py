@@ -4,6 +4,9 @@ An attempt computes each of its terms once. If one is lost, or its weights are r
 its sender is told. A sender that still has its output sends that again, and any other drops its own attempt in turn,
 back to the data. Ledgers make the repeated passes harmless. An attempt is reported complete once its batch is saved in
 this stage's ledgers and complete downstream, so one that ends at the first stage is complete at every stage.
+
+A true gradient is passed on at once. It is *confirmed* when the weights of its forward pass are saved here and the
+receiver has confirmed it too, and only then does it count as feedback.
 """
 
 import math
@@ -16,19 +19,19 @@ from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Backward, Kind, Sync
-from kinetic.protocol.records import TAG, Pause, ReplicaReport
+from kinetic.protocol.messages import Backward, Kind, Route, Sync
+from kinetic.protocol.records import LAG_SLOWDOWN, TAG, Pause, ReplicaReport
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.replica.buffer import Buffer, Spill
 from kinetic.protocol.replica.contributor import Contributor
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.outbox import Outbox
 from kinetic.protocol.replica.passes import ForwardResult, Passes
+from kinetic.protocol.replica.speed import SpeedMeter
 
-# True gradients arrive in bursts, after commits. At this many for each forward pass a burst drains, and still lasts
-# long enough to fill the waits for new weights.
+# True gradients arrive in a burst after an outage. At this many for each forward pass it drains, and steps continue.
 _BACKWARD_RATIO = 1.5
-_LINGER_PASSES = 2  # an incomplete share is sent after waiting for as long as this many forward passes take
+_CUT_REPLAY_STEPS_MAX = 50  # a batch that is replayed with weights this much newer no longer announces its cut
 
 
 class Replica:
@@ -40,26 +43,41 @@ class Replica:
         self._updates_on_forward = self._has_predictor or self._is_last
         self.inbox = (HopInbox if context.stage else SourceInbox)(plan, self._drop_attempt, self._is_replay)
         self._outbox = Outbox(
-            context, on_gradient=self._handle_gradient, on_complete=self._handle_complete, on_lost=self._handle_lost
+            context,
+            on_gradient=self._handle_gradient,
+            on_confirmed=self._handle_confirmed,
+            on_complete=self._handle_complete,
+            on_lost=self._handle_lost,
+            on_lag_change=self._announce_route,
         )
         self._buffer = Buffer(plan, spill)
         self._passes = Passes(context, model, self._buffer)
         self._contributor = Contributor(context, model, self._restart_lost_attempts)
+        self._meter = SpeedMeter(context)
+        self._sync: Sync | None = None
         self._attempts: dict[Attempt, None] = {}  # from the start of the forward pass until completion
-        self._unsaved: list[Attempt] = []  # has its true gradient; its forward version is not saved yet
+        self._unsaved: list[Attempt] = []  # confirmed downstream; its forward version is not saved yet
         self._returnable: deque[Attempt] = deque()
         self._interim: deque[tuple[Attempt, bytes]] = deque()
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
         self.term = 0
         self._saved_step = -1
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
-        self._is_busy = self._is_standby = self._has_started = self.is_stranded = False
+        self._has_started = self._is_leader_silent = self.is_stranded = False
+        self._has_ticked = False  # since the last pass that added to the update
+        self.time_share = 1.0  # see `ReplicaReport`
         self._backward_quota = 0.0
         self._replay_quota = 0
-        self._batch_bytes = plan.buffer_bytes  # of the newest attempt, with its share of a version
-        self._linger_until = self._wake_at = self._pass_started_at = 0.0
         self.forward_count = self.backward_count = self._interim_count = self._restart_count = self._replay_count = 0
         self._round_trips: Counter[int] = Counter()
+
+    @property
+    def is_drained(self) -> bool:
+        return not (self._attempts or self.inbox.get_oldest())
+
+    @property
+    def is_slow(self) -> bool:
+        return self._meter.slowdown >= LAG_SLOWDOWN
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         if message.term != self.term:
@@ -69,58 +87,60 @@ class Replica:
                 is_base = attempt.weights_term == message.base_term and step <= message.base_step
                 if step > self._saved_step and not is_base:  # the weights may have been rolled back
                     self._restart_attempt(attempt)
-        self._saved_step = message.saved_step
-        self._is_standby = self._context.member.slot not in message.slots[: message.active_count]
+        self._sync, self._saved_step, self._is_leader_silent = message, message.saved_step, False
         self._saved_updates, self._saved_feedback = (
             decode_ids(message.saved_updates),
             decode_ids(message.saved_feedback),
         )
         self._contributor.handle_sync(message, leader_address)
-        self._outbox.set_members(message.slots, message.downstream, message.downstream_fast_count)
+        self._outbox.set_members(message.routing.addresses.index(self._context.member.address), message.downstream)
+        self._announce_route()
         unsaved, finishing, self._unsaved, self._finishing = self._unsaved, self._finishing, [], []
         for attempt in unsaved:
-            self._queue_return(attempt)
+            self._confirm_attempt(attempt)
         for attempt in finishing:
             self._finish_attempt(attempt)
         if isinstance(self.inbox, SourceInbox):
             self.inbox.forget_batches(decode_ids(message.saved_complete))
 
-    def handle_tick(self, *, is_leader_lost: bool, is_downstream_reachable: bool) -> None:
+    def handle_tick(self, *, is_leader_silent: bool, is_leader_lost: bool, is_downstream_reachable: bool) -> None:
         """A replica that alone cannot reach its leader or the next stage leaves its batches to the others."""
         is_cut_off = is_downstream_reachable and self._get_silence_seconds() > self._plan.failure_timeout_seconds
         self.is_stranded = is_leader_lost or is_cut_off
         if self.is_stranded:
             self.inbox.give_up_attempts()
-        self._outbox.open_links()
+        version = self._contributor.version
+        self._meter.take_sample(version.message.step if version else None)
+        self._is_leader_silent, self._has_ticked = is_leader_silent, True
+        self._outbox.handle_tick()
+        self._announce_route()
         if isinstance(self.inbox, HopInbox):
             self.inbox.send_acknowledgements()
 
     def start_work(self) -> None:
         """Send the terms that are due and start the next pass, unless one is running."""
-        version = self._contributor.version
-        if self._is_busy or not (self._has_started or (version and self._start_chain(version))):
+        contributor, version = self._contributor, self._contributor.version
+        if self._meter.is_running or not (self._has_started or (version and self._start_chain(version))):
             return
-        step_limit = min(version.message.step_limit, self._buffer.get_step_limit()) if version else 0
-        attempt = self._select_forward(step_limit)
-        can_forward = attempt is not None
+        attempt = self._select_forward(version) if version else None
         has_backward = bool(self._interim or self._returnable)
         is_adding = has_backward
         if self._updates_on_forward:  # a replay adds nothing, so the open update does not wait for it
             is_adding = attempt is not None and not self._is_replay(attempt.batch)
-        elif has_backward and not self._contributor.is_open_step(self._returnable[0].step):
-            self._contributor.send_update(self._buffer.byte_count, is_final=True)  # each step has its own terms
-            has_backward = not self._contributor.has_open_update
-        if self._contributor.has_open_update:
-            self._contributor.send_update(self._buffer.byte_count, is_final=not is_adding and self._is_share_final())
-        self._contributor.send_corrections(self._buffer.byte_count, is_idle=not (can_forward or has_backward))
-        if not (can_forward or self._is_standby) and isinstance(self.inbox, HopInbox):
-            self.inbox.pull_batch(step_limit)
-        is_mid_step = self._updates_on_forward and is_adding and self._contributor.has_open_update
-        is_backward_due = bool(self._interim) or self._backward_quota >= 1
-        if has_backward and (not can_forward or (is_backward_due and not is_mid_step)):
-            self._start_backward()
-        elif attempt and version:
+        elif has_backward and not contributor.is_open_step(self._returnable[0].step):
+            contributor.send_update(self._buffer.byte_count, is_final=True)  # each step has its own terms
+            has_backward = not contributor.has_open_update
+        is_final = contributor.has_open_update and not is_adding and self._is_share_final(version)
+        contributor.send_update(self._buffer.byte_count, is_final=is_final)
+        contributor.send_corrections(self._buffer.byte_count, is_idle=not (attempt or has_backward))
+        if not self._buffer.attempts and isinstance(self.inbox, HopInbox):  # no gradient will carry them
+            self.inbox.send_confirmations()
+        is_mid_step = self._updates_on_forward and is_adding and contributor.has_open_update
+        is_backward_due = (bool(self._interim) or self._backward_quota >= 1) and not is_mid_step
+        if attempt and version and not (has_backward and (is_backward_due or _is_early(attempt, version))):
             self._start_forward(attempt, version)
+        elif has_backward:
+            self._start_backward()
 
     def create_report(self, *, has_leader: bool) -> ReplicaReport:
         version, awaited = self._contributor.version, next(iter(self._buffer.attempts), None)
@@ -138,6 +158,14 @@ class Replica:
             replay_count=self._replay_count,
             round_trips=dict(self._round_trips),
             load=self._host.load,
+            capacity=self._meter.capacity,
+            slowdown=self._meter.slowdown,
+            pass_share=self._meter.pass_share,
+            overhead_share=self._meter.overhead_share,
+            running_seconds=self._meter.running_seconds,
+            longest_pass_seconds=self._meter.longest_seconds,
+            is_shedding=self._is_shedding(),
+            time_share=self.time_share,
         )
 
     def check_invariants(self) -> None:
@@ -152,9 +180,13 @@ class Replica:
         if self.is_stranded or not version:
             return "stranded" if self.is_stranded else "leader"
         oldest = self.inbox.get_oldest()
-        if oldest and oldest.step < min(version.message.step_limit, self._buffer.get_step_limit()):
+        if oldest and self._can_forward(oldest, version):
             return None
-        return "buffer" if self._buffer.is_full else "staleness" if version.message.needs_feedback else None
+        if not self._has_space(version):
+            return "buffer"
+        if version.message.needs_feedback:
+            return "staleness"
+        return "window" if oldest and not self._is_in_window(oldest, version) else None
 
     def _get_silence_seconds(self) -> float:
         return 0.0 if self._is_last else self._outbox.get_silence_seconds()
@@ -162,73 +194,101 @@ class Replica:
     def _start_chain(self, version: Version) -> bool:
         """A new chain starts from its end, so that the first gradients are not late by the stages' loading time."""
         self._has_started = self._is_last or version.message.step > 0 or self._outbox.is_connected
-        if self._has_started and isinstance(self.inbox, HopInbox):
-            self.inbox.open_links()
+        self._announce_route()
         return self._has_started
 
-    def _is_share_final(self) -> bool:
-        """Return whether to stop waiting for more batches of the open update."""
-        if self._updates_on_forward:  # batches arrive oldest first, and all at once at the first stage
-            is_exhausted = self.inbox.get_oldest() is not None or not self._context.stage
-        else:
-            is_exhausted = not self._buffer.attempts
-        remaining_seconds = self._linger_until - self._host.now
-        if is_exhausted or remaining_seconds <= 0:
+    def _announce_route(self) -> None:
+        if self._has_started and self._sync and isinstance(self.inbox, HopInbox):
+            is_lagging = self._sync.is_lagging or self._is_leader_silent
+            has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
+            self.inbox.announce_route(Route(self._sync.routing, is_lagging, has_lag_downstream))
+
+    def _is_share_final(self, version: Version | None) -> bool:
+        """Return whether to stop waiting for the rest of a share, which a failure or a new table may have rerouted."""
+        if self._updates_on_forward:
+            return self._has_ticked or not self._has_space(version)
+        return self._has_ticked or not self._buffer.attempts
+
+    def _is_shedding(self) -> bool:
+        """A lagging stage skips its synthetic passes and steps from late gradients, provided that those arrive."""
+        is_lagging = self.is_slow and self._sync is not None and self._sync.is_lagging
+        return is_lagging and self._has_predictor and not self._outbox.has_lag_downstream
+
+    def _has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
+        return self._buffer.has_space(None if self._is_last else version, attempt_count)
+
+    def _is_in_window(self, attempt: Attempt, version: Version) -> bool:
+        """Without trust a stage learns only from late gradients, so the chain then holds no more steps than fill it."""
+        if not self._has_predictor:
             return True
-        if self._wake_at != self._linger_until:
-            self._wake_at = self._linger_until
-            self._host.wake_after(remaining_seconds)
-        return False
+        if not (self._context.stage or version.message.is_trusted or self._outbox.has_lag_downstream):
+            fill_steps = 1 + math.ceil((self._plan.stage_count - 1) / self._plan.get_share(self._plan.replica_count))
+            if attempt.step >= self._buffer.get_oldest_step() + fill_steps:
+                return False
+        return self._outbox.admits_step(attempt.step)
+
+    def _can_forward(self, attempt: Attempt, version: Version) -> bool:
+        weights = version.message
+        if _is_early(attempt, version):
+            follows_cut = any(cut <= attempt.batch for cut in attempt.cuts)
+            if attempt.step > weights.step_limit or follows_cut or not weights.allows_overlap:
+                return False
+        if not self._has_space(version) and attempt.step >= self._buffer.get_oldest_step():
+            return False
+        return self._is_in_window(attempt, version)
 
     def _is_replay(self, batch: int) -> bool:
         return not self._contributor.needs_batch(Kind.UPDATE, batch)
 
-    def _select_forward(self, step_limit: int) -> Attempt | None:
+    def _select_forward(self, version: Version) -> Attempt | None:
         """Take the oldest batch, but alternate between replays and new steps while the buffer has space for both."""
-        has_space = self._buffer.byte_count + len(self.inbox) * self._batch_bytes < self._plan.buffer_bytes
-        if has_space and (not self._replay_quota or self._contributor.has_open_update):
+        is_new_due = self.inbox.has_replays and (not self._replay_quota or self._contributor.has_open_update)
+        if is_new_due and self._buffer.attempts and self._has_space(version, len(self.inbox)):
             attempt = self.inbox.get_oldest(is_new=True)
-            if attempt and attempt.step < step_limit:
+            if attempt and not _is_early(attempt, version) and self._can_forward(attempt, version):
                 return attempt
         attempt = self.inbox.get_oldest()
-        return attempt if attempt and attempt.step < step_limit else None
+        return attempt if attempt and self._can_forward(attempt, version) else None
 
     def _start_forward(self, attempt: Attempt, version: Version) -> None:
         self.inbox.pop_attempt(attempt)
-        while self._buffer.is_full:  # of later steps only
+        while not self._has_space(version):  # it holds later steps only
             self._restart_attempt(self._buffer.select_eviction())
-        contributor, threshold = self._contributor, self._plan.interim_backlog_steps
-        attempt.weights_term, attempt.weights_step = version.message.weights_term, version.message.step
+        plan, contributor, weights = self._plan, self._contributor, version.message
+        attempt.weights_term, attempt.weights_step = weights.weights_term, weights.step
         self._attempts[attempt] = None
         self._replay_count += (is_replay := self._is_replay(attempt.batch))
         self._replay_quota = max(0, self._replay_quota + (-1 if is_replay else 1)) if self.inbox.has_replays else 0
-        if attempt.is_cut and not is_replay:
-            contributor.cut = self._plan.get_step_end(attempt.step)
-        if threshold is not None and self._has_predictor and self._context.stage:
-            attempt.has_interim = self._outbox.get_backlog_steps(attempt.step) >= threshold
+        if self._has_predictor and weights.step_limit > attempt.step + _CUT_REPLAY_STEPS_MAX:
+            attempt.cuts = ()  # later stages would pin weights that fit this stage's present ones, not its pin
+        if plan.get_step_end(attempt.step) in attempt.cuts and not is_replay:
+            contributor.cut = plan.get_step_end(attempt.step)
+        if plan.interim_backlog_steps is not None and self._has_predictor and self._context.stage:
+            attempt.has_interim = self._outbox.get_backlog_steps(attempt.step) >= plan.interim_backlog_steps
         accumulate = self._updates_on_forward and contributor.claim_batch(Kind.UPDATE, attempt)
+        is_shedding = accumulate and not attempt.has_interim and self._is_shedding()
         self._backward_quota = self._backward_quota + _BACKWARD_RATIO if self._returnable else 0.0
-        self._is_busy, self._pass_started_at = True, self._host.now
-        self._passes.run_forward(attempt, version, accumulate, partial(self._finish_forward, attempt, version))
+        self._meter.start_pass()
+        on_result = partial(self._finish_forward, attempt, version, not (is_shedding or is_replay))
+        self._passes.run_forward(attempt, version, accumulate, is_shedding, on_result)
 
-    def _finish_forward(self, attempt: Attempt, version: Version, result: ForwardResult) -> None:
-        self._finish_pass(adds_update=self._updates_on_forward)
+    def _finish_forward(self, attempt: Attempt, version: Version, is_whole: bool, result: ForwardResult) -> None:
+        self._meter.finish_pass(self._meter.forward if is_whole else None)
         self.forward_count += 1
+        self._has_ticked &= not self._updates_on_forward
         if attempt.is_dropped:
             return
         attempt.payload, attempt.output, attempt.stash, interim = result
         attempt.forwarded_at = self._host.now
         self._buffer.add_attempt(attempt, None if self._is_last else version)
-        self._batch_bytes = attempt.byte_count + len(version.message.data) // self._contributor.share
-        if self._plan.rule == "synthetic":  # gradients wait for commits, which must come before a limit binds
-            step_bytes = self._batch_bytes * self._contributor.share
-            attempt.horizon_steps = min(attempt.horizon_steps, self._plan.buffer_bytes // step_bytes)
-            self._contributor.horizon_steps = attempt.horizon_steps
+        while self._buffer.is_overfull:
+            self._restart_attempt(self._buffer.select_eviction())
+        if attempt not in self._attempts:
+            return
         if self._is_last:
-            attempt.is_complete_downstream = True
-            if self._plan.sends_early_gradients and attempt.weights_step > self._saved_step:
-                self._return_gradient(attempt, attempt.output, None)
-            self._handle_gradient(attempt, Backward(0, attempt.output, b""))
+            attempt.is_confirmed_downstream = attempt.is_complete_downstream = True
+            attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step)
+            self._release_gradient(attempt, attempt.output)
             return
         self._outbox.submit_attempt(attempt)
         attempt.has_interim = bool(interim)  # a head without trust sends none, and lets later ones through
@@ -236,33 +296,14 @@ class Replica:
             self._interim_count += 1
             self._return_gradient(attempt, interim, None)
 
-    def _finish_pass(self, *, adds_update: bool) -> None:
-        self._is_busy, now = False, self._host.now
-        if adds_update:
-            self._linger_until = now + _LINGER_PASSES * (now - self._pass_started_at)
-
     def _handle_gradient(self, attempt: Attempt, message: Backward) -> None:
         if message.tags is not None:
             attempt.gradient = message.gradient
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
-            self._queue_return(attempt)
+            self._returnable.append(attempt)
         elif not attempt.has_interim:  # an interim gradient stops at the previous backlogged boundary
             attempt.has_interim = True
             self._interim.append((attempt, message.gradient))
-
-    def _queue_return(self, attempt: Attempt) -> None:
-        """A gradient trains predictors only once the weights that its tag names can no longer be rolled back.
-
-        The first stage need not wait: its gradient trains only its own predictor, which is rolled back with them.
-        """
-        if attempt.is_dropped:
-            return
-        if attempt.weights_step > self._saved_step and self._context.stage and self._plan.rule == "synthetic":
-            self._unsaved.append(attempt)
-        elif self._is_last:
-            self._release_gradient(attempt, attempt.output)
-        else:
-            self._returnable.append(attempt)
 
     def _start_backward(self) -> None:
         while self._interim or self._returnable:
@@ -275,7 +316,7 @@ class Replica:
                 kind = Kind.FEEDBACK if self._has_predictor else Kind.UPDATE
                 self._backward_quota = max(0.0, self._backward_quota - 1)
             if not (attempt.is_dropped or is_obsolete):
-                self._is_busy, self._pass_started_at = True, self._host.now
+                self._meter.start_pass()
                 accumulate = self._contributor.claim_batch(kind, attempt)
                 on_result = partial(self._finish_backward, attempt, kind)
                 self._passes.run_backward(attempt, gradient, accumulate, is_interim, on_result)
@@ -283,8 +324,9 @@ class Replica:
         self.start_work()
 
     def _finish_backward(self, attempt: Attempt, kind: Kind, gradient: bytes) -> None:
-        self._finish_pass(adds_update=kind == Kind.UPDATE)
+        self._meter.finish_pass(self._meter.backward)
         self.backward_count += 1
+        self._has_ticked &= self._updates_on_forward
         if attempt.is_dropped:
             return
         if kind == Kind.INTERIM:
@@ -303,6 +345,27 @@ class Replica:
         self._return_gradient(attempt, gradient, attempt.tags)
         self._buffer.release_attempt(attempt)
         attempt.is_returned = True
+        self._confirm_attempt(attempt)
+
+    def _handle_confirmed(self, attempt: Attempt) -> None:
+        attempt.is_confirmed_downstream = True
+        self._confirm_attempt(attempt)
+
+    def _confirm_attempt(self, attempt: Attempt) -> None:
+        """The first stage need not wait for its own commit: its predictor is rolled back together with its weights."""
+        if attempt.is_dropped or not attempt.is_returned:
+            return
+        if self._plan.rule == "synthetic":
+            if not attempt.is_confirmed_downstream:
+                return
+            if isinstance(self.inbox, HopInbox):
+                if attempt.weights_step > self._saved_step:
+                    self._unsaved.append(attempt)
+                    return
+                self.inbox.report_confirmed(attempt)
+            if self._has_predictor:
+                self._contributor.confirm_feedback(attempt)
+        attempt.is_confirmed = True
         self._finish_attempt(attempt)
 
     def _handle_complete(self, attempt: Attempt) -> None:
@@ -310,7 +373,7 @@ class Replica:
         self._finish_attempt(attempt)
 
     def _finish_attempt(self, attempt: Attempt) -> None:
-        if attempt.is_dropped or not (attempt.is_returned and attempt.is_complete_downstream):
+        if attempt.is_dropped or not (attempt.is_confirmed and attempt.is_complete_downstream):
             return
         if attempt.batch in self._saved_updates and (not self._has_predictor or attempt.batch in self._saved_feedback):
             del self._attempts[attempt]
@@ -341,3 +404,8 @@ class Replica:
         self._restart_count += self._attempts.pop(attempt, True) is None
         self._outbox.cancel_attempt(attempt)
         self._buffer.release_attempt(attempt)
+
+
+def _is_early(attempt: Attempt, version: Version) -> bool:
+    """Return whether the step before the attempt's has yet to produce its weights."""
+    return attempt.step >= version.message.step_limit

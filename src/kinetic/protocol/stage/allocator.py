@@ -5,15 +5,14 @@ only if it has applied exactly the batches below it, so the pins of one cut are 
 that an earlier leader has already taken past the cut misses it, and the exporter then requests another.
 """
 
-import heapq
-
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Assign, Kind
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Member, StageState
+from kinetic.protocol.records import StageState
+from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.followers import Follower
 from kinetic.protocol.stage.stepper import Stepper
 
@@ -42,39 +41,37 @@ class Allocator:
         follower.held &= self._stepper.accepted[Kind.UPDATE]
         self._has_orphans |= len(follower.held) < count
 
-    def place_cut(self, request: int) -> None:
+    def place_cut(self, request: int, followers: list[Follower]) -> None:
         stepper = self._stepper
         if request > self._served_request and not stepper.cuts:
-            self._cut, self._cut_request = self._plan.get_step_end(stepper.step_limit), request
+            newest_batch = max(self._issue_limit - 1, 0, *(item.held.max() for item in followers if item.held))
+            step = max(stepper.step_limit, newest_batch // self._plan.batches_per_step + 1)
+            self._cut, self._cut_request = self._plan.get_step_end(step), request
             stepper.add_cut(self._cut)
             self._announced_cuts = [*self._announced_cuts[-2:], self._cut]
 
-    def assign_batches(self, followers: list[Follower], standby: list[Member]) -> None:
-        """Give each batch to the replica with the fewest that are not yet applied, so that a slow one gets fewer."""
-        limit = self._plan.get_step_end(self._stepper.step_limit - 1)
-        if limit <= self._issue_limit and not self._has_orphans:
+    def assign_batches(self, followers: list[Follower], routing: Routing) -> None:
+        """With many followers, each message covers a window of steps."""
+        plan, step = self._plan, self._stepper.step_limit - 1 + self._plan.has_overlap
+        is_due = plan.get_step_end(step) > self._issue_limit
+        if not (is_due or self._has_orphans):
             return
-        holders = [follower for follower in followers if follower.report.pause != "stranded" and not follower.is_silent]
-        holders = [follower for follower in holders if follower.report.member not in standby] or holders
+        holders = {follower.report.member.address: follower for follower in followers if follower.is_present}
         if not holders:
             return
+        step += plan.window_steps - 1 if plan.reduction == "tree" else 0
+        limit = plan.get_step_end(step) if is_due else self._issue_limit
         batches = BitMap(range(0 if self._has_orphans else self._issue_limit, limit)) - self.complete
         self._issue_limit, self._has_orphans = limit, False
-        accepted, loads = self._stepper.accepted[Kind.UPDATE], []
         for follower in followers:
             batches -= follower.held
-        for index, follower in enumerate(holders):
-            load = follower.held.difference_cardinality(accepted)
-            loads.append((load, load, (index + self._stepper.step) % len(holders), index))  # ties take turns
-        heapq.heapify(loads)
-        assigned: dict[int, list[int]] = {}
+        assigned: dict[Follower, list[int]] = {}
         for batch in batches:
-            load, initial_load, turn, index = loads[0]
-            heapq.heapreplace(loads, (load + 1, initial_load, turn, index))
-            assigned.setdefault(index, []).append(batch)
-        for index, share in assigned.items():
-            holders[index].held.update(share)
-            holders[index].link.send(Assign(share, self._announced_cuts))
+            holder = holders.get(routing.select_replica(batch)[0]) or next(iter(holders.values()))
+            assigned.setdefault(holder, []).append(batch)
+        for holder, share in assigned.items():
+            holder.held.update(share)
+            holder.link.send(Assign(share, self._announced_cuts))
 
     def update_state(self, state: StageState) -> StageState:
         if self._cut and state.pinned_cut == self._cut:

@@ -28,6 +28,12 @@ class Election:
         self._is_busy = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
+        self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
+        self._progressed_at = context.host.now
+        self._isolation_timeout = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
+
+    def record_sync(self) -> None:
+        self._progress = None
 
     def suspend_claims(self, seconds: float) -> None:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
@@ -60,12 +66,23 @@ class Election:
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
         is_own, is_dead = head.leader.worker_id == member.worker_id, self._polled_at - self._unchanged_since > timeout
-        if (is_own or is_dead or head.term == self.offered_term) and now >= self._suspended_until:
+        is_replaceable = is_own or is_dead or head.term == self.offered_term or self._is_isolated(head)
+        if is_replaceable and now >= self._suspended_until:
             # The new leader waits for the listed replicas, and the previous stage dials them.
             replicas = tuple(report for report in head.replicas if not (is_dead and report.member == head.leader))
             self._claim_term(replace(head, term=head.term + 1, leader=member, replicas=replicas), revision)
         elif not is_own:
             self._on_leader(head.term, head.leader.address)
+
+    def _is_isolated(self, head: Head) -> bool:
+        """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""
+        now, progress = self._host.now, (head.term, head.step)
+        if progress != self._progress or 2 * len(head.replicas) > self._plan.replica_count:
+            self._progress, self._progressed_at = progress, now
+        if now - self._progressed_at <= self._isolation_timeout:
+            return False
+        self._isolation_timeout *= 2  # the stall may have another cause, or a step may take longer than this
+        return True
 
     def _claim_term(self, head: Head, expected_revision: int) -> None:
         def handle_swap(revision: int | None) -> None:

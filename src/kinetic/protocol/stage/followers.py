@@ -1,7 +1,6 @@
 """The leader's list of live replicas, itself included."""
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -16,11 +15,8 @@ SLOWDOWN_RATIO = 2.5
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
-def split_by_speed(reports: Sequence[ReplicaReport]) -> tuple[list[Member], list[Member]]:
-    """Return the members that are about as fast as the fastest, and the slow ones."""
-    limit = SLOWDOWN_RATIO * min((report.load.slowdown for report in reports), default=1.0)
-    fast = [report.member for report in reports if report.load.slowdown < limit]
-    return fast, [report.member for report in reports if report.load.slowdown >= limit]
+def split_by_speed(reports: tuple[ReplicaReport, ...]) -> tuple[list[Member], list[Member]]:
+    return [report.member for report in reports], []
 
 
 @dataclass(slots=True, eq=False)
@@ -30,6 +26,11 @@ class Follower:
     held: BitMap  # at the first stage, the incomplete batches that it has
     reported_at: float
     is_silent: bool = False  # its reports are late, although its link is still open
+    routed_at: float = -math.inf  # when the routing table last gave it batches
+
+    @property
+    def is_present(self) -> bool:
+        return not self.is_silent and self.report.pause != "stranded"
 
 
 class Followers:
@@ -48,27 +49,15 @@ class Followers:
         self.members.append(follower)
         self.members.sort(key=lambda other: other.report.member.slot)
 
-    def rank_members(self) -> tuple[list[Member], list[Member]]:
-        """Return the replicas that take batches, with the slow ones last, and those that stand by.
-
-        A step can close without only one share. So once workers have moved in to replace slow replicas, those take
-        turns, which also keeps their speed measured.
-        """
-        plan, (fast, slow) = self._context.plan, split_by_speed(self.get_reports())
-        if len(self.members) <= plan.replica_count or not slow:
-            return fast + slow, []
-        turn = int(self._context.host.now / plan.failure_timeout_seconds) % len(slow)
-        return [*fast, slow.pop(turn)], slow
-
-    def select_parents(self) -> dict[Follower, str]:
-        """Return each replica's relay under tree reduction: the first of about sqrt(R) consecutive slots."""
+    def list_groups(self) -> list[list[int]]:
+        """Return the groups of tree reduction, as indices of about sqrt(R) consecutive slots. The first one relays."""
         plan = self._context.plan
-        groups: dict[int, list[Follower]] = {}
-        for follower in self.list_others() if plan.reduction == "tree" else ():
-            groups.setdefault(follower.report.member.slot // math.ceil(math.sqrt(plan.replica_count)), []).append(
-                follower
-            )
-        return {item: group[0].report.member.address for group in groups.values() if len(group) > 1 for item in group}
+        groups: dict[int, list[int]] = {}
+        for index, report in enumerate(self.get_reports() if plan.reduction == "tree" else ()):
+            if report.member != self._context.member:
+                rank = report.member.slot if report.member.slot < plan.replica_count else index
+                groups.setdefault(rank // math.ceil(math.sqrt(plan.replica_count)), []).append(index)
+        return [group for group in groups.values() if len(group) > 1]
 
     def find_successor(self) -> Follower | None:
         """Return the fastest follower once this leader has been much slower than it in several reports."""

@@ -12,14 +12,15 @@ from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, Control, Head, Member, StageState, get_head_key
+from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
+from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS
-from kinetic.protocol.stage.followers import Follower, Followers, split_by_speed
+from kinetic.protocol.stage.followers import Follower, Followers
 from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.stage.loader import Loader
+from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
@@ -47,8 +48,9 @@ class Leader:
         self._writer = HeadWriter(context, head, revision, self._describe_head, self._handle_saved)
         self._committer = Committer(context, self._writer)
         self._followers = Followers(context)
+        self._router = Router(context, head.term)
         # They wait while the leader loads or leaves, because a refusal would only restart their attempts in a loop.
-        self._contributions: deque[tuple[Subscription, Contribution]] = deque()
+        self._contributions: deque[tuple[Subscription, Contribution | Confirmation]] = deque()
         self._stepper: Stepper | None = None
         self._allocator: Allocator | None = None
         self._base = head.commit.state if head.commit else StageState(step=-1)
@@ -58,7 +60,6 @@ class Leader:
         self._polled_at = float("-inf")
         self._is_polling = self._is_leaving = self._has_unsaved_completion = False
         self._successor: Follower | None = None
-        self._standby: list[Member] = []
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {member.worker_id for member in head.get_members()} - {head.leader.worker_id}
@@ -74,6 +75,11 @@ class Leader:
     def saved_step(self) -> int:
         commit = self._writer.confirmed.commit
         return commit.state.step if commit else -1
+
+    @property
+    def is_lagging(self) -> bool:
+        """Whether the stage is far slower than usual, or cannot step for a reason of its own."""
+        return self._router.is_lagging or not self._stepper or self._is_paused(self._stepper)
 
     def close(self) -> None:
         self._writer.is_fenced = True
@@ -95,8 +101,10 @@ class Leader:
         return True
 
     def should_resign(self) -> bool:
-        """Return whether a handover or a snapshot has failed, or another replica might reach the disks or store."""
+        """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
+            return True
+        if self._stepper and self._stepper.is_hung and self._followers.list_others():
             return True
         is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self._followers.list_others())
         commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
@@ -121,6 +129,7 @@ class Leader:
         self._followers.add_follower(follower)
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
+        self._update_routing()
         self._send_syncs()
 
     def handle_tick(self) -> None:
@@ -136,7 +145,7 @@ class Leader:
         self._writer.write_due_head()
         self._committer.request_copies()
         self._poll_store()
-        if now - self._synced_at >= self._plan.heartbeat_seconds:
+        if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
         if not self._successor and self._stepper and (successor := self._followers.find_successor()):
             self._successor = successor
@@ -158,7 +167,7 @@ class Leader:
             else:
                 break
         if self._allocator and not (self._awaited_ids or self._is_leaving):
-            self._allocator.assign_batches(self._followers.members, self._standby)
+            self._allocator.assign_batches(self._followers.members, self._router.routing)
         if committer.is_idle and self._is_commit_due(stepper):
             self._commit_changes(stepper)
 
@@ -195,6 +204,7 @@ class Leader:
         if follower is self._successor and self._offered_at == math.inf:
             self._successor, self._is_leaving = None, False
         self._update_disks()
+        self._update_routing()
         self._send_syncs()
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
@@ -208,10 +218,16 @@ class Leader:
         elif message.replica.pause == "stranded":
             follower.held.clear()
 
-    def _handle_contribution(self, subscription: Subscription, message: Contribution) -> None:
+    def _handle_contribution(self, subscription: Subscription, message: Contribution | Confirmation) -> None:
         self._contributions.append((subscription, message))
 
-    def _accept_contribution(self, stepper: Stepper, subscription: Subscription, message: Contribution) -> None:
+    def _accept_contribution(
+        self, stepper: Stepper, subscription: Subscription, message: Contribution | Confirmation
+    ) -> None:
+        if isinstance(message, Confirmation):
+            if refused := stepper.confirm_feedback(message):
+                subscription.link.send(Refusal(Kind.FEEDBACK, refused, self._encode_ledgers()[Kind.FEEDBACK]))
+            return
         byte_count = count_bytes(message)
         if not stepper.accept_contribution(message, lambda _: subscription.return_credit(byte_count)):
             subscription.return_credit(byte_count)
@@ -223,7 +239,7 @@ class Leader:
     def _is_commit_due(self, stepper: Stepper) -> bool:
         plan, snapshot, periods = self._plan, self._snapshot, self._committer.count_elapsed_periods()
         if unsaved_count := stepper.step - snapshot.step:
-            horizon_steps = min(stepper.horizon_steps, plan.max_unsaved_steps)
+            horizon_steps = min(plan.max_unsaved_steps, plan.max_staleness_steps if plan.has_predictor(0) else math.inf)
             is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= horizon_steps or stepper.is_finished
             return is_awaited or periods >= 1 or self._is_leaving
         if stepper.sequence != snapshot.sequence:
@@ -248,6 +264,13 @@ class Leader:
     def _handle_saved(self) -> None:
         self._send_syncs()
 
+    def _update_routing(self) -> bool:
+        has_changed = self._router.update_routing(self._followers.members)
+        for follower in self._followers.members:
+            if self._allocator and follower.report.member.address in self._router.routing.overdue:
+                self._allocator.take_back_batches(follower)
+        return has_changed
+
     def _update_disks(self) -> None:
         stage, count = self._context.stage, self._plan.stage_count
         heads = [self._heads[other] for other in sorted(self._heads, key=lambda other: (other - stage) % count)]
@@ -260,8 +283,6 @@ class Leader:
         self._synced_at = self._host.now
         commit, next_head = self._writer.confirmed.commit, self._heads.get(self._context.stage + 1)
         saved, reports = commit.state if commit else StageState(), self._followers.get_reports()
-        fast, slow = split_by_speed(next_head.replicas) if next_head else ([], [])
-        active, self._standby = self._followers.rank_members()
         sync = Sync(
             term=self.term,
             base_term=self._base.weights_term,
@@ -271,21 +292,26 @@ class Leader:
             saved_updates=saved.applied,
             saved_feedback=saved.fed_back,
             saved_complete=saved.complete,
-            slots=[member.slot for member in active + self._standby],
-            active_count=len(active),
-            downstream=fast + slow,
-            downstream_fast_count=len(fast),
+            routing=self._router.routing,
+            is_lagging=self.is_lagging,
+            downstream=[report.member.address for report in next_head.replicas] if next_head else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
+            children=[],
             move=self.control.moves[-1] if self.control.moves else None,
         )
-        parents = self._followers.select_parents()
-        for follower in self._followers.members:
-            follower.link.send(replace(sync, parent=parents[follower]) if follower in parents else sync)
+        syncs = [sync] * len(reports)
+        for group in self._followers.list_groups():
+            for index in group:
+                syncs[index] = replace(sync, parent=reports[group[0]].member.address, children=group)
+        for follower, message in zip(self._followers.members, syncs, strict=True):
+            follower.link.send(message)
 
     def _describe_head(self, head: Head) -> Head:
-        head = replace(head, replicas=self._followers.get_reports())
+        routing, reports = self._router.routing, self._followers.get_reports()
+        shares = tuple(count / routing.ends[-1] for count in routing.list_counts()[: len(reports)])
+        head = replace(head, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue)
         if not (stepper := self._stepper):
             return replace(head, pause_reason=self._loader.describe_wait() if self._loader else "loading the model")
         reason = self._committer.describe_stall()
@@ -323,6 +349,6 @@ class Leader:
         if self._stepper:
             self._stepper.update_metrics()
         if self._allocator:
-            self._allocator.place_cut(self.control.checkpoint_request)
+            self._allocator.place_cut(self.control.checkpoint_request, self._followers.members)
         if self._has_settled():
             self._committer.repair_pins()

@@ -4,17 +4,15 @@ from functools import partial
 
 from kinetic.interfaces import TermReducer
 from kinetic.protocol.context import Context
-from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Weights
+from kinetic.protocol.messages import Confirmation, Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
-
-_GRACE_RATIO = 0.5  # updates wait for the rest of the group for this share of the time that the first one took
 
 
 class Relay:
     """If its link to the leader closes, it closes its group's links, whose terms then count as lost."""
 
-    def __init__(self, context: Context, term: int, leader_address: str, reducer: TermReducer) -> None:
-        self._host, self.term, self._reducer = context.host, term, reducer
+    def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: TermReducer) -> None:
+        self._plan, self._host, self.sync, self._reducer = context.plan, context.host, sync, reducer
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._parent = Subscription(
             context.open_link(leader_address),
@@ -23,10 +21,11 @@ class Relay:
             on_credit=self.send_due_terms,
             on_close=self.close,
         )
-        self._parent.link.send(Subscribe(context.stage, term, False))
+        self._parent.link.send(Subscribe(context.stage, sync.term, False))
         self._pending: list[list[tuple[Subscription, Contribution]]] = [[] for _ in Kind]
-        self._published_at = self._send_at = self._host.now
-        self._step_seconds = float("inf")
+        self._confirmations: list[Confirmation] = []
+        self._is_due = [False for _ in Kind]
+        self._has_stepped = self._needs_feedback = False
         self._is_summing = self.is_closed = False
 
     def close(self) -> None:
@@ -34,28 +33,43 @@ class Relay:
         self._parent.link.close()
         self.publisher.close()
 
-    def send_due_terms(self, *, is_flushing: bool = False) -> None:
-        """Send what the whole group has contributed, updates that are overdue, or with `is_flushing` anything."""
+    def handle_tick(self) -> None:
+        """While the stage makes no step, nothing waits for the rest of the group."""
+        if not self._has_stepped:
+            self._is_due = [bool(pending) for pending in self._pending]
+        self._has_stepped = False
+
+    def send_due_terms(self) -> None:
         if self._is_summing or self.is_closed:
             return
         updates, interim, feedback = self._pending
-        group_size = len(self.publisher.sent_steps)
-        if updates and self._parent.has_reserve and (len(updates) >= group_size or self._host.now >= self._send_at):
+        is_late_due = self._is_due[Kind.INTERIM] or self._is_due[Kind.FEEDBACK] or self._needs_feedback
+        if updates and self._is_due[Kind.UPDATE] and self._parent.has_reserve:
             self._sum_terms(Kind.UPDATE)
-        elif self._parent.has_credit and max(len(interim), len(feedback)) >= (1 if is_flushing else max(1, group_size)):
+        elif (interim or feedback) and is_late_due and self._parent.has_credit:
             self._sum_terms(Kind.INTERIM if interim else Kind.FEEDBACK)
+        elif self._confirmations and not feedback:
+            self._send_confirmations(len(self._confirmations))
 
-    def _handle_contribution(self, child: Subscription, message: Contribution) -> None:
-        if message.kind == Kind.UPDATE and not self._pending[Kind.UPDATE]:
-            now = self._host.now
-            previous_seconds, self._step_seconds = self._step_seconds, now - self._published_at
-            self._send_at = now + _GRACE_RATIO * min(previous_seconds, self._step_seconds)
-            self._host.wake_after(self._send_at - now)
-        self._pending[message.kind].append((child, message))
+    def _handle_contribution(self, child: Subscription, message: Contribution | Confirmation) -> None:
+        """A sum is due once every child with batches in the step has contributed, or one has contributed twice."""
+        if isinstance(message, Confirmation):
+            self._confirmations.append(message)
+            return
+        pending, step = self._pending[message.kind], message.batches[0] // self._plan.batches_per_step
+        is_repeated = any(other is child for other, _ in pending)
+        pending.append((child, message))
+        child_count = sum(self.sync.routing.count_batches(index, step) > 0 for index in self.sync.children)
+        self._is_due[message.kind] |= is_repeated or len(pending) >= min(child_count, len(self.publisher.sent_steps))
+
+    def _send_confirmations(self, count: int) -> None:
+        messages, self._confirmations = self._confirmations[:count], self._confirmations[count:]
+        if batches := [batch for message in messages for batch in message.batches]:
+            self._parent.link.send(Confirmation(batches, [tags for message in messages for tags in message.tags]))
 
     def _handle_message(self, message: Weights | Refusal) -> None:
         if isinstance(message, Weights):
-            self._published_at = self._host.now
+            self._has_stepped, self._needs_feedback = True, message.needs_feedback
             self._parent.return_credit(count_bytes(message))
             self.publisher.publish_weights(message)
         else:
@@ -68,10 +82,12 @@ class Relay:
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
-            is_disjoint = set(batches).isdisjoint(message.batches)
+            is_disjoint = kind == Kind.FEEDBACK or set(batches).isdisjoint(message.batches)
             (parts if is_disjoint else self._pending[kind]).append((child, message))
             batches += message.batches if is_disjoint else ()
         messages = [message for _, message in parts]
+        self._is_due[kind] = bool(self._pending[kind])
+        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK else 0  # they follow their feedback
 
         def send_sum(data: bytes) -> None:
             self._is_summing = False
@@ -79,9 +95,10 @@ class Relay:
                 child.return_credit(count_bytes(message))
             steps = [step for message in messages for step in message.steps]
             tags = [tags for message in messages for tags in message.tags]
-            cut, horizon_steps = max(item.cut for item in messages), min(item.horizon_steps for item in messages)
+            cut = max(message.cut for message in messages)
             buffer_bytes = max(message.buffer_bytes for message in messages)
-            self._parent.send_data(Contribution(kind, batches, steps, tags, cut, horizon_steps, buffer_bytes, data))
+            self._parent.send_data(Contribution(kind, batches, steps, tags, cut, buffer_bytes, data))
+            self._send_confirmations(confirmation_count)
 
         terms = [message.data for message in messages]
         self._host.run_step(partial(self._reducer.sum_terms, terms, is_feedback=kind != Kind.UPDATE), send_sum)

@@ -4,10 +4,15 @@ P1 and P2 rest on `accept_contribution`: a contribution is taken whole or not at
 in its ledger. The ledgers change at once and the optimizer later, in the same order, so a snapshot that is queued
 behind it matches them. P3 rests on `is_stale`, since the predictor's feedback is kept here, with the optimizer.
 
-The *open step* is the first whose batches lack a quorum in `applied`. It follows from that ledger alone, so it survives
-a restore with another step size. Terms that miss their step join the next one.
+A true gradient corrects the predictor when it arrives, but is *provisional* until `confirm_feedback` gets the same tags
+again, now of saved versions. One that is never confirmed is replaced by a replay's, which the optimizer is told.
+
+The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Terms
+that miss their step join the next one, and those that overtake it join the open one.
 """
 
+import math
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -19,16 +24,17 @@ from kinetic.interfaces import Arrival, StageOptimizer
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
-from kinetic.protocol.messages import Contribution, Kind, Weights
-from kinetic.protocol.records import StageState, StepRecord
+from kinetic.protocol.messages import Confirmation, Contribution, Kind, Weights
+from kinetic.protocol.records import TAG, StageState, StepRecord
 
-_GRACE_RATIO = 0.5  # a step waits for its stragglers for this share of the time that its quorum took
+_TRUST_MIN = 0.1
+_HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
 
 
 def decode_ledgers(state: StageState) -> list[BitMap]:
     """Return the ledger of each `Kind`."""
     fed_back = decode_ids(state.fed_back)
-    return [decode_ids(state.applied), decode_ids(state.interim) | fed_back, fed_back]
+    return [decode_ids(state.applied), decode_ids(state.interim) | decode_ids(state.provisional) | fed_back, fed_back]
 
 
 class Stepper:
@@ -49,19 +55,16 @@ class Stepper:
         self.step, self.sequence, self.feedback_step = state.step, state.sequence, state.feedback_step
         self.applied, self.accepted = decode_ids(state.applied), decode_ledgers(state)
         self.cuts: set[int] = set()  # announced and not yet reached
-        self.horizon_steps = context.plan.max_unsaved_steps
+        self._interim, self._provisional = decode_ids(state.interim), decode_ids(state.provisional)
+        self._provisional_tags: dict[int, bytes] = {}  # by batch; those of earlier terms cannot be confirmed
         self.metrics: dict[str, float] = {}
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
         self._corrections: StepRecord | None = None  # the newest record, while it holds only corrections
         self._open_batches: list[int] = []
-        self._open_step = min(
-            find_missing_id(self.applied, 0) // self._plan.batches_per_step, self._plan.step_count - 1
-        )
-        self._buffer_bytes = 0
-        self._published_at = self._host.now
-        self._quorum_seconds = float("inf")  # of the previous step
-        self._close_at: float | None = None
+        self._open_step = self._buffer_bytes = 0
+        self._queued_at: deque[float] = deque()  # for each step that is not published yet
+        self._longest_step_seconds: float | None = None
         self._advance_open_step()
         self._queue_publication(None)
 
@@ -90,39 +93,51 @@ class Stepper:
             self._open_step + self._lead_steps, plan.step_count, *(cut // plan.batches_per_step for cut in self.cuts)
         )
 
+    @property
+    def is_hung(self) -> bool:
+        longest_seconds = math.inf if self._longest_step_seconds is None else self._longest_step_seconds
+        timeout = _HANG_RATIO * max(self._plan.failure_timeout_seconds, longest_seconds)
+        return bool(self._queued_at) and self._host.now - self._queued_at[0] > timeout
+
     def add_cut(self, cut: int) -> None:
         if self._open_step * self._plan.batches_per_step < cut < self._plan.batch_count:
             self.cuts.add(cut)
 
     def accept_contribution(self, message: Contribution, on_added: Callable[[None], None]) -> bool:
         kind, batches, optimizer = message.kind, BitMap(message.batches), self.optimizer
-        if len(batches) != len(message.batches) or self.accepted[kind].intersect(batches):
+        if (len(batches) != len(message.batches) and kind != Kind.FEEDBACK) or self.accepted[kind].intersect(batches):
             return False
         if kind == Kind.UPDATE:
             if self._has_predictor and self.step + 1 - min(message.steps) > self._plan.max_staleness_steps:
                 return False
             self._open_batches += message.batches
-            self.horizon_steps = message.horizon_steps
+            self.accepted[kind] |= batches
             self.add_cut(message.cut)
             add_terms = partial(optimizer.add_update, message.data)
         else:
-            self._record_correction(message)
-            own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
-            arrival = Arrival(
-                len(batches),
-                self.step - sum(message.steps) / len(batches),
-                self._open_step - own_steps / len(batches),
-                interim_count=self.accepted[Kind.INTERIM].intersection_cardinality(batches),
-                awaiting_count=len(self.accepted[Kind.INTERIM]) - len(self.accepted[Kind.FEEDBACK]),
-            )
-            self.accepted[Kind.INTERIM] |= batches
-            add_terms = partial(
-                optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim, message.data, arrival
-            )
-        self.accepted[kind] |= batches
+            add_late_terms = optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim
+            add_terms = partial(add_late_terms, message.data, self._count_arrival(message, batches))
         self._buffer_bytes = max(self._buffer_bytes, message.buffer_bytes)
         self._host.run_step(partial(self._call_optimizer, add_terms, message.batches), on_added)
         return True
+
+    def confirm_feedback(self, message: Confirmation) -> list[int]:
+        """Return the batches that are refused, because the predictor does not hold the gradient with their tags."""
+        confirmed, refused = BitMap(), []
+        for batch, tags in zip(message.batches, message.tags, strict=True):
+            if self._provisional_tags.get(batch) != tags:
+                refused.append(batch)
+                continue
+            del self._provisional_tags[batch]
+            confirmed.add(batch)
+            record = self._open_correction_record()
+            record.fed_back.append(batch)
+            record.tags.append(tags)
+            self.feedback_step = max(self.feedback_step, TAG.unpack_from(tags)[1])
+        self.accepted[Kind.FEEDBACK] |= confirmed
+        self._interim -= confirmed
+        self._provisional -= confirmed
+        return refused
 
     def close_due_step(self, *, can_pin: bool) -> bool:
         """Make the open step if it is due, and return whether it was. After a cut's step, take a snapshot at once."""
@@ -136,7 +151,7 @@ class Stepper:
         self._records.append(
             StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
         )
-        self._open_batches, self._buffer_bytes, self._corrections, self._close_at = [], 0, None, None
+        self._open_batches, self._buffer_bytes, self._corrections = [], 0, None
         if len(self.applied) in self.cuts and contains_prefix(self.applied, len(self.applied)):
             self.pinned_cut = len(self.applied)
         self._advance_open_step()
@@ -154,7 +169,8 @@ class Stepper:
             feedback_step=self.feedback_step,
             applied=encode_ids(self.applied),
             fed_back=encode_ids(self.accepted[Kind.FEEDBACK]),
-            interim=encode_ids(self.accepted[Kind.INTERIM] - self.accepted[Kind.FEEDBACK]),
+            interim=encode_ids(self._interim),
+            provisional=encode_ids(self._provisional),
             pinned_cut=self.pinned_cut,
         ), records
 
@@ -166,59 +182,72 @@ class Stepper:
         updates = self.accepted[Kind.UPDATE]
         require_equal("batches of the open step", sorted(self._open_batches), list(updates - self.applied))
         require_empty("batches that are applied but not accepted", self.applied - updates)
+        require_empty("batches with tags that are not provisional", BitMap(self._provisional_tags) - self._provisional)
 
-    def _record_correction(self, message: Contribution) -> None:
-        if not (record := self._corrections):
+    def _open_correction_record(self) -> StepRecord:
+        if not self._corrections:
             self.sequence += 1
-            record = self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0, [])
-            self._records.append(record)
+            self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0, [], [])
+            self._records.append(self._corrections)
+        return self._corrections
+
+    def _count_arrival(self, message: Contribution, batches: BitMap) -> Arrival:
+        """Enter late terms in the ledgers, and return what those held for their batches."""
+        count, awaiting = len(message.batches), self._interim - self._provisional
+        own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
+        arrival = Arrival(
+            batch_count=count,
+            delay_steps=self.step - sum(message.steps) / count,
+            estimate_age_steps=self._open_step - own_steps / count,
+            interim_count=awaiting.intersection_cardinality(batches),
+            repeated_count=count - batches.difference_cardinality(self._provisional),
+            awaiting_count=len(awaiting),
+        )
+        record = self._open_correction_record()
+        self.accepted[Kind.INTERIM] |= batches
         if message.kind == Kind.FEEDBACK:
-            record.fed_back += message.batches
-            record.tags += message.tags
-            self.feedback_step = max(self.feedback_step, *message.steps)
+            record.provisional += message.batches
+            self._provisional |= batches
+            self._provisional_tags.update(zip(message.batches, message.tags, strict=True))
         else:
             record.interim += message.batches
+            self._interim |= batches
+        return arrival
 
     def _is_step_due(self, can_pin: bool) -> bool:
-        plan, accepted, now = self._plan, self.accepted[Kind.UPDATE], self._host.now
-        start, end = self._open_step * plan.batches_per_step, plan.get_step_end(self._open_step)
+        plan, accepted = self._plan, self.accepted[Kind.UPDATE]
+        end = plan.get_step_end(self._open_step)
         if len(accepted) in self.cuts and not can_pin:
             return False
         if end == plan.batch_count or end in self.cuts:
             return contains_prefix(accepted, end)
-        count = accepted.range_cardinality(start, end)
-        if count >= plan.quorum and self._close_at is None:
-            # The shorter of two steps, so that an outage does not lengthen the wait.
-            previous_seconds, self._quorum_seconds = self._quorum_seconds, now - self._published_at
-            grace_seconds = _GRACE_RATIO * min(previous_seconds, self._quorum_seconds)
-            self._close_at = now + grace_seconds
-            if count < end - start:
-                self._host.wake_after(grace_seconds)
-        return count == end - start or (self._close_at is not None and now >= self._close_at)
+        return len(accepted) >= self._open_step * plan.batches_per_step + plan.quorum
 
     def _advance_open_step(self) -> None:
-        plan, applied = self._plan, self.applied
-        while self._open_step < plan.step_count - 1:
-            start, end = self._open_step * plan.batches_per_step, plan.get_step_end(self._open_step)
-            if applied.range_cardinality(start, end) < plan.quorum:
-                return
-            if end in self.cuts and not contains_prefix(applied, end):
-                return
-            self.cuts.discard(end)
-            self._open_step += 1
+        plan = self._plan
+        self.cuts = {cut for cut in self.cuts if not contains_prefix(self.applied, cut)}
+        closed_count = (len(self.applied) - plan.quorum) // plan.batches_per_step + 1
+        cut_steps = (cut // plan.batches_per_step - 1 for cut in self.cuts)
+        self._open_step = min(closed_count, plan.step_count - 1, *cut_steps)
 
     def _queue_publication(self, apply_terms: Callable[[], None] | None) -> None:
-        weights_term, step, step_limit = self._weights_term, self.step, self.step_limit
+        plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit
+        # Near K, a term that is computed early and arrives late would be refused.
+        allows_overlap = plan.has_overlap and self.staleness_steps + plan.window_steps < plan.max_staleness_steps
+        allows_overlap &= step_limit * plan.batches_per_step not in self.cuts
 
-        def create_weights() -> bytes:
+        def create_weights() -> tuple[bool, bytes]:
             if apply_terms:
                 apply_terms()
-            return self.optimizer.dump_weights()
+            return self.optimizer.get_metrics().get("trust", 1.0) >= _TRUST_MIN, self.optimizer.dump_weights()
 
-        def publish_weights(data: bytes) -> None:
-            self._published_at = self._host.now
-            self._publish(Weights(weights_term, step, step_limit, self.is_stale, data))
+        def publish_weights(result: tuple[bool, bytes]) -> None:
+            seconds = self._host.now - self._queued_at.popleft()
+            if apply_terms:
+                self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
+            self._publish(Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1]))
 
+        self._queued_at.append(self._host.now)
         self._host.run_step(create_weights, publish_weights)
 
     def _call_optimizer(self, function: Callable[[], None], batches: list[int]) -> None:

@@ -1,0 +1,102 @@
+"""Measures a replica's speed from the wall time of its passes, so that a slow processor, GPU or disk all count.
+
+A kind of pass *usually* takes the median of its durations so far. A slowdown therefore becomes the usual speed only
+once it covers half of the replica's passes.
+"""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from itertools import accumulate
+
+from kinetic.protocol.context import Context
+
+_AVERAGE_PASSES = 8  # long passes are averaged over at least this many, or as many of the stage's steps
+_BINS_PER_OCTAVE = 8
+_LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgotten
+
+
+class PassTimes:
+    """The durations of one kind of pass."""
+
+    def __init__(self) -> None:
+        self.count = self.seconds = 0.0  # decaying sums
+        self.usual_seconds = 0.0
+        self._durations: list[float] = []  # since the last sample
+        self._histogram: Counter[int] = Counter()
+        self._is_warm = False
+
+    def add_pass(self, seconds: float) -> None:
+        if self._is_warm:  # the first pass includes start-up work
+            self._durations.append(max(seconds, 1e-6))
+        self._is_warm = True
+
+    def take_sample(self, retention: float) -> None:
+        count, seconds, histogram = len(self._durations), sum(self._durations), self._histogram
+        self.count, self.seconds = retention * self.count + count, retention * self.seconds + seconds
+        if count:
+            self._durations.clear()
+            histogram[round(_BINS_PER_OCTAVE * math.log2(seconds / count))] += count
+            bins = sorted(histogram)
+            totals = list(accumulate(map(histogram.__getitem__, bins)))
+            self.usual_seconds = 2 ** (bins[bisect_left(totals, totals[-1] / 2)] / _BINS_PER_OCTAVE)
+
+
+class SpeedMeter:
+    def __init__(self, context: Context) -> None:
+        self._host, self._average_seconds = context.host, context.plan.heartbeat_seconds
+        self.forward, self.backward = PassTimes(), PassTimes()
+        self.slowdown = self._finished_slowdown = 1.0
+        self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
+        self._started_at: float | None = None
+        self._sampled_at, self._overhead_seconds = self._host.now, getattr(self._host, "overhead_seconds", 0.0)
+        self._step = self._pass_count = 0
+        self._pass_seconds = 0.0
+        self._sums = [0.0] * 3  # decaying: wall time, time in passes, and overhead
+
+    @property
+    def is_running(self) -> bool:
+        return self._started_at is not None
+
+    @property
+    def running_seconds(self) -> float:
+        return 0.0 if self._started_at is None else self._host.now - self._started_at
+
+    def start_pass(self) -> None:
+        self._started_at = self._host.now
+
+    def finish_pass(self, times: PassTimes | None) -> None:
+        """`times` is None for a pass that skipped a part of its work."""
+        seconds, self._started_at = self.running_seconds, None
+        self._pass_count += 1
+        self._pass_seconds += seconds
+        self.longest_seconds = max(self.longest_seconds, seconds)
+        if times:
+            times.add_pass(seconds)
+
+    def take_sample(self, step: int | None) -> None:
+        """`step` is that of the newest weights."""
+        now, overhead_seconds, kinds = (
+            self._host.now,
+            getattr(self._host, "overhead_seconds", 0.0),
+            (self.forward, self.backward),
+        )
+        step_count, elapsed_seconds = max(0, (step or 0) - self._step), now - self._sampled_at
+        progress = max(step_count, self._pass_count) / _AVERAGE_PASSES
+        retention = math.exp(-min(elapsed_seconds / self._average_seconds, progress))
+        for times in kinds:
+            times.take_sample(retention)
+        values = elapsed_seconds, self._pass_seconds, overhead_seconds - self._overhead_seconds
+        self._sums = sums = [retention * total + value for total, value in zip(self._sums, values, strict=True)]
+        if sums[0]:
+            self.pass_share, self.overhead_share = sums[1] / sums[0], sums[2] / sums[0]
+        expected_seconds = sum(times.count * times.usual_seconds for times in kinds)
+        if self._pass_count and expected_seconds > 1e-9:
+            self._finished_slowdown = sum(times.seconds for times in kinds) / expected_seconds
+        if batch_seconds := sum(times.usual_seconds for times in kinds):
+            running_slowdown = self.running_seconds / max(batch_seconds, self._average_seconds / 2)
+            self.slowdown = max(self._finished_slowdown, running_slowdown)
+            self.capacity = 1 / (batch_seconds * self.slowdown)
+        self.longest_seconds *= math.exp(-step_count / _LONGEST_PASS_STEPS)
+        self._sampled_at, self._overhead_seconds, self._step = now, overhead_seconds, step or self._step
+        self._pass_count, self._pass_seconds = 0, 0.0

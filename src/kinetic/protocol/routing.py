@@ -1,0 +1,49 @@
+"""A stage's routing table: which replica takes which batch.
+
+The batches of a *cycle* of a few steps are divided among the replicas, so a replica's share of a step can be a
+fraction. Each replica owns one interval of every step. A sender's batches therefore go to the few receivers whose
+intervals overlap its own. The table is only advice: safety does not depend on which replica runs a batch.
+"""
+
+import heapq
+from bisect import bisect_right
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+
+class Routing(Struct, frozen=True, array_like=True):
+    version: tuple[int, int]  # the leader's term, and a number that rises within it
+    addresses: tuple[str, ...]  # of the stage's replicas, by slot
+    ends: tuple[int, ...]  # the cumulative sums of their batches in a cycle
+    cycle_steps: int
+    overdue: tuple[str, ...]  # the replicas whose batches must run elsewhere
+
+    def select_replica(self, batch: int) -> tuple[str, int]:
+        """Return the address of the batch's replica, and that replica's number of batches in the batch's step."""
+        step, offset = divmod(batch, self.ends[-1] // self.cycle_steps)
+        index = bisect_right(self.ends, offset * self.cycle_steps + self._get_phase(step))
+        return self.addresses[index], self.count_batches(index, step)
+
+    def count_batches(self, index: int, step: int) -> int:
+        phase, start = self._get_phase(step), self.ends[index - 1] if index else 0
+        return (phase - start) // self.cycle_steps - (phase - self.ends[index]) // self.cycle_steps
+
+    def list_counts(self) -> list[int]:
+        return [end - start for start, end in zip((0, *self.ends), self.ends, strict=False)]
+
+    def _get_phase(self, step: int) -> int:
+        """Alternate between the halves of the cycle, so that a replica's extra batches are spread over it."""
+        half_steps = max(1, self.cycle_steps // 2)
+        return (step % 2 * half_steps + step // 2 % half_steps) % self.cycle_steps
+
+
+def divide_batches(batch_count: int, capacities: Sequence[float]) -> list[int]:
+    """Return the counts with which the last replica finishes soonest. At least one capacity must be positive."""
+    counts = [0] * len(capacities)
+    heap = sorted((1 / capacity, index) for index, capacity in enumerate(capacities) if capacity)
+    for _ in range(batch_count):
+        index = heap[0][1]
+        counts[index] += 1
+        heapq.heapreplace(heap, ((counts[index] + 1) / capacities[index], index))
+    return counts

@@ -1,0 +1,83 @@
+"""Derives a stage's routing table, and whether the stage lags, from its replicas' reports."""
+
+import math
+from itertools import accumulate
+
+from kinetic.protocol.context import Context
+from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
+from kinetic.protocol.routing import Routing, divide_batches
+from kinetic.protocol.stage.followers import Follower
+
+_GAIN_RATIO_MIN = 1.1  # new shares must be this much faster than the current ones, since the capacities are noisy
+
+
+class Router:
+    def __init__(self, context: Context, term: int) -> None:
+        self._plan, self._host = context.plan, context.host
+        self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
+        self.routing = Routing((term, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
+        self.is_lagging = False
+
+    def update_routing(self, followers: list[Follower]) -> bool:
+        """Return whether the table or `is_lagging` has changed."""
+        if not followers:
+            return False
+        overdue = self._list_overdue(followers)
+        present = [item for item in followers if item not in overdue and item.is_present]
+        speed = sum(1 / item.report.slowdown for item in present)
+        was_lagging, self.is_lagging = self.is_lagging, LAG_SLOWDOWN * speed <= self._plan.replica_count
+        active = [item for item in present if item.report.time_share] or present or followers
+        capacities = dict(zip(active, _estimate_capacities([item.report for item in active]), strict=True))
+        counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
+        previous, (term, number) = self.routing, self.routing.version
+        table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
+        if Routing(previous.version, *table) != previous:
+            self.routing = Routing((term, number + 1), *table)
+        return self.routing is not previous or self.is_lagging != was_lagging
+
+    def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
+        """A pass that ends raises the timeout, so a long one is repeated at most once on each other replica."""
+        now, longest_seconds = self._host.now, max(item.report.longest_pass_seconds for item in followers)
+        timeout = max(self._plan.failure_timeout_seconds, 4 * (longest_seconds or math.inf))
+        overdue = [item for item in followers if max(now - item.reported_at, item.report.running_seconds) > timeout]
+        return overdue if any(item.is_present and item not in overdue for item in followers) else []
+
+    def _divide_cycle(self, followers: list[Follower], capacities: list[float]) -> list[int]:
+        now, counts = self._host.now, self.routing.list_counts()
+        is_current = self.routing.addresses == _list_addresses(followers)
+        seconds = _compute_cycle_seconds(counts, capacities) if is_current else math.inf
+        if seconds > _GAIN_RATIO_MIN * self._cycle_batches / sum(capacities):
+            best = divide_batches(self._cycle_batches, capacities)
+            counts = best if seconds > _GAIN_RATIO_MIN * _compute_cycle_seconds(best, capacities) else counts
+        for index, follower in enumerate(followers):
+            is_unmeasured = now - follower.routed_at > self._plan.failure_timeout_seconds
+            if capacities[index] and not counts[index] and is_unmeasured:  # its speed may have changed
+                counts[counts.index(max(counts))] -= 1
+                counts[index] = 1
+            if counts[index]:
+                follower.routed_at = now
+        return counts
+
+
+def _list_addresses(followers: list[Follower]) -> tuple[str, ...]:
+    return tuple(follower.report.member.address for follower in followers)
+
+
+def _estimate_capacities(reports: list[ReplicaReport]) -> list[float]:
+    """Return each replica's batches a second, less the time that its role as leader or relay takes.
+
+    The least overhead for a second of passes is what every batch costs. A replica's excess over that is fixed.
+    """
+    usual_capacity = max(report.capacity * report.slowdown for report in reports) or 1.0
+    ratio = min((report.overhead_share / report.pass_share for report in reports if report.pass_share), default=0.0)
+    return [
+        (report.capacity or usual_capacity)
+        * report.time_share
+        * max(0.01, 1 - report.overhead_share + ratio * report.pass_share)
+        for report in reports
+    ]
+
+
+def _compute_cycle_seconds(counts: list[int], capacities: list[float]) -> float:
+    pairs = zip(counts, capacities, strict=True)
+    return max(count / capacity if capacity else math.inf for count, capacity in pairs if count)
