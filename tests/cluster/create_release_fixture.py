@@ -1,8 +1,8 @@
-"""Write interrupted runs and checkpoints of release 0.2.0 to an archive, for test_compatibility.py.
+"""Write interrupted runs and checkpoints of commit 480e38d to an archive, for test_compatibility.py.
 
-PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/50aaeb8.tar.xz
+PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/480e38d.tar.xz
 
-RELEASE is a checkout of that release. This file as of 0.2.0 wrote the archive of 0.1.0.
+RELEASE is a checkout of that commit. Earlier revisions of this file wrote the other archives.
 """
 
 import json
@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import soundfile
 
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import Job, read_manifest, run_command, stop_processes
@@ -21,14 +22,16 @@ MICROBATCH_COUNT = 1200
 # The limits slow the run down, so that it is still incomplete after its checkpoint.
 SETTINGS = {"model.stages": 3, "limits.max_unsaved_steps": 4, "limits.max_staleness_steps": 64}
 SETTINGS_BY_MODEL = {
-    "dense": SETTINGS | {"model.width": 4},
-    "pytorch": SETTINGS | {"model.factory": "release_model:build_stages"},
-    "user_optimizer": SETTINGS | {"model.factory": "release_model:build_pipeline", "data.path": "shards"},
+    "dense": SETTINGS | {"model.width": 4, "data.path": "shards"},
+    "scheduler": SETTINGS | {"model.factory": "release_model:build_scheduled", "data.path": "shards"},
+    "data_factory": SETTINGS
+    | {"model.factory": "release_model:build_stages", "data.factory": "release_model:build_corpus"},
 }
 MODEL_SOURCE = """
 import torch
 from torch import nn
 
+from kinetic.data import Corpus
 from kinetic.pytorch import Pipeline
 
 
@@ -42,16 +45,41 @@ class Block(nn.Module):
 
 
 def build_stages(feature_count, class_count):
-    hidden = [nn.Sequential(nn.Linear(width, 4), nn.BatchNorm1d(4), nn.ReLU()) for width in (feature_count, 4)]
-    return [*hidden, nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, class_count))]
+    return [Block(feature_count, 6), Block(6, 6), Block(6, class_count)]
 
 
-def build_pipeline(feature_count, class_count):
+def build_scheduled(feature_count, class_count):
     return Pipeline(
-        [Block(feature_count, 6), Block(6, 6), Block(6, class_count)],
-        create_optimizer=lambda parameters, learning_rate: torch.optim.RAdam(parameters.values(), learning_rate),
+        build_stages(feature_count, class_count),
+        create_optimizer=lambda parameters, learning_rate: torch.optim.AdamW(parameters.values(), learning_rate),
+        create_scheduler=lambda optimizer, step_count: torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.01, step_count),
     )
+
+
+class NoisyClips(torch.utils.data.Dataset):
+    def __len__(self):
+        return 48
+
+    def __getitem__(self, index):
+        labels = (torch.arange(4 + index % 5) + index) % 3
+        return torch.eye(4)[labels] + 0.1 * torch.randn(len(labels), 4), labels
+
+
+def build_corpus():
+    return Corpus(NoisyClips(), NoisyClips())
 """
+
+
+def prepare_tones(directory: Path) -> None:
+    """Write shards with context frames by `kinetic prepare`, from noisy tones whose class is their frequency."""
+    generator, rows = np.random.default_rng(0), ["audio,label"]
+    for index in range(30):
+        samples = 0.3 * np.sin(np.arange(1600) * (0.3 + index % 3)) + 0.05 * generator.standard_normal(1600)
+        soundfile.write(f"{index}.wav", samples, 8000)
+        rows.append(f"{index}.wav,tone{index % 3}")
+    Path("tones.csv").write_text("\n".join(rows))
+    result = run_command("prepare", "tones.csv", "--output", directory, "--mel-count", 4, "--context-frames", 1)
+    assert result.returncode == 0, result.stderr
 
 
 def write_clips(directory: Path) -> None:
@@ -72,10 +100,10 @@ def list_applied_ids(heads) -> list:
     return [decode_ids(heads[stage].commit.state.applied) for stage in sorted(heads)]
 
 
-def has_backlog_and_gap(heads) -> bool:
-    """Return whether the first stage is ahead of the last one, and some stage has applied batches out of order."""
+def has_backlog(heads) -> bool:
+    """Return whether the first stage has saved updates whose true gradients the last stage has not computed."""
     applied = list_applied_ids(heads)
-    return len(applied[0]) > len(applied[-1]) + 8 and any(len(ids) <= ids.max() for ids in applied)
+    return len(applied[0]) > len(applied[-1]) + 64
 
 
 def write_interrupted_run(job: Job) -> None:
@@ -86,9 +114,9 @@ def write_interrupted_run(job: Job) -> None:
     assert not read_manifest(checkpoint_directory)["is_drained"], "the checkpoint has no outstanding feedback"
     job.wait_for_progress()
     with stop_processes(job.get_pids(2) + job.get_pids(1)[1:]):
-        job.wait_for_heads(has_backlog_and_gap)
+        job.wait_for_heads(has_backlog)
         launcher.kill_group()
-    assert has_backlog_and_gap(job.run.read_heads())
+    assert has_backlog(job.run.read_heads())
     metrics = json.loads(run_command("evaluate", checkpoint_directory, "--json").stdout)
     status = job.get_status()
     expected = {name: status[name] for name in ("completed_microbatches", "saved_microbatches")}
@@ -110,7 +138,7 @@ def main() -> None:
             try:
                 (job.directory / "release_model.py").write_text(MODEL_SOURCE)
                 if "data.path" in settings:
-                    write_clips(job.directory / "shards")
+                    (prepare_tones if name == "dense" else write_clips)(job.directory / "shards")
                 write_interrupted_run(job)
             finally:
                 job.close()

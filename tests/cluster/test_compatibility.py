@@ -1,4 +1,4 @@
-"""Run directories and checkpoints of 0.1.0 (069e239) and 0.2.0 (50aaeb8), from `create_release_fixture.py`."""
+"""Runs, checkpoints and shards of 0.1.0 (069e239), 0.2.0 (50aaeb8) and 480e38d, from `create_release_fixture.py`."""
 
 import json
 import shutil
@@ -10,11 +10,15 @@ import pytest
 from safetensors.numpy import load_file
 
 from kinetic import api
-from tests.cluster.create_release_fixture import SETTINGS_BY_MODEL
 from tests.cluster.support import read_manifest
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-FIXTURE_NAMES = ["069e239-dense", "069e239-pytorch", *(f"50aaeb8-{model}" for model in SETTINGS_BY_MODEL)]
+MODELS_BY_COMMIT = {
+    "069e239": ("dense", "pytorch"),
+    "50aaeb8": ("dense", "pytorch", "user_optimizer"),
+    "480e38d": ("dense", "scheduler", "data_factory"),
+}
+FIXTURE_NAMES = [f"{commit}-{model}" for commit, models in MODELS_BY_COMMIT.items() for model in models]
 
 
 @pytest.fixture(params=FIXTURE_NAMES)
