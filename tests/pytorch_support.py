@@ -17,14 +17,17 @@ torch.set_num_threads(1)  # as in a worker; threads that wait for a busy core sl
 
 
 class SampleDataset:
-    """`kind` is "classes", "regression", "clips" (frame labels) or "transcripts"."""
+    """`kind` is "classes", "regression", "clips" (frame labels) or "transcripts". `transform` changes each batch."""
 
     feature_count, class_count, microbatch_count, fingerprint = FEATURE_COUNT, CLASS_COUNT, 1000, "sample"
 
-    def __init__(self, kind="classes"):
-        self.kind = kind
+    def __init__(self, kind="classes", transform=None):
+        self.kind, self.transform = kind, transform or (lambda batch: batch)
 
     def read_microbatches(self, ids):
+        return self.transform(self._generate_batch(ids))
+
+    def _generate_batch(self, ids):
         generator = np.random.default_rng(ids.start)
         if self.kind in ("classes", "regression"):
             labels = generator.integers(0, CLASS_COUNT, 16 * len(ids), dtype=np.int32)
@@ -44,12 +47,12 @@ class SampleDataset:
         return (self.read_microbatches(range(start, start + 3)) for start in (5000, 5003))
 
 
-def create_model(factory, kind="classes", *, model=None, **training):
+def create_model(factory, kind="classes", *, model=None, transform=None, **training):
     name = f"factory_{next(_factory_indices)}"
     setattr(sys.modules[__name__], name, factory)
     settings = ModelSettings(factory=f"{__name__}:{name}", **(model or {}))
     training = TrainingSettings(**{"wire_dtype": "float32", "warmup_steps": 0, "learning_rate": 0.01} | training)
-    return PytorchModel(settings, training, PredictorSettings(), SampleDataset(kind))
+    return PytorchModel(settings, training, PredictorSettings(), SampleDataset(kind, transform))
 
 
 def select_parameters(state):
@@ -61,11 +64,15 @@ def convert_to_tensors(arrays):
 
 
 class Chain:
-    """One replica and one leader for each stage, driven in the order that the protocol would use."""
+    """One replica and one leader for each stage, driven in the order that the protocol would use.
 
-    def __init__(self, factory, kind="classes", *, states=None, **options):
+    Without `step_count`, the job's progress stays in the phase with a constant learning rate.
+    """
+
+    def __init__(self, factory, kind="classes", *, states=None, step_count=None, **options):
         self.model = create_model(factory, kind, **options)
-        self.dataset = SampleDataset(kind)
+        self.dataset = SampleDataset(kind, options.get("transform"))
+        self.step_count = step_count
         self.is_synthetic = options.get("rule", "synthetic") == "synthetic"
         indices = range(self.model.stage_count)
         self.stages = [self.model.create_stage(index) for index in indices]
@@ -95,7 +102,7 @@ class Chain:
             leader.add_update(stage.take_update(is_remote=True))
             if self.is_synthetic and stage is not self.stages[-1]:
                 leader.add_feedback(stage.take_feedback(is_remote=True), Arrival(1, 1, 1))
-            leader.apply_terms(step, 0.2)
+            leader.apply_terms(step, step / self.step_count if self.step_count else 0.2)
         self.publish_weights()
 
     def train_steps(self, steps, *, delay=0, is_backlogged=False):

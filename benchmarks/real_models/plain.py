@@ -5,12 +5,12 @@ from pathlib import Path
 
 import torch
 from msgspec.structs import replace
+from rapidfuzz.distance import Levenshtein
 from torch import Tensor, nn
 
 from benchmarks.real_models.tasks import HELD_OUT_COUNTS
 from kinetic.api import JobConfig
 from kinetic.backends.pytorch.factory import call_factory
-from kinetic.backends.pytorch.metrics import compute_edit_distance
 from kinetic.backends.pytorch.pipeline import get_unsplit_model
 from kinetic.interfaces import Batch
 from kinetic.learning.settings import TrainingSettings
@@ -84,7 +84,7 @@ class PlainModel:
                 logits.argmax(-1), lengths, batch.labels, batch.label_lengths, strict=True
             ):
                 tokens = [token for token in path[:length].unique_consecutive().tolist() if token]
-                error_count += compute_edit_distance(tokens, labels[:label_length].tolist())
+                error_count += Levenshtein.distance(tokens, labels[:label_length].tolist())
             loss_sum += loss.item() * int(batch.label_lengths.sum())
             token_count += int(batch.label_lengths.sum())
         return {"loss": round(loss_sum / token_count, 5), "error_rate": round(error_count / token_count, 5)}

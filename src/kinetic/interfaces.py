@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from msgspec import Struct
 from numpy.typing import NDArray
 
+IGNORED_LABEL = -100  # a class label that counts in no loss or metric, as in PyTorch
 Tensors = dict[str, NDArray[Any]]
 
 
@@ -32,6 +33,7 @@ class Batch:
     label_lengths: NDArray[Any] | None = None
     names: Sequence[str] | None = None
     extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
+    time_axis: int = 1  # of `features`
 
 
 class Dataset(Protocol):

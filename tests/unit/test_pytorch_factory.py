@@ -179,15 +179,13 @@ class FirstTensorLinear(nn.Linear):
         return super().forward(values), *others
 
 
-def test_channel_first_boundary_needs_its_own_head_only_under_the_synthetic_rule():
-    def build_pipeline(create_head=None):
+@pytest.mark.parametrize("create_head", [None, lambda _: ChannelFirstOutput(6, 4)])
+def test_a_channel_first_boundary_fits_the_built_in_head_and_reaches_a_custom_head_unchanged(create_head):
+    def build_pipeline():
         transpose = Function(lambda values, lengths: (values.transpose(1, 2), lengths))
         return Pipeline([transpose, ChannelFirstOutput(6, 4)], create_head=create_head)
 
-    with pytest.raises(ConfigError, match="predictor of stage 0"):
-        create_model(build_pipeline, "transcripts")
-    assert create_model(build_pipeline, "transcripts", rule="backprop").stage_count == 2
-    chain = Chain(lambda: build_pipeline(lambda _: ChannelFirstOutput(6, 4)), "transcripts")
+    chain = Chain(build_pipeline, "transcripts")
     assert chain.evaluate_model()["loss"] > chain.train_steps(range(10)).evaluate_model()["loss"]
 
 

@@ -41,7 +41,8 @@ SCHEDULERS = {
 
 
 def create_chain(states=None, **options):
-    return Chain(lambda: Pipeline([SometimesUnused()], **options), states=states, rule="backprop", clip_ratio=1e6)
+    settings = {"states": states, "step_count": STEP_COUNT, "rule": "backprop", "clip_ratio": 1e6}
+    return Chain(lambda: Pipeline([SometimesUnused()], **options), **settings)
 
 
 def assert_matches_reference(chain, initial, create_optimizer, create_scheduler=None):

@@ -12,7 +12,6 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 from kinetic.backends.pytorch.device_terms import DeviceOperations
-from kinetic.backends.pytorch.metrics import compute_edit_distance
 from kinetic.backends.pytorch.pipeline import get_unsplit_model
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
@@ -427,14 +426,6 @@ def test_a_worker_keeps_only_its_own_stage():
     gc.collect()
     assert [reference() is not None for reference in references] == [False, True, False]
     assert stage.load_weights(leader.dump_weights())
-
-
-@pytest.mark.parametrize(
-    ("hypothesis", "reference", "expected"),
-    [("kitten", "sitting", 3), ("", "abc", 3), ("abc", "", 3), ("abc", "abc", 0), ("ab", "ba", 2)],
-)
-def test_edit_distance(hypothesis, reference, expected):
-    assert compute_edit_distance(hypothesis.encode(), reference.encode()) == expected
 
 
 def test_unalignable_training_clips_are_named_counted_and_saved(monkeypatch):

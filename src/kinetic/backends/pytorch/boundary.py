@@ -1,8 +1,8 @@
 """The values that cross a boundary between stages, and their wire format."""
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -13,7 +13,7 @@ from torch import Tensor
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _DTYPES = {
     name: getattr(torch, name)
     for name in ("float64", "float32", "float16", "bfloat16", "int64", "int32", "int16", "int8", "uint8", "bool")
@@ -23,18 +23,19 @@ _DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
 
 @dataclass(frozen=True, slots=True)
 class Targets:
-    """The labels of a `Batch`, which travel with the activations. They stay on the CPU."""
+    """The labels and extra inputs of a `Batch`, which travel with the activations. They stay on the CPU."""
 
     labels: Tensor
     lengths: Tensor | None
     label_lengths: Tensor | None
-    input_time: int  # padded time dimension of the features; 0 for frames
+    input_time: int  # the padded time dimension of the features
+    extras: Mapping[str, Tensor] = field(default_factory=dict)
+    label_count: float = math.nan  # the denominator of the batch's loss, which `Loss.prepare_targets` sets
 
     @property
-    def label_count(self) -> int:
-        """The weight of the batch in a mean loss: its number of labelled frames or of tokens."""
-        lengths = self.lengths if self.label_lengths is None else self.label_lengths
-        return len(self.labels) if lengths is None else max(int(lengths.sum()), 1)
+    def row_lengths(self) -> Tensor | None:
+        """The number of labels in each row of `labels`; None for frames."""
+        return self.lengths if self.label_lengths is None else self.label_lengths
 
 
 class EncodedTensor(msgspec.Struct, array_like=True):
@@ -50,6 +51,8 @@ class _Payload(msgspec.Struct, array_like=True):
     tensors: list[EncodedTensor]
     targets: tuple[EncodedTensor, EncodedTensor | None, EncodedTensor | None]
     input_time: int
+    extras: dict[str, EncodedTensor]
+    label_count: float
 
 
 _payload_decoder = msgspec.msgpack.Decoder(_Payload)
@@ -78,7 +81,10 @@ def get_differentiable(tensors: Sequence[Tensor]) -> list[Tensor]:
     return [tensors[0], *(tensor for tensor in tensors[1:] if tensor.requires_grad)]
 
 
-def encode_payload(tensors: Sequence[Tensor], targets: Targets, wire_dtype: torch.dtype) -> bytes:
+def encode_payload(
+    tensors: Sequence[Tensor], targets: Targets, wire_dtype: torch.dtype, extra_names: Container[str]
+) -> bytes:
+    """`extra_names` are the extra inputs that a later stage or the loss requests."""
     encoded = [
         encode_tensor(tensor, wire_dtype, True) if index == 0 or tensor.requires_grad else encode_tensor(tensor)
         for index, tensor in enumerate(tensors)
@@ -87,7 +93,9 @@ def encode_payload(tensors: Sequence[Tensor], targets: Targets, wire_dtype: torc
         None if tensor is None else encode_tensor(tensor) for tensor in (targets.lengths, targets.label_lengths)
     )
     encoded_targets = (encode_tensor(targets.labels), lengths, label_lengths)
-    return msgspec.msgpack.encode(_Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time))
+    extras = {name: encode_tensor(tensor) for name, tensor in targets.extras.items() if name in extra_names}
+    payload = _Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count)
+    return msgspec.msgpack.encode(payload)
 
 
 def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Targets]:
@@ -95,7 +103,11 @@ def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Tar
     if payload.version != FORMAT_VERSION:
         raise DataError(f"boundary payload has format version {payload.version}, expected {FORMAT_VERSION}")
     lengths, label_lengths = (None if item is None else decode_tensor(item) for item in payload.targets[1:])
-    targets = Targets(decode_tensor(payload.targets[0]), lengths, label_lengths, payload.input_time)
+    labels, extras = (
+        decode_tensor(payload.targets[0]),
+        {key: decode_tensor(item) for key, item in payload.extras.items()},
+    )
+    targets = Targets(labels, lengths, label_lengths, payload.input_time, extras, payload.label_count)
     return [decode_tensor(item, device) for item in payload.tensors], targets
 
 
@@ -109,6 +121,10 @@ def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Ten
     return loss_or_trust, [decode_tensor(item, device) for item in gradients]
 
 
+def get_input_time(batch: Batch) -> int:
+    return int(batch.features.shape[batch.time_axis]) if batch.features.ndim > 1 else 0
+
+
 def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> tuple[list[Tensor], Targets]:
     """Return the first stage's arguments and the targets. Both are copies, so a stage may modify its input."""
     lengths, label_lengths = (
@@ -117,7 +133,8 @@ def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> 
     )
     features = torch.tensor(batch.features, device=device)
     check_finite([features], "input features")
-    targets = Targets(torch.tensor(batch.labels), lengths, label_lengths, 0 if lengths is None else features.shape[1])
+    extras = {name: torch.tensor(array) for name, array in batch.extras.items()}
+    targets = Targets(torch.tensor(batch.labels), lengths, label_lengths, get_input_time(batch), extras)
     return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets
 
 

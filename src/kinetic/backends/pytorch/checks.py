@@ -1,27 +1,42 @@
 """A dry run of the whole chain on real batches, which finds shape errors before any worker starts."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
-from kinetic.backends.pytorch.boundary import Targets, convert_batch, convert_outputs, get_differentiable
-from kinetic.backends.pytorch.factory import report_user_errors
-from kinetic.backends.pytorch.heads import get_frame_shape
-from kinetic.backends.pytorch.losses import (
-    compute_loss_sum,
-    find_lengths,
-    get_label_kind,
-    get_loss_arguments,
-    list_unalignable_clips,
+from kinetic.backends.pytorch.boundary import (
+    Targets,
+    convert_batch,
+    convert_outputs,
+    get_differentiable,
+    get_input_time,
 )
-from kinetic.backends.pytorch.parameters import compute_gradients
-from kinetic.backends.pytorch.pipeline import LossFunction, Pipeline, get_layers
+from kinetic.backends.pytorch.factory import report_user_errors
+from kinetic.backends.pytorch.frames import arrange_frames, find_frame_axes
+from kinetic.backends.pytorch.heads import get_frame_shape
+from kinetic.backends.pytorch.losses import convert_to_clips, select_label_kind
+from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
+from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients
+from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
+from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.splitting import measure_layer
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import Batch, Dataset
+
+_SEARCHED_MICROBATCH_COUNT_MAX = 8
+
+
+class DryRun(NamedTuple):
+    """The results of one batch."""
+
+    outputs: list[list[Tensor]]  # of each stage, on the CPU
+    targets: Targets
+    input_names: list[list[str]]  # the named inputs that each stage requested
 
 
 @contextmanager
@@ -35,34 +50,107 @@ def limit_threads() -> Iterator[None]:
         torch.set_num_threads(thread_count)
 
 
-def run_chain(
-    pipeline: Pipeline, loss: LossFunction, batch: Batch, devices: Sequence[torch.device], class_count: int
-) -> tuple[list[list[Tensor]], Targets]:
-    """Run each stage forward and backward, leaving the modules unchanged. Return each stage's outputs on the CPU."""
+def read_sample_batches(dataset: Dataset, *, needs_two_clips: bool) -> list[Batch]:
+    """Return two microbatches. If possible their clips differ in time, which identifies each stage's time axis."""
+    batches = [dataset.read_microbatches(range(1))]
+    has_clips = batches[0].lengths is not None or "lengths" in batches[0].extras
+    for index in range(1, min(_SEARCHED_MICROBATCH_COUNT_MAX if has_clips else 2, dataset.microbatch_count)):
+        batches[1:] = [dataset.read_microbatches(range(index, index + 1))]
+        if get_input_time(batches[0]) != get_input_time(batches[1]):
+            if needs_two_clips and all(len(batch.labels) == 1 for batch in batches):
+                batches.append(dataset.read_microbatches(range(index - 1, index + 1)))
+            break
+    return batches
+
+
+def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device]) -> DryRun:
+    """Run each stage forward and backward, leaving the modules unchanged."""
     tensors, targets = convert_batch(batch, devices[0], pass_lengths=pipeline.pass_lengths)
-    results = []
+    run = DryRun([], targets, [])
+    allow_retained_graphs()
     for stage, (module, device) in enumerate(zip(pipeline.stages, devices, strict=True)):
-        description = f"stage {stage}, called with {_describe_tensors(tensors)},"
+        description = f"stage {stage}, called with {describe_tensors(tensors)},"
         if stage == 0 and len(tensors) > 1:
             description = f"{description[:-1]} (Pipeline(pass_lengths=False) omits the lengths),"
-        with report_user_errors(description), _borrow_module(module, device):
+        with report_user_errors(description), borrow_module(module, device):
             inputs = [
                 tensor.detach().to(device).requires_grad_(tensor.requires_grad or (index == 0 and stage > 0))
                 for index, tensor in enumerate(tensors)
             ]
-            tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs)))
+            run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
+            named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
+            tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
             sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
             outputs = get_differentiable(tensors)
+            require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
             compute_gradients(outputs, [torch.ones_like(output) for output in outputs], sources)
-        results.append([tensor.detach().cpu() for tensor in tensors])
-    with report_user_errors(f"the loss, given the last stage's {_describe_tensors(tensors)},"):
-        if not callable(pipeline.loss):
-            _check_outputs(tensors, targets, class_count)
-        elif targets.label_lengths is None:
-            _check_mean_reduction(loss, tensors, targets)
-        if not compute_loss_sum(loss, [tensors[0].detach().requires_grad_(), *tensors[1:]], targets).requires_grad:
-            raise ConfigError("its result has no gradient")
-    return results, targets
+        run.outputs.append([tensor.detach().cpu().requires_grad_(tensor.requires_grad) for tensor in tensors])
+    return run
+
+
+def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
+    """Return the profile for a built-in loss, and `runs` with targets that fit it."""
+    names, targets = runs[0].input_names, runs[0].targets
+    has_time = "lengths" in names[0] or len({run.targets.input_time for run in runs}) > 1
+    if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim == 2:
+        runs = [run._replace(targets=convert_to_clips(run.targets)) for run in runs]
+    stages, targets = range(len(pipeline.stages)), runs[0].targets
+    axes = [find_frame_axes([(run.outputs[stage], run.targets) for run in runs]) for stage in stages]
+    frames = [[arrange_frames(run.outputs[stage][0], axes[stage], run.targets) for run in runs] for stage in stages]
+    times = [[values.shape[1:2] for values in samples] for samples in frames]
+    kind, has_clips = select_label_kind(pipeline.loss, targets), targets.lengths is not None
+    profile = ChainProfile(
+        input_names=names,
+        has_clips=has_clips,
+        frame_axes=axes,
+        has_output_time=[time == times[-1] for time in times],
+        output_shape=get_frame_shape(frames[-1][0], targets),
+        label_kind=kind,
+        uses_ctc=kind == "ctc" and not callable(pipeline.loss),
+        denominator="clips" if has_clips and axes[-1] is None and kind != "ctc" else "labels",
+    )
+    return profile, list(runs)
+
+
+def require_own_parameters(outputs: Sequence[Tensor], module: nn.Module, remedy: str) -> None:
+    """Refuse `outputs` that depend on a trainable parameter outside `module`."""
+    own_ids = set(map(id, module.parameters()))
+    pending: list[Any] = [output.grad_fn for output in outputs]
+    visited = {None}
+    while pending:
+        if (node := pending.pop()) in visited:
+            continue
+        visited.add(node)
+        pending.extend(successor for successor, _ in node.next_functions)
+        leaf = getattr(node, "variable", None)
+        if isinstance(leaf, nn.Parameter) and id(leaf) not in own_ids:
+            raise ConfigError(f"it uses a parameter of shape {tuple(leaf.shape)} that it would not train: {remedy}")
+
+
+def check_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
+    """Make a trial step of each optimizer that has hooks, and refuse one that uses a tensor of `model`."""
+    for optimizer in optimizers:
+        if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+            for parameter in (item for group in optimizer.param_groups for item in group["params"]):
+                parameter.grad = torch.ones_like(parameter)
+            with _ModelAccessGuard(model):
+                optimizer.step()
+
+
+class _ModelAccessGuard(TorchFunctionMode):
+    def __init__(self, model: nn.Module) -> None:
+        self._names = {id(tensor): name for name, tensor in model.state_dict(keep_vars=True).items()}
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        for value in tree_leaves((args, kwargs)):
+            if id(value) in self._names:
+                raise ConfigError(
+                    f"a step hook uses {self._names[id(value)]!r} of the model, but the optimizer steps a copy of "
+                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving average"
+                )
+        return func(*args, **kwargs or {})
 
 
 def measure_layers(
@@ -75,7 +163,7 @@ def measure_layers(
         tensors, targets = convert_batch(batch, device, pass_lengths=pass_lengths)
         value: Any = tensors[0] if len(tensors) == 1 else tuple(tensors)
         for index, layer in enumerate(layers):
-            with _borrow_module(layer, device):
+            with borrow_module(layer, device):
                 duration, value = measure_layer(layer, value, device)
             seconds[index] += duration
             frame_shapes[index].add(_get_boundary_shape(value, targets, needs_head))
@@ -86,8 +174,6 @@ def _get_boundary_shape(value: Any, targets: Targets, needs_head: bool) -> tuple
     """Return the frame shape that a head would get, or None if `value` cannot cross a boundary."""
     try:
         tensors = convert_outputs(value)
-        if needs_head and targets.lengths is not None:
-            find_lengths(tensors, targets)
     except ConfigError:
         return None
     if len(tensors) == 1 and not isinstance(value, Tensor):  # the next stage would get a tensor instead of a tuple
@@ -97,35 +183,8 @@ def _get_boundary_shape(value: Any, targets: Targets, needs_head: bool) -> tuple
     return get_frame_shape(tensors[0], targets) if tensors[0].shape[:1] == targets.labels.shape[:1] else None
 
 
-def _check_outputs(tensors: Sequence[Tensor], targets: Targets, class_count: int) -> None:
-    """Refuse what a built-in loss would broadcast, fail on later or ignore."""
-    kind = get_label_kind(targets)
-    outputs, labels, *_ = get_loss_arguments(tensors, targets)
-    if kind == "regression":
-        is_valid = outputs.shape == labels.shape
-    else:
-        has_rank = outputs.ndim == (3 if kind == "ctc" else 2)
-        is_valid = has_rank and len(outputs) == len(labels) and outputs.shape[-1] >= class_count
-    if not is_valid:
-        leading = "frames" if targets.lengths is None else "clips, time"
-        raise ConfigError(f"{kind} on this data set needs outputs of shape ({leading}, {class_count})")
-    if kind == "ctc" and 2 * (count := len(list_unalignable_clips(tensors, targets))) > len(labels) >= 4:
-        raise ConfigError(
-            f"{count} of {len(labels)} clips have fewer output frames than CTC needs for their transcripts: "
-            "subsample less, or use larger tokens"
-        )
-
-
-def _check_mean_reduction(loss: LossFunction, tensors: Sequence[Tensor], targets: Targets) -> None:
-    """Refuse a loss that doubles when every frame is repeated: it would weight a batch by the square of its size."""
-    arguments = get_loss_arguments(tensors, targets)
-    single, double = loss(*arguments), loss(*(torch.cat([argument, argument]) for argument in arguments))
-    if isinstance(single, Tensor) and not single.ndim and single != 0 and abs(double / single - 2) < 1e-3:
-        raise ConfigError("Pipeline.loss must return the mean over frames, not the sum")
-
-
 @contextmanager
-def _borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
+def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
     """Move `module` to `device`. Afterwards check its parameters, restore its buffers and move it back to the CPU."""
     buffers = [
         (owner, name, buffer, buffer.clone())
@@ -147,5 +206,5 @@ def _borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
         setattr(owner, name, buffer)
 
 
-def _describe_tensors(tensors: Sequence[Tensor]) -> str:
+def describe_tensors(tensors: Sequence[Tensor]) -> str:
     return " and ".join(f"{str(tensor.dtype).removeprefix('torch.')} {tuple(tensor.shape)}" for tensor in tensors)

@@ -1,5 +1,6 @@
 """Calling the user's model factory, and checking what it returns."""
 
+import copy
 import inspect
 import pkgutil
 import traceback
@@ -14,11 +15,13 @@ from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 
 from kinetic.backends.pytorch.memory import is_out_of_memory
-from kinetic.backends.pytorch.pipeline import Pipeline
+from kinetic.backends.pytorch.pipeline import Pipeline, StageWithLoss, get_unsplit_model
 from kinetic.backends.pytorch.seeding import CPU, derive_seed, seed_generators
 from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Dataset
 from kinetic.learning.settings import ModelSettings
+
+LOSS_NAME = "loss"  # the prefix in checkpoints of a loss module that is not part of the model
 
 
 @contextmanager
@@ -59,6 +62,8 @@ def call_factory(settings: ModelSettings, dataset: Dataset) -> Pipeline:
     with report_user_errors(f"model.factory {name!r}"):
         result = factory(**arguments)
     pipeline = result if isinstance(result, Pipeline) else Pipeline(result)
+    if pipeline.average_decay is not None and not 0 < pipeline.average_decay < 1:
+        raise ConfigError(f"Pipeline.average_decay must be between 0 and 1, got {pipeline.average_decay!r}")
     stages: Any = pipeline.stages
     if isinstance(stages, nn.Sequential):
         if settings.stages is None:
@@ -91,6 +96,24 @@ def build_lazy_stages(pipeline: Pipeline, indices: Container[int], seed: int) ->
             if not isinstance(stages[-1], nn.Module):
                 raise ConfigError(f"expected an nn.Module, got {type(stages[-1]).__name__}")
     return replace(pipeline, stages=stages, model=nn.Sequential(*stages))
+
+
+def attach_loss(pipeline: Pipeline) -> Pipeline:
+    """Add a loss module to the last stage and the model, if it has trainable parameters or is part of the model."""
+    loss, model = pipeline.loss, get_unsplit_model(pipeline)
+    if not isinstance(loss, nn.Module):
+        return replace(pipeline, model=model)
+    stage_ids = {id(tensor) for stage in pipeline.stages for tensor in stage.state_dict(keep_vars=True).values()}
+    model_ids = {id(tensor) for tensor in model.state_dict(keep_vars=True).values()}
+    tensors = [tensor for tensor in loss.state_dict(keep_vars=True).values() if id(tensor) not in stage_ids]
+    if not any(tensor.requires_grad or id(tensor) in model_ids for tensor in tensors):
+        return replace(pipeline, model=model)
+    if any(id(tensor) not in model_ids for tensor in tensors):
+        if LOSS_NAME in model._modules:
+            raise ConfigError(f"Pipeline.model has another submodule named {LOSS_NAME!r}: add Pipeline.loss to it")
+        model = copy.copy(model)  # the user's `nn.Sequential` must not gain a layer
+        model._modules = model._modules | {LOSS_NAME: loss}
+    return replace(pipeline, stages=[*pipeline.stages[:-1], StageWithLoss(pipeline.stages[-1], loss)], model=model)
 
 
 def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[dict[str, list[str]]]:
@@ -139,27 +162,35 @@ def _check_tensor(name: str, tensor: Any) -> None:
         raise ConfigError(f"state_dict entry {name!r} has type {type(tensor).__name__}; only tensors can be saved")
     if nn.parameter.is_lazy(tensor):
         raise ConfigError(f"{name!r} belongs to a lazy module: call the model once in the factory to initialize it")
+    if tensor._post_accumulate_grad_hooks:
+        raise ConfigError(f"{name!r} has a post-accumulate-grad hook, which would never run: use register_hook")
     is_wrong_parameter = isinstance(tensor, nn.Parameter) and tensor.dtype != torch.float32
     if is_wrong_parameter or tensor.dtype == torch.bfloat16 or tensor.is_complex():
         raise ConfigError(f"{name!r} has dtype {tensor.dtype}: use float32, with torch.autocast inside the stage")
 
 
-def load_initial_weights(model: nn.Module, path: str, *, is_partial: bool) -> None:
-    """`is_partial` means that `model` lacks some stages, whose tensors are then not read."""
-    names = model.state_dict().keys()
+def load_initial_weights(pipeline: Pipeline, path: str, *, is_partial: bool) -> None:
+    """`is_partial` means that `pipeline` lacks some stages, whose tensors are then not read."""
+    names = get_unsplit_model(pipeline).state_dict().keys()
     try:
         with safe_open(path, framework="pt") as file:
             saved_names = file.keys()
             tensors = {name: file.get_tensor(name) for name in saved_names if name in names or not is_partial}
     except (OSError, SafetensorError) as error:
         raise ConfigError(f"model.initial_weights {path!r} is not a readable safetensors file: {error}") from error
-    load_tensors(model, tensors, f"model.initial_weights {path!r}")
+    load_tensors(pipeline, tensors, f"model.initial_weights {path!r}")
 
 
-def load_tensors(model: nn.Module, tensors: Mapping[str, Tensor], source: str) -> None:
-    """Load every saved tensor of `model`. As in `safetensors.torch.save_model`, a tied one needs only one name."""
-    state = model.state_dict(keep_vars=True)
+def load_tensors(pipeline: Pipeline, tensors: Mapping[str, Tensor], source: str) -> None:
+    """Load every saved tensor of the model. As in `safetensors.torch.save_model`, a tied one needs only one name.
+
+    The loss module keeps its initial values if `tensors` has none for it, as in a pretrained model's file.
+    """
+    state = get_unsplit_model(pipeline).state_dict(keep_vars=True)
     loaded_ids = {id(state[name]) for name in tensors if name in state}
+    if isinstance(pipeline.loss, nn.Module):
+        loss_ids = set(map(id, pipeline.loss.state_dict(keep_vars=True).values()))
+        loaded_ids |= loss_ids if loaded_ids.isdisjoint(loss_ids) else set()
     problems = {
         "missing": [name for name, tensor in state.items() if id(tensor) not in loaded_ids],
         "unexpected": [name for name in tensors if name not in state],

@@ -11,9 +11,9 @@ from kinetic.backends.dense import head as dense_head
 from kinetic.backends.dense.layers import NORM_EPSILON
 from kinetic.backends.pytorch.boundary import Targets, convert_outputs
 from kinetic.backends.pytorch.buffers import allow_single_frame_batches
-from kinetic.backends.pytorch.losses import compute_loss_sum, find_lengths
+from kinetic.backends.pytorch.frames import find_lengths
+from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.parameters import FlatParameters, compute_gradients, create_layout
-from kinetic.backends.pytorch.pipeline import LossFunction
 from kinetic.backends.pytorch.seeding import seed_generators
 from kinetic.errors import ConfigError
 
@@ -74,7 +74,7 @@ class FrameHead(nn.Module):
 class Head:
     """A `FrameHead` or the user's module, with the loss. Its buffers are local to each replica and are not saved."""
 
-    def __init__(self, module: nn.Module, loss: LossFunction, device: torch.device) -> None:
+    def __init__(self, module: nn.Module, loss: Loss, device: torch.device) -> None:
         self._module, self._loss, self._device = module, loss, device
         parameters = {name: parameter for name, parameter in module.named_parameters() if parameter.requires_grad}
         self.layout = create_layout(parameters)
@@ -92,11 +92,11 @@ class Head:
         values.requires_grad_()
         if isinstance(self._module, FrameHead):
             results = self._run_frame_head(self._module, [values, *others], targets)
-            loss_sum = compute_loss_sum(self._loss, results, targets)
+            loss_sum = self._loss.compute_sum(results, targets)
         else:
             with seed_generators(seed ^ 1, self._device):
                 results = convert_outputs(self._module(*(tensor.clone() for tensor in [values, *others])))
-                loss_sum = compute_loss_sum(self._loss, results, targets)
+                loss_sum = self._loss.compute_sum(results, targets)
         sources = [values, *self.parameters.parameters]
         synthetic, *gradients = compute_gradients([loss_sum], [torch.ones_like(loss_sum)], sources)
         return loss_sum.item() / targets.label_count, synthetic, gradients

@@ -1,113 +1,183 @@
-"""Losses over frames, padded clips and transcripts."""
+"""Losses over frames, clips and transcripts, as sums that can be added over batches."""
 
+import inspect
 from collections.abc import Sequence
+from dataclasses import replace
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.nn import functional
 
 from kinetic.backends.pytorch.boundary import Targets
-from kinetic.backends.pytorch.pipeline import LossFunction, LossName
+from kinetic.backends.pytorch.ctc import compute_ctc_loss, compute_ctc_sum
+from kinetic.backends.pytorch.denominators import EMPTY_COUNT, Arguments, ClassWeights, count_rows
+from kinetic.backends.pytorch.frames import (
+    arrange_frames,
+    create_frame_mask,
+    find_exact_lengths,
+    pool_frames,
+    resample_frames,
+)
+from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
+from kinetic.backends.pytorch.pipeline import LossFunction, LossName, Pipeline
+from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.errors import ConfigError
+from kinetic.interfaces import IGNORED_LABEL
 
-CTC_BLANK = 0
-
-
-def get_label_kind(targets: Targets) -> LossName:
-    """Return the name of the built-in loss that fits the labels."""
-    if targets.label_lengths is not None:
-        return "ctc"
-    return "regression" if targets.labels.is_floating_point() else "cross_entropy"
+_BUILT_IN_LOSSES: dict[str, LossFunction] = {
+    "cross_entropy": lambda outputs, labels: functional.cross_entropy(outputs, labels),
+    "regression": lambda outputs, labels: functional.mse_loss(outputs, labels),
+    "ctc": compute_ctc_loss,
+}
 
 
-def compute_ctc_loss(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> Tensor:
-    """Return the CTC loss per token of `logits` (clips, time, tokens), where token 0 is the blank.
+def select_label_kind(loss: LossName | LossFunction | None, targets: Targets) -> LossName:
+    """Return the name of the built-in loss that fits the labels.
 
-    A clip with too few output frames for its transcript has an infinite loss, which is counted as 0.
+    Integer labels with their own lengths are transcripts, unless `loss` is for frames: then they are subsampled.
     """
-    log_probabilities = logits.float().log_softmax(-1).transpose(0, 1)
-    total = functional.ctc_loss(
-        log_probabilities, labels, lengths, label_lengths, blank=CTC_BLANK, reduction="sum", zero_infinity=True
-    )
-    return total / max(int(label_lengths.sum()), 1)
-
-
-def select_loss(loss: LossName | LossFunction | None, targets: Targets) -> LossFunction:
-    if isinstance(loss, torch.nn.CTCLoss) or loss is functional.ctc_loss:
+    if isinstance(loss, nn.CTCLoss) or loss is functional.ctc_loss:
         raise ConfigError('PyTorch\'s CTC loss needs time-major log-probabilities: use loss="ctc", or wrap it')
-    if callable(loss):
-        return loss
-    functions: dict[str, LossFunction] = {
-        "cross_entropy": functional.cross_entropy,
-        "regression": functional.mse_loss,
-        "ctc": compute_ctc_loss,
-    }
-    kind = get_label_kind(targets)
-    if loss is not None and loss not in functions:
-        raise ConfigError(f"Pipeline.loss must be a function or one of {list(functions)}, got {loss!r}")
-    if loss is not None and loss != kind:
+    if not (loss is None or callable(loss) or loss in _BUILT_IN_LOSSES):
+        raise ConfigError(f"Pipeline.loss must be a function or one of {list(_BUILT_IN_LOSSES)}, got {loss!r}")
+    kind: LossName = "regression" if targets.labels.is_floating_point() else "cross_entropy"
+    if kind == "cross_entropy" and targets.label_lengths is not None and _accepts_transcripts(loss):
+        kind = "ctc"
+    if isinstance(loss, str) and loss != kind:
         raise ConfigError(f"Pipeline.loss is {loss!r}, but the data set's labels are for {kind!r}")
-    return functions[kind]
+    return kind
 
 
-def find_lengths(tensors: Sequence[Tensor], targets: Targets) -> Tensor:
-    """Return the number of valid frames in each clip of `tensors[0]`, which is (clips, time, ...)."""
-    values = tensors[0]
-    assert targets.lengths is not None
-    if values.ndim < 2 or len(values) != len(targets.lengths):
+def _accepts_transcripts(loss: LossName | LossFunction | None) -> bool:
+    if not callable(loss) or loss is functional.cross_entropy:
+        return loss in (None, "ctc")
+    kinds = [parameter.kind for parameter in get_signature(loss).parameters.values()]
+    return len(kinds) >= 4 or inspect.Parameter.VAR_POSITIONAL in kinds
+
+
+class Loss:
+    """The loss of `pipeline`, applied to the last stage's outputs."""
+
+    def __init__(self, pipeline: Pipeline, profile: ChainProfile) -> None:
+        self.profile, self.kind, self._axes = profile, profile.label_kind, profile.frame_axes[-1]
+        self.function = pipeline.loss if callable(pipeline.loss) else _BUILT_IN_LOSSES[self.kind]
+        self.module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
+        self.signature, self._count_labels = get_signature(self.function), pipeline.count_labels
+        self._class_weights = ClassWeights(self.call_function, self.module, profile)
+        self._device: torch.device | None = None
+
+    def prepare_targets(self, targets: Targets, device: torch.device) -> Targets:
+        """Complete the targets of a new batch with the loss's denominator."""
+        if targets.lengths is None and self.profile.has_clips:
+            targets = convert_to_clips(targets)
+        if self._count_labels is not None:
+            labels = targets.labels if targets.labels.is_floating_point() else targets.labels.long()
+            count = float(self._count_labels(labels, targets.row_lengths))
+        elif self.profile.denominator == "class_weights":
+            count = self._class_weights.sum_weights(targets, device)
+        else:
+            count = count_rows(self.profile.denominator, targets, is_transcript=self.kind == "ctc")
+        return replace(targets, label_count=max(count, EMPTY_COUNT))
+
+    def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
+        """Return the loss times its denominator, so that the gradients of a step's batches can be added."""
+        if targets.label_count == EMPTY_COUNT:
+            return 0 * tensors[0].sum(dtype=torch.float32)
+        return self.call_function(self.create_arguments(self.signature, tensors, targets)) * targets.label_count
+
+    def call_function(self, arguments: Arguments) -> Tensor:
+        if arguments.outputs.device != self._device:
+            self._device = arguments.outputs.device
+            self.module.to(self._device)
+        mean = arguments.apply_function(self.function)
+        if not isinstance(mean, Tensor) or mean.ndim:
+            found = tuple(mean.shape) if isinstance(mean, Tensor) else type(mean).__name__
+            raise ConfigError(f"Pipeline.loss must return a scalar tensor, got {found}")
+        return _widen_floats(mean)
+
+    def create_arguments(self, signature: inspect.Signature, tensors: Sequence[Tensor], targets: Targets) -> Arguments:
+        """Return the arguments of the loss or the metric that has `signature`."""
+        outputs, labels = _widen_floats(tensors[0]), targets.labels.to(tensors[0].device)
+        labels = labels if labels.is_floating_point() else labels.long()
+        names = list_requested_names(signature, 4 if self.kind == "ctc" else 2, targets)
+        named = copy_named_inputs(names, targets, outputs.device)
+        if (row_lengths := targets.row_lengths) is None:
+            return _remove_ignored_rows(Arguments(outputs, labels, named), targets)
+        frames, clip_axis = arrange_frames(outputs, self._axes, targets), self._axes[0] if self._axes else 0
+        if len(frames) != len(labels):
+            raise ConfigError(f"expected outputs for each of {len(labels)} clips, got shape {tuple(outputs.shape)}")
+        if self.kind == "ctc":
+            lengths = find_exact_lengths(tensors, targets, frames.shape[1]) if self._axes else None
+            if lengths is None and self.profile.uses_ctc:
+                raise ConfigError(
+                    f"the time dimension changed from {targets.input_time} to {frames.shape[1]}: "
+                    "return the new lengths as an integer tensor of shape (clips,) after the activations"
+                )
+            if self.function is compute_ctc_loss:
+                outputs, clip_axis = frames, 0
+            return Arguments(outputs, labels, named, (lengths, row_lengths), clip_axis)
+        is_valid = create_frame_mask(row_lengths, labels)
+        if self._axes is None:
+            if (labels != labels[:, :1])[is_valid].any():
+                raise ConfigError("the model has one output for each clip, but a clip's frames have different labels")
+            return _remove_ignored_rows(Arguments(outputs, labels[:, 0], named), targets)
+        if "lengths" in signature.parameters:
+            return Arguments(outputs, labels, named | {"lengths": row_lengths.to(outputs.device)}, (), clip_axis)
+        if frames.shape[1] != labels.shape[1]:
+            raise ConfigError(
+                f"frame labels need one output for each of the {labels.shape[1]} frames, got {frames.shape[1]}"
+            )
+        named = {name: _select_frames(name, value, is_valid) for name, value in named.items()}
+        return _remove_ignored_rows(Arguments(frames[is_valid], labels[is_valid], named), targets)
+
+
+class FrameHeadLoss(Loss):
+    """The loss for the built-in head of `stage`, whose outputs have that stage's frames and not the last stage's.
+
+    An attention decoder's loss cannot score the frames of its encoder, so those get a CTC loss with an added blank.
+    """
+
+    def __init__(self, pipeline: Pipeline, profile: ChainProfile, stage: int, class_count: int) -> None:
+        super().__init__(pipeline, profile)
+        self._adds_blank = self.kind == "ctc" and not (profile.uses_ctc or profile.has_output_time[stage])
+        self.output_shape = (class_count + 1,) if self._adds_blank else profile.output_shape
+
+    def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
+        if (row_lengths := targets.row_lengths) is None:
+            return super().compute_sum(tensors, targets)
+        frames, lengths = tensors
+        if self._adds_blank:
+            labels = targets.labels.to(frames.device).long().clamp(min=0) + 1
+            return compute_ctc_sum(frames, labels, lengths, row_lengths)
+        if self._axes is None:
+            return super().compute_sum([pool_frames(frames, lengths)], targets)
+        if self.kind != "ctc":
+            frames = resample_frames(frames, targets.labels.shape[1])
+        return super().compute_sum([frames.movedim((0, 1), self._axes), lengths], targets)
+
+
+def convert_to_clips(targets: Targets) -> Targets:
+    """Treat padded examples with one label each as clips. Their lengths are among the extra inputs."""
+    labels = targets.labels[:, None].expand(-1, targets.input_time, *targets.labels.shape[1:])
+    return replace(targets, labels=labels, lengths=targets.extras["lengths"].long())
+
+
+def _widen_floats(values: Tensor) -> Tensor:
+    return values.to(torch.promote_types(values.dtype, torch.float32))
+
+
+def _remove_ignored_rows(arguments: Arguments, targets: Targets) -> Arguments:
+    if targets.labels.is_floating_point() or IGNORED_LABEL not in targets.labels:
+        return arguments
+    return arguments.select_rows((arguments.labels != IGNORED_LABEL).nonzero()[:, 0])
+
+
+def _select_frames(name: str, values: Tensor, is_valid: Tensor) -> Tensor:
+    if values.ndim == 1:
+        values = values[:, None].expand_as(is_valid)
+    if values.shape[:2] != is_valid.shape:
         raise ConfigError(
-            f"expected a tensor of shape ({len(targets.lengths)}, time, width), got {tuple(values.shape)}"
+            f"{name} has shape {tuple(values.shape)}; a function of frames needs a value for each clip or each frame. "
+            "Add a `lengths` parameter to get padded clips"
         )
-    time = values.shape[1]
-    if targets.label_lengths is None and time != targets.input_time:
-        raise ConfigError(f"frame labels need one output for each of the {targets.input_time} frames, got {time}")
-    if targets.label_lengths is None:
-        return targets.lengths
-    for tensor in tensors[1:]:
-        if tensor.shape == targets.lengths.shape and tensor.dtype in (torch.int32, torch.int64):
-            if int(tensor.max()) > time:
-                raise ConfigError(f"the returned lengths reach {int(tensor.max())}, but the time dimension is {time}")
-            return tensor.cpu().long()
-    if time != targets.input_time:
-        raise ConfigError(
-            f"the time dimension changed from {targets.input_time} to {time}: "
-            "return the new lengths as an integer tensor of shape (clips,) after the activations"
-        )
-    return targets.lengths
-
-
-def get_loss_arguments(tensors: Sequence[Tensor], targets: Targets) -> tuple[Tensor, ...]:
-    """Return the arguments of a loss function. With frame labels, padding is removed."""
-    outputs = tensors[0]
-    labels = targets.labels.to(outputs.device)
-    if not labels.is_floating_point():
-        labels = labels.long()
-    if targets.lengths is None:
-        return outputs, labels
-    lengths = find_lengths(tensors, targets)
-    if targets.label_lengths is not None:
-        return outputs, labels, lengths, targets.label_lengths
-    is_valid = create_frame_mask(lengths, outputs)
-    return outputs[is_valid], labels[is_valid]
-
-
-def create_frame_mask(lengths: Tensor, values: Tensor) -> Tensor:
-    """Return (clips, time), true at the frames of `values` that are not padding."""
-    return (torch.arange(values.shape[1]) < lengths[:, None]).to(values.device)
-
-
-def compute_loss_sum(loss: LossFunction, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
-    """Return the loss summed over labels, so that gradients of batches of different sizes can be added."""
-    mean = loss(*get_loss_arguments(tensors, targets))
-    if not isinstance(mean, Tensor) or mean.ndim:
-        found = tuple(mean.shape) if isinstance(mean, Tensor) else type(mean).__name__
-        raise ConfigError(f"Pipeline.loss must return a scalar tensor, got {found}")
-    return mean * targets.label_count
-
-
-def list_unalignable_clips(tensors: Sequence[Tensor], targets: Targets) -> list[int]:
-    """Return the indices of the clips with fewer frames than CTC needs: one a token, and a blank between repeats."""
-    assert targets.label_lengths is not None
-    labels = targets.labels
-    is_repeat = (labels[:, 1:] == labels[:, :-1]) & create_frame_mask(targets.label_lengths, labels)[:, 1:]
-    return (find_lengths(tensors, targets) < targets.label_lengths + is_repeat.sum(1)).nonzero()[:, 0].tolist()
+    return values[is_valid]

@@ -1,47 +1,66 @@
 """Held-out metrics: the built-in ones and the user's."""
 
+import inspect
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from rapidfuzz.distance import Levenshtein
 from torch import Tensor
 
-from kinetic.backends.pytorch import losses
 from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.ctc import CtcRecorder, decode_greedily, list_unalignable_clips
+from kinetic.backends.pytorch.denominators import count_rows
 from kinetic.backends.pytorch.factory import report_user_errors
-from kinetic.backends.pytorch.heads import get_frame_shape
-from kinetic.backends.pytorch.pipeline import LossFunction, Pipeline, TokenDecoder
+from kinetic.backends.pytorch.frames import arrange_frames
+from kinetic.backends.pytorch.losses import Loss
+from kinetic.backends.pytorch.named_inputs import get_signature
+from kinetic.backends.pytorch.pipeline import Pipeline, TokenDecoder
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset
 
-_WORD_SEPARATORS = " ▁Ġ|"  # of plain text, SentencePiece, byte-level BPE and wav2vec 2.0
+_SPACE_TOKEN = re.compile(r"[<\[](space|spc|sp)[>\]]", re.IGNORECASE)
+_SPECIAL_TOKEN = re.compile(r"<.+>|\[.+\]")
+_WORD_SEPARATORS = (" ", "▁", "Ġ", "</w>", "|")  # of plain text, SentencePiece, byte-level BPE, BPE and wav2vec 2.0
+Totals = dict[str, tuple[float, float]]  # the sum and the count of each metric
 
 
 class MetricTotals:
-    """The sum and the count of each metric over some batches."""
+    """The metrics of some batches."""
 
-    def __init__(self, pipeline: Pipeline, loss: LossFunction, dataset: Dataset) -> None:
+    def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset) -> None:
         if not isinstance(pipeline.metrics, Mapping) or "loss" in pipeline.metrics:
             raise ConfigError('Pipeline.metrics must map names other than "loss" to functions')
-        self._functions, self._loss, self._class_count = pipeline.metrics, loss, dataset.class_count
+        self._functions, self._loss = pipeline.metrics, loss
+        shape = loss.profile.output_shape
+        self._has_class_scores = loss.kind == "cross_entropy" and len(shape) == 1 and shape[0] >= dataset.class_count
+        if any(parameter.ndim > 1 for parameter in loss.module.parameters()):
+            self._has_class_scores = False  # the loss is the classifier, as in a margin loss or a CRF
         self._decode_tokens = pipeline.decode_tokens or _create_decoder(getattr(dataset, "tokens", None))
-        self._totals: dict[str, tuple[float, float]] = {}
+        self._totals: Totals = {}
         self._unalignable_count = 0
 
-    def add_batch(self, outputs: list[Tensor], targets: Targets) -> None:
-        arguments, label_count = losses.get_loss_arguments(outputs, targets), targets.label_count
-        results = {"loss": (losses.compute_loss_sum(self._loss, outputs, targets).item(), float(label_count))}
-        kind, frame_shape = losses.get_label_kind(targets), get_frame_shape(outputs[0], targets)
-        has_class_scores = len(frame_shape) == 1 and frame_shape[0] >= self._class_count
-        if has_class_scores and kind == "cross_entropy":
-            results["accuracy"] = int((arguments[0].argmax(-1) == arguments[1]).sum()), label_count
-        elif has_class_scores and kind == "ctc":
-            self._unalignable_count += len(losses.list_unalignable_clips(outputs, targets))
-            results |= self._count_transcript_errors(*arguments)
+    def add_batch(self, outputs: Sequence[Tensor], targets: Targets) -> None:
+        loss, recorder, is_transcript = self._loss, CtcRecorder(), self._loss.kind == "ctc"
+        has_label_rows = is_transcript or loss.profile.frame_axes[-1]
+        label_count = count_rows("labels" if has_label_rows else "clips", targets, is_transcript=is_transcript)
+        if not label_count:
+            return
+        with recorder:  # a loss may modify its input, as one that subtracts a margin does
+            loss_sum = loss.compute_sum([outputs[0].clone(), *outputs[1:]], targets).item()
+        results: Totals = {"loss": (loss_sum, targets.label_count)}
+        if self._has_class_scores:
+            results |= self._count_correct_labels(outputs, targets)
+        if is_transcript and len(recorder.calls) == 1:
+            results |= self._count_transcript_errors(recorder.calls[0], targets)
         for name, function in self._functions.items():
             with report_user_errors(f"Pipeline.metrics[{name!r}]"):
-                result = function(*arguments)
+                result = loss.create_arguments(get_signature(function), outputs, targets).apply_function(function)
                 total, count = result if isinstance(result, tuple) else (float(result) * label_count, label_count)
                 results[name] = float(total), float(count)
+        if loss.profile.uses_ctc:
+            lengths = loss.create_arguments(loss.signature, outputs, targets).lengths
+            self._unalignable_count += len(list_unalignable_clips(targets.labels, *lengths))
         for name, (total, count) in results.items():
             previous_total, previous_count = self._totals.get(name, (0.0, 0.0))
             self._totals[name] = previous_total + total, previous_count + count
@@ -50,42 +69,48 @@ class MetricTotals:
         means = {name: total / (count or 1) for name, (total, count) in self._totals.items()}
         return means | ({"unalignable_clips": self._unalignable_count} if self._unalignable_count else {})
 
-    def _count_transcript_errors(
-        self, logits: Tensor, labels: Tensor, *lengths: Tensor
-    ) -> dict[str, tuple[float, float]]:
+    def _count_correct_labels(self, outputs: Sequence[Tensor], targets: Targets) -> Totals:
+        axes = self._loss.profile.frame_axes[-1]
+        if axes and arrange_frames(outputs[0], axes, targets).shape[1] != targets.labels.shape[1]:
+            return {}  # a loss of padded clips aligns them itself
+        arguments = self._loss.create_arguments(inspect.Signature(), outputs, targets)
+        return {"accuracy": (int((arguments.outputs.argmax(-1) == arguments.labels).sum()), len(arguments.labels))}
+
+    def _count_transcript_errors(self, ctc_call: dict[str, Any], targets: Targets) -> Totals:
         """Count the edits from the greedy CTC output to each transcript, in tokens and in words."""
-        pairs: dict[str, list[tuple[list[Any], list[Any]]]] = {"error_rate": []}
-        for path, transcript, length, label_length in zip(logits.argmax(-1).cpu(), labels.cpu(), *lengths, strict=True):
-            tokens = [token for token in path[:length].unique_consecutive().tolist() if token != losses.CTC_BLANK]
-            pairs["error_rate"].append((tokens, transcript[:label_length].tolist()))
+        assert targets.label_lengths is not None
+        references = [row[:length].tolist() for row, length in zip(targets.labels, targets.label_lengths, strict=True)]
+        if ctc_call["log_probs"].shape[1:-1] != (len(references),):
+            return {}
+        pairs: dict[str, list[tuple[list[Any], list[Any]]]] = {
+            "error_rate": list(zip(decode_greedily(ctc_call, references), references, strict=True))
+        }
         if decode := self._decode_tokens:
             with report_user_errors("Pipeline.decode_tokens"):
                 pairs["word_error_rate"] = [
-                    (decode(ours).split(), decode(theirs).split()) for ours, theirs in pairs["error_rate"]
+                    (decode(hypothesis).split(), decode(reference).split())
+                    for hypothesis, reference in pairs["error_rate"]
                 ]
         return {
-            name: (sum(compute_edit_distance(*pair) for pair in items), sum(len(reference) for _, reference in items))
+            name: (sum(Levenshtein.distance(*pair) for pair in items), sum(len(reference) for _, reference in items))
             for name, items in pairs.items()
         }
 
 
-def compute_edit_distance(hypothesis: Sequence[object], reference: Sequence[object]) -> int:
-    row = list(range(len(reference) + 1))
-    for row_index, token in enumerate(hypothesis, 1):
-        previous, row = row, [row_index]
-        for index, expected in enumerate(reference):
-            row.append(min(previous[index] + (token != expected), previous[index + 1] + 1, row[index] + 1))
-    return row[-1]
-
-
 def _create_decoder(tokens: Sequence[str] | None) -> TokenDecoder | None:
-    """Return a decoder for characters, for subwords with a word separator, or for whole words."""
+    """Return a decoder for characters, for subwords with a word separator or a continuation mark, or for words."""
     if not tokens:
         return None
-    texts = list(tokens)
-    if separator := next((item for item in _WORD_SEPARATORS if any(item in text for text in texts[1:])), None):
-        texts = [text.replace(separator, " ") for text in texts]
-    elif any(len(text) > 1 for text in texts[1:]):
-        texts = [text[2:] if text.startswith("##") else f" {text}" for text in texts]  # WordPiece's continuation
+    texts = [" " if _SPACE_TOKEN.fullmatch(text) else text for text in tokens]
+    ordinary = [text for text in texts[1:] if not _SPECIAL_TOKEN.fullmatch(text)]
+    separator = next((item for item in _WORD_SEPARATORS if any(item in text for text in ordinary)), None)
+    if separator in (None, "|") and any(text.endswith("@@") and text.strip("@") for text in ordinary):  # subword-nmt
+        texts = [text[:-2] if text.endswith("@@") else f"{text} " for text in texts]
+    elif separator in (None, "|") and any(text.startswith("##") and text.strip("#") for text in ordinary):  # WordPiece
+        texts = [text[2:] if text.startswith("##") else f" {text}" for text in texts]
+    elif separator or all(len(text) == 1 for text in ordinary):
+        texts = [text.replace(separator or "_", " ") for text in texts]
+    else:
+        texts = [f" {text}" for text in texts]
     # A model may have more outputs than the vocabulary has tokens.
     return lambda ids: "".join(texts[index] if index < len(texts) else "\N{REPLACEMENT CHARACTER}" for index in ids)

@@ -1,47 +1,52 @@
 """The `Model` for a job with `model.factory`."""
 
 import dataclasses
-import math
-from collections.abc import Container, Iterable, Mapping
+import logging
+from collections.abc import Callable, Container, Iterable, Mapping
 from functools import partial
 from typing import Any
 
+import msgspec
 import numpy as np
 import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
+from torch import nn
 
-from kinetic.backends.pytorch import losses
-from kinetic.backends.pytorch.boundary import Targets, convert_batch, convert_outputs
-from kinetic.backends.pytorch.checks import limit_threads, measure_layers, run_chain
+from kinetic.backends.pytorch import checks
+from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
 from kinetic.backends.pytorch.definition import StageDefinition
+from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import (
+    attach_loss,
     build_lazy_stages,
     call_factory,
     is_lazy,
     load_initial_weights,
-    load_tensors,
     name_stage_tensors,
     report_user_errors,
 )
+from kinetic.backends.pytorch.frames import arrange_frames
 from kinetic.backends.pytorch.heads import FrameHead, Head, get_frame_shape
+from kinetic.backends.pytorch.loss_checks import check_loss
+from kinetic.backends.pytorch.losses import FrameHeadLoss, Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.metrics import MetricTotals
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.pipeline import HeadFactory, Pipeline, get_layers, get_unsplit_model, split_sequential
+from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.provenance import has_random_weights, sample_matrices
 from kinetic.backends.pytorch.seeding import CPU, derive_seed, seed_generators
 from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.updater import TorchUpdater
-from kinetic.errors import ConfigError, DataError
+from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
-from kinetic.learning.layout import Array, Layout
-from kinetic.learning.optimizer import UpdaterFactory, estimate_state_bytes
+from kinetic.learning.layout import Array
+from kinetic.learning.optimizer import estimate_state_bytes
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
-_DRY_RUN_MICROBATCH_COUNT = 2  # two batches of clips usually differ in time, which exposes a wrong axis order
+logger = logging.getLogger(__name__)
 
 
 class PytorchModel:
@@ -61,26 +66,23 @@ class PytorchModel:
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
         self.profile = profile or ModelProfile()
         self._definitions: dict[int, StageDefinition] = {}
-        self._evaluated: Pipeline | None = None
+        self._evaluator: PipelineEvaluator | None = None
         self._unused: Pipeline | None = None
-        is_validated, other_samples = is_validated and bool(self.profile.frame_shapes), None
+        is_validated, other_samples = is_validated and self.profile.chain is not None, None
         if not is_validated and training.rule == "synthetic" and model.initial_weights is None:
             other_samples = sample_matrices(get_unsplit_model(self._build_pipeline(training.seed ^ 1)))
         pipeline = self._call_factory(training.seed)
         self.stage_count, self._pass_lengths = model.stages or len(pipeline.stages), pipeline.pass_lengths
         self._create_optimizer, self._create_scheduler = pipeline.create_optimizer, pipeline.create_scheduler
+        self._average_decay = pipeline.average_decay
         self._devices = _select_devices(model.device, self.stage_count)
-        batches = [
-            dataset.read_microbatches(range(index, index + 1))
-            for index in range(1 if is_validated else min(_DRY_RUN_MICROBATCH_COUNT, dataset.microbatch_count))
-        ]
-        self._loss = losses.select_loss(pipeline.loss, convert_batch(batches[0], CPU, pass_lengths=False)[1])
         self._frame_shapes = self.profile.frame_shapes or []
         if is_validated and is_lazy(pipeline):
             return
         self._unused = self._complete_pipeline(pipeline, training.seed)
         if is_validated:
             return
+        batches = checks.read_sample_batches(dataset, needs_two_clips=callable(pipeline.loss))
         if profile is None and isinstance(pipeline.stages, nn.Sequential) and pipeline.create_head is None:
             self._unused = self._measure_split(self._unused, pipeline.stages, batches)
         self._validate_pipeline(self._unused, batches)
@@ -100,10 +102,13 @@ class PytorchModel:
 
     @convert_memory_errors()
     def create_stage(self, stage: int, *, expects_repeats: bool = False) -> PytorchStage:
-        self._definitions[stage] = self._create_definition(self._take_pipeline({stage}), stage)
-        loss = self._loss if stage == self.stage_count - 1 else None
+        pipeline = self._take_pipeline({stage})
+        self._definitions[stage] = self._create_definition(pipeline, stage)
         return PytorchStage(
-            self._definitions[stage], self._training, self._dataset, loss=loss, pass_lengths=self._pass_lengths
+            *(self._definitions[stage], self._training, self._dataset),
+            loss=Loss(pipeline, self._chain),
+            pass_lengths=self._pass_lengths,
+            has_frame_head=pipeline.create_head is None,
         )
 
     @convert_memory_errors()
@@ -112,28 +117,22 @@ class PytorchModel:
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
         return PytorchOptimizer(
-            *(definition, self._training, self._predictor, state, self._get_updater_factory(definition.layout)),
+            *(definition, self._training, self._predictor, state, self._get_updater_factory(definition.trainable)),
             is_last=stage == self.stage_count - 1,
             has_random_weights=self.profile.has_random_weights,
+            average_decay=self._average_decay,
         )
 
     @convert_memory_errors()
     def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
-        pipeline = self._evaluated = self._evaluated or self._take_pipeline(None)
-        tensors = {name: torch.tensor(values) for name, values in parameters.items()}
-        load_tensors(get_unsplit_model(pipeline), tensors, "the checkpoint")
-        stages = [module.to(device).eval() for module, device in zip(pipeline.stages, self._devices, strict=True)]
-        totals = MetricTotals(pipeline, self._loss, self._dataset)
-        for batch in batches:
-            values, targets = convert_batch(batch, CPU, pass_lengths=self._pass_lengths)
-            with torch.no_grad():
-                for stage, (module, device) in enumerate(zip(stages, self._devices, strict=True)):
-                    with report_user_errors(f"stage {stage}, during evaluation,"):
-                        values = convert_outputs(module(*(tensor.to(device) for tensor in values)))
-                totals.add_batch(values, targets)
-        if not (metrics := totals.compute_means()):
-            raise DataError("the held-out set has no labels")
-        return metrics
+        if self._evaluator is None:
+            pipeline = self._take_pipeline(None)
+            self._evaluator = PipelineEvaluator(pipeline, Loss(pipeline, self._chain), self._dataset, self._devices)
+        return self._evaluator.evaluate_parameters(parameters, batches)
+
+    @property
+    def _chain(self) -> ChainProfile:
+        return msgspec.convert(self.profile.chain, ChainProfile)
 
     def _take_pipeline(self, stages: Container[int] | None) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`, or all."""
@@ -155,12 +154,12 @@ class PytorchModel:
             pipeline = dataclasses.replace(pipeline, stages=split_sequential(pipeline.stages, split))
         elif is_lazy(pipeline):
             pipeline = build_lazy_stages(pipeline, stages or range(len(pipeline.stages)), seed)
-        model = get_unsplit_model(pipeline)
-        name_stage_tensors(model, pipeline.stages)
-        model.cpu()
+        pipeline = attach_loss(pipeline)
+        name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+        get_unsplit_model(pipeline).cpu()
         if self._model.initial_weights is not None:
-            load_initial_weights(model, self._model.initial_weights, is_partial=is_partial)
-        return dataclasses.replace(pipeline, model=model)
+            load_initial_weights(pipeline, self._model.initial_weights, is_partial=is_partial)
+        return pipeline
 
     def _measure_split(self, pipeline: Pipeline, model: nn.Sequential, batches: list[Batch]) -> Pipeline:
         """Return `pipeline` with the split that the layers' times call for, and record that in the profile."""
@@ -169,13 +168,13 @@ class PytorchModel:
         needs_head = self._training.rule == "synthetic"
         with seed_generators(self._training.seed, CPU):
             # This reports a fault of the model with its stage, before the layers are run one by one.
-            run_chain(pipeline, self._loss, batches[0], self._devices, self._dataset.class_count)
+            run_chain(pipeline, batches[0], self._devices)
             seconds, valid = measure_layers(
                 model, batches, self._devices[0], pass_lengths=self._pass_lengths, needs_head=needs_head
             )
         indices = split_by_time(get_layers(model), seconds, valid, self.stage_count)
         self.profile = replace(self.profile, split_indices=indices)
-        return dataclasses.replace(pipeline, stages=split_sequential(model, indices))
+        return attach_loss(dataclasses.replace(pipeline, stages=split_sequential(model, indices)))
 
     def _rebuild_stage(self, stage: int) -> StageDefinition:
         return self._create_definition(self._build_pipeline(self._training.seed, {stage}), stage)
@@ -191,17 +190,22 @@ class PytorchModel:
         if pipeline.create_head is not None:
             with seed_generators(derive_seed(self._training.seed, stage), CPU):
                 module = _call_head_factory(pipeline.create_head, stage, get_unsplit_model(pipeline))
+            loss = Loss(pipeline, self._chain)
         else:
+            loss = FrameHeadLoss(pipeline, self._chain, stage, self._dataset.class_count)
             module = FrameHead(
                 self._frame_shapes[stage],
-                self._frame_shapes[-1],
+                loss.output_shape,
                 hidden_width=self._predictor.hidden_width,
                 stage_parameter_count=sum(parameter.numel() for parameter in pipeline.stages[stage].parameters()),
                 seed=self._training.seed,
             )
-        return Head(module, self._loss, self._devices[stage])
+        return Head(module, loss, self._devices[stage])
 
-    def _get_updater_factory(self, layout: Layout) -> UpdaterFactory | None:
+    def _get_updater_factory(
+        self, parameters: Mapping[str, nn.Parameter]
+    ) -> Callable[[Array, Array], TorchUpdater] | None:
+        layout = create_layout(parameters)
         if not (layout.size and (self._create_optimizer or self._create_scheduler)):
             return None
         return partial(
@@ -210,44 +214,73 @@ class PytorchModel:
             create_optimizer=self._create_optimizer,
             create_scheduler=self._create_scheduler,
             training=self._training,
-            step_count=math.ceil(self._dataset.microbatch_count / self._training.microbatches_per_step),
+            model_parameters=parameters,
+            microbatch_count=self._dataset.microbatch_count,
         )
 
     def _validate_pipeline(self, pipeline: Pipeline, batches: list[Batch]) -> None:
         """Run the chain, the heads and the optimizer factory once, and complete the profile."""
         if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
             raise ConfigError(f"{self._model.factory} returned a model without trainable parameters")
-        dataset, names = self._dataset, name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
         with seed_generators(self._training.seed, CPU):
-            runs = [run_chain(pipeline, self._loss, batch, self._devices, dataset.class_count) for batch in batches]
-        self._frame_shapes = [get_frame_shape(tensors[0], runs[0][1]) for tensors in runs[0][0]]
-        with torch.no_grad():
-            MetricTotals(pipeline, self._loss, dataset).add_batch(
-                [item.to(self._devices[-1]) for item in runs[0][0][-1]], runs[0][1]
-            )
+            runs = [run_chain(pipeline, batch, self._devices) for batch in batches]
+            loss_module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
+            with checks.borrow_module(loss_module, self._devices[-1]):
+                runs = self._check_loss(pipeline, runs)
+                head_sizes = [self._check_head(pipeline, stage, runs) for stage in range(self.stage_count)]
+                loss_module.to(self._devices[-1])
         state_bytes, counts = 0, []
-        for stage, module in enumerate(pipeline.stages):
-            head_size = self._check_head(pipeline, stage, [(outputs[stage], targets) for outputs, targets in runs])
+        for stage, (module, head_size) in enumerate(zip(pipeline.stages, head_sizes, strict=True)):
             parameters = module.named_parameters()
-            layout = create_layout({names[stage][name][0]: value for name, value in parameters if value.requires_grad})
-            if create_updater := self._get_updater_factory(layout):
+            trainable = {names[stage][name][0]: value for name, value in parameters if value.requires_grad}
+            layout = create_layout(trainable)
+            if create_updater := self._get_updater_factory(trainable):
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
                     # The zero pages of these buffers are never touched, so they take no memory.
-                    create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32)).dump_state()
+                    updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
+                    checks.check_step_hooks(updater.optimizers, get_unsplit_model(pipeline))
+                    updater.dump_state()
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
+            tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
         self.profile = replace(
             self.profile, frame_shapes=self._frame_shapes, parameter_counts=counts, state_bytes=state_bytes
         )
 
-    def _check_head(self, pipeline: Pipeline, stage: int, samples: list[tuple[list[Tensor], Targets]]) -> int:
+    def _check_loss(self, pipeline: Pipeline, runs: list[DryRun]) -> list[DryRun]:
+        """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
+        device, is_accumulated = self._devices[-1], self._training.microbatches_per_step > 1
+        chain, runs = checks.create_chain_profile(pipeline, runs)
+        samples = [([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets) for run in runs]
+        chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
+        self.profile, loss = replace(self.profile, chain=msgspec.to_builtins(chain)), Loss(pipeline, chain)
+        runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
+        outputs, targets, _ = runs[0]
+        self._frame_shapes = [
+            get_frame_shape(arrange_frames(tensors[0], axes, targets), targets)
+            for tensors, axes in zip(outputs, chain.frame_axes, strict=True)
+        ]
+        with torch.no_grad():
+            MetricTotals(pipeline, loss, self._dataset).add_batch(samples[0][0], targets)
+        # These two reach the model as its lengths.
+        if unused := sorted(set(targets.extras).difference(["lengths", "attention_mask"], *chain.input_names)):
+            logger.warning(
+                "training ignores the batch inputs %s: no stage or loss has such a parameter", ", ".join(unused)
+            )
+        return runs
+
+    def _check_head(self, pipeline: Pipeline, stage: int, runs: list[DryRun]) -> int:
         """Return the head's parameter count."""
         with report_user_errors(f"the predictor of stage {stage}"):
             if (head := self._create_head(pipeline, stage)) is None:
                 return 0
-            for tensors, targets in samples:
-                head.predict_gradient([tensor.to(self._devices[stage]) for tensor in tensors], targets, 0)
+            for outputs, targets, _ in runs:
+                tensors = [tensor.to(self._devices[stage]) for tensor in outputs[stage]]
+                if pipeline.create_head is None:
+                    tensors[0] = arrange_frames(tensors[0], self._chain.frame_axes[stage], targets)
+                head.predict_gradient(tensors, targets, 0)
             return head.layout.size
 
 

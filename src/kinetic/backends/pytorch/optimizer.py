@@ -3,11 +3,13 @@
 import msgspec
 import numpy as np
 
+from kinetic.backends.pytorch.averaging import WeightAverage, restore_trained_weights
 from kinetic.backends.pytorch.buffers import LeaderBuffers
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.memory import convert_memory_errors
+from kinetic.backends.pytorch.optimizer_state import count_saved_optimizers
 from kinetic.backends.pytorch.side_terms import SideTerms, SkippedClips
-from kinetic.backends.pytorch.updater import STRUCTURE_NAME
+from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
@@ -28,11 +30,12 @@ class PytorchOptimizer(FlatOptimizer):
         *,
         is_last: bool,
         has_random_weights: bool,
+        average_decay: float | None,
     ) -> None:
         self._aliases = definition.aliases
         self._buffers = LeaderBuffers(definition.fixed_state, state)
         self._side_terms, self._skipped = SideTerms(), SkippedClips()
-        if state is not None and (STRUCTURE_NAME in state) != (create_updater is not None):
+        if state is not None and (count_saved_optimizers(state) > 0) != (create_updater is not None):
             raise DataError(
                 "Pipeline.create_optimizer or create_scheduler was added or removed since the optimizer state was saved"
             )
@@ -51,7 +54,11 @@ class PytorchOptimizer(FlatOptimizer):
             is_held=True,
             is_normalized=training.rule == "synthetic",
         )
-        super().__init__(parameters, training, predictor, state, create_updater)
+        trained_state = state and restore_trained_weights(state, definition.layout)
+        super().__init__(parameters, training, predictor, trained_state, create_updater)
+        self._weight_average = (
+            WeightAverage(definition.layout, self._weights, average_decay, state) if average_decay else None
+        )
 
     def add_update(self, terms: bytes) -> None:
         super().add_update(terms)
@@ -60,7 +67,11 @@ class PytorchOptimizer(FlatOptimizer):
     @convert_memory_errors()
     def apply_terms(self, step: int, progress: float) -> None:
         side_terms, self._side_terms = self._side_terms, SideTerms()
+        if isinstance(self._updater, TorchUpdater):
+            self._updater.advance_schedulers(progress)
         super().apply_terms(step, progress)
+        if self._weight_average:
+            self._weight_average.update_values()
         self._buffers.apply_terms(side_terms.buffers)
         self._skipped.add_clips(side_terms.skipped)
 
@@ -68,7 +79,7 @@ class PytorchOptimizer(FlatOptimizer):
         return super().dump_weights(self._buffers.encode_values())
 
     def dump_state(self) -> Tensors:
-        state = super().dump_state()
+        state = super().dump_state() | (self._weight_average.dump_state() if self._weight_average else {})
         state |= {f"model/{name}": values for name, values in self._buffers.get_values().items()}
         state |= {f"model/{alias}": state[f"model/{name}"] for alias, name in self._aliases.items()}
         if self._skipped.count:

@@ -1,5 +1,6 @@
 """A module's trainable parameters as one flat float32 buffer, which is how the learning rule sees them."""
 
+import sys
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -14,6 +15,12 @@ _DEVICE_VERSION_COUNT = 3  # those of the forward, the interim and the true back
 
 def create_layout(parameters: Mapping[str, Tensor]) -> Layout:
     return Layout({name: tuple(parameter.shape) for name, parameter in parameters.items()})
+
+
+def allow_retained_graphs() -> None:
+    """Keep `torch.compile` on this thread from reusing saved tensors, because a graph gets several backward passes."""
+    if config := sys.modules.get("torch._functorch.config"):  # slow to import, and `torch.compile` has done so
+        config.donated_buffer = False  # type: ignore[attr-defined]
 
 
 def compute_gradients(

@@ -15,7 +15,7 @@ from kinetic.errors import ConfigError
 
 LossName = Literal["cross_entropy", "regression", "ctc"]
 LossFunction = Callable[..., Tensor]
-OptimizerFactory = Callable[..., torch.optim.Optimizer | tuple[torch.optim.Optimizer, LRScheduler]]
+OptimizerFactory = Callable[..., torch.optim.Optimizer | Sequence[torch.optim.Optimizer | LRScheduler]]
 SchedulerFactory = Callable[[torch.optim.Optimizer, int], LRScheduler]
 HeadFactory = Callable[[int], nn.Module]
 StageFactory = Callable[[], nn.Module]
@@ -31,14 +31,19 @@ class Pipeline:
             If they are functions that each return a module, a worker calls only that of its own stage.
         model: The unsplit model that owns the stages' parameters. Its `state_dict` keys name the tensors in
             checkpoints. The default is the `nn.Sequential` that was split, or else `nn.Sequential(*stages)`.
-        loss: A built-in loss, or a function that returns the mean loss per label. It is called as
-            `loss(outputs, labels)` on unpadded frames, or as `loss(outputs, labels, lengths, label_lengths)` on
-            padded clips with transcripts. The default is the built-in loss that fits the labels.
+        loss: A built-in loss, or a function that returns a batch's mean loss. It is called as `loss(outputs, labels)`
+            on unpadded frames, on padded clips if it has a `lengths` parameter, and as
+            `loss(outputs, labels, lengths, label_lengths)` with transcripts. The parameters of a module are trained
+            with the last stage. The default is the built-in loss that fits the labels.
+        count_labels: Returns the denominator of `loss` as `count_labels(padded_labels, label_lengths)`. It is needed
+            only if `loss` is not a mean over labels, clips or weighted classes.
         create_optimizer: Called for each stage as `create_optimizer(parameters_by_name, learning_rate)`, with
-            the job's `step_count` too if it has a parameter of that name. A scheduler that it attaches is used.
-            The default is AdamW with the settings of the job's `[training]` table.
-        create_scheduler: Called for each stage as `create_scheduler(optimizer, step_count)`. A scheduler advances once
-            a step, and replaces the warm-up and decay of the `[training]` table.
+            the job's `step_count` too if it has a parameter of that name. It returns an optimizer or a list of them,
+            and a scheduler that it attaches is used. The default is AdamW with the settings of `[training]`.
+        create_scheduler: Called for each optimizer as `create_scheduler(optimizer, step_count)`. A scheduler advances
+            once a step, and replaces the warm-up and decay of the `[training]` table.
+        average_decay: If set, checkpoints and evaluation use an exponential moving average of the weights, which is
+            updated after each step with this decay rate.
         create_head: Called as `create_head(stage)` for every stage but the last. The module is a small substitute for
             all later stages: it takes the stage's outputs and returns outputs that `loss` accepts.
         pass_lengths: Whether the first stage gets `(features, lengths)` or only `features` when the data is clips.
@@ -51,8 +56,10 @@ class Pipeline:
     _: KW_ONLY
     model: nn.Module | None = None
     loss: LossName | LossFunction | None = None
+    count_labels: Callable[[Tensor, Tensor | None], Tensor | float] | None = None
     create_optimizer: OptimizerFactory | None = None
     create_scheduler: SchedulerFactory | None = None
+    average_decay: float | None = None
     create_head: HeadFactory | None = None
     pass_lengths: bool = True
     metrics: Mapping[str, Callable[..., Any]] = field(default_factory=dict)
@@ -75,6 +82,17 @@ class SequentialSlice(nn.Module):
         for _, layer in get_layers(self):
             value = layer(value)
         return value
+
+
+class StageWithLoss(nn.Module):
+    """A last stage together with the loss module whose tensors it trains and saves."""
+
+    def __init__(self, stage: nn.Module, loss: nn.Module) -> None:
+        super().__init__()
+        self.stage, self.loss = stage, loss
+
+    def forward(self, *tensors: Tensor, **named_inputs: Tensor) -> Any:
+        return self.stage(*tensors, **named_inputs)
 
 
 def split_sequential(model: nn.Sequential, stages: int | Sequence[int]) -> list[nn.Module]:

@@ -5,15 +5,21 @@ import struct
 import threading
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from typing import Any
 
 import numpy as np
 import torch
 from numpy.random.mtrand import get_bit_generator, set_bit_generator
+from torch import nn
+
+from kinetic.data.factory.seeding import find_generators
+from kinetic.data.factory.seeding import seed_generators as seed_own_generators
 
 CPU = torch.device("cpu")
 _LOCK = threading.RLock()  # the generators are global, and an optimizer may call the factory on its own thread
 _NUMPY_GENERATOR = np.random.MT19937()  # swapping it in is much faster than saving the global state
+_BASE_ATTRIBUTES = vars(nn.Module()).keys()
 
 
 def derive_seed(*keys: int) -> int:
@@ -21,14 +27,26 @@ def derive_seed(*keys: int) -> int:
     return zlib.crc32(struct.pack(f"<{len(keys)}q", *keys))
 
 
+def find_module_generators(module: nn.Module) -> dict[str, Any]:
+    """Return the random number generators that the user's own classes in `module` refer to."""
+    generators: dict[str, Any] = {}
+    for name, layer in module.named_modules():
+        if not type(layer).__module__.startswith("torch."):
+            attributes = {**vars(type(layer)), **vars(layer)}
+            generators |= find_generators(
+                {f"{name}.{key}": attributes[key] for key in sorted(attributes.keys() - _BASE_ATTRIBUTES)}
+            )
+    return generators
+
+
 @contextmanager
-def seed_generators(seed: int, device: torch.device) -> Iterator[None]:
-    """Seed the global generators of PyTorch, NumPy and `random`, and restore them afterwards."""
+def seed_generators(seed: int, device: torch.device, own_generators: dict[str, Any] | None = None) -> Iterator[None]:
+    """Seed `own_generators`, and for the duration of the block the global ones of PyTorch, NumPy and `random`."""
     # torch.manual_seed also visits every other backend, which takes longer than a small stage's forward pass.
     generators = [torch.default_generator]
     if device.type == "cuda":
         generators.append(torch.cuda.default_generators[device.index])
-    with _LOCK:
+    with _LOCK, seed_own_generators(own_generators, seed) if own_generators else nullcontext():
         states = [generator.get_state() for generator in generators]
         python_state, numpy_generator = random.getstate(), get_bit_generator()
         try:

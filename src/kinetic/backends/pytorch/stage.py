@@ -15,14 +15,21 @@ from torch import Tensor
 from kinetic.backends.pytorch import boundary
 from kinetic.backends.pytorch.boundary import Targets, check_finite, get_differentiable
 from kinetic.backends.pytorch.buffers import BufferTerms, ReplicaBuffers, allow_single_frame_batches
+from kinetic.backends.pytorch.ctc import list_unalignable_clips
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.device_terms import DeviceOperations
+from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
 from kinetic.backends.pytorch.heads import Head
-from kinetic.backends.pytorch.losses import compute_loss_sum, list_unalignable_clips
+from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
-from kinetic.backends.pytorch.parameters import FlatParameters, compute_gradients, flatten_gradients
-from kinetic.backends.pytorch.pipeline import LossFunction
-from kinetic.backends.pytorch.seeding import derive_seed, seed_generators
+from kinetic.backends.pytorch.named_inputs import copy_named_inputs
+from kinetic.backends.pytorch.parameters import (
+    FlatParameters,
+    allow_retained_graphs,
+    compute_gradients,
+    flatten_gradients,
+)
+from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
 from kinetic.backends.pytorch.side_terms import NAMED_CLIP_COUNT_MAX, SideTerms, SkippedClips
 from kinetic.interfaces import Dataset
 from kinetic.learning.accumulator import Estimate, Gradients, TermAccumulator, Weights
@@ -59,7 +66,7 @@ class PytorchStash:
 
 
 class PytorchStage:
-    """A `StageModel`. `loss` is None except at the last stage."""
+    """A `StageModel`. `has_frame_head` means that the head, if there is one, is the built-in one."""
 
     def __init__(
         self,
@@ -67,11 +74,16 @@ class PytorchStage:
         training: TrainingSettings,
         dataset: Dataset,
         *,
-        loss: LossFunction | None,
+        loss: Loss,
         pass_lengths: bool,
+        has_frame_head: bool,
     ) -> None:
         self._index, self._head, self._device = definition.index, definition.head, definition.device
         self._dataset, self._loss, self._pass_lengths, self._seed = dataset, loss, pass_lengths, training.seed
+        self._is_last, self._has_frame_head = self._index == len(loss.profile.frame_axes) - 1, has_frame_head
+        self._axes, self._input_names = loss.profile.frame_axes[self._index], loss.profile.input_names[self._index]
+        self._forwarded_names = {name for names in loss.profile.input_names[self._index + 1 :] for name in names}
+        self._generators = find_module_generators(definition.module)
         self._wire_dtype: torch.dtype = getattr(torch, training.wire_dtype)
         self._module, self._size = definition.module.to(self._device), definition.layout.size
         self._weights = FlatParameters(definition.trainable, self._device)
@@ -110,14 +122,17 @@ class PytorchStage:
         accumulate: bool,
         is_backlogged: bool,
         needs_interim: bool = False,
+        is_shedding: bool = False,
     ) -> tuple[bytes, PytorchStash]:
         self._activate_weights(weights)
         stash = PytorchStash(weights, ids, payload)
-        saved_sizes: dict[int, int] | None = None if is_backlogged or self._loss else {}
+        saved_sizes: dict[int, int] | None = None if is_backlogged or self._is_last else {}
         forward_pass = self._run_module(ids, payload, saved_sizes)
         if forward_pass.loss_sum is not None:
             return self._backpropagate_loss(forward_pass, forward_pass.loss_sum, ids, accumulate), stash
-        result = boundary.encode_payload(forward_pass.outputs, forward_pass.targets, self._wire_dtype)
+        result = boundary.encode_payload(
+            forward_pass.outputs, forward_pass.targets, self._wire_dtype, self._forwarded_names
+        )
         needs_interim = needs_interim and self._index > 0 and weights.interim_trust > 0
         if self._head is not None and (accumulate or needs_interim):
             self._backpropagate_head(self._head, forward_pass, stash, accumulate, needs_interim)
@@ -169,11 +184,14 @@ class PytorchStage:
         else:
             batch = self._dataset.read_microbatches(ids)
             tensors, targets = boundary.convert_batch(batch, self._device, pass_lengths=self._pass_lengths)
+            targets = self._loss.prepare_targets(targets, self._device)
+        named_inputs = copy_named_inputs(self._input_names, targets, self._device)
+        allow_retained_graphs()
         self._buffers.reset_buffers()
         seed = derive_seed(self._seed, self._index, ids.start)
-        with seed_generators(seed, self._device), _measure_graph(saved_sizes):
-            outputs = boundary.convert_outputs(self._module(*tensors))
-            loss_sum = None if self._loss is None else compute_loss_sum(self._loss, outputs, targets)
+        with seed_generators(seed, self._device, self._generators), _measure_graph(saved_sizes):
+            outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
+            loss_sum = self._loss.compute_sum(outputs, targets) if self._is_last else None
         if loss_sum is None:
             check_finite(get_differentiable(outputs), "stage's output")
         else:
@@ -188,8 +206,8 @@ class PytorchStage:
         if accumulate:
             self._terms.add_update(arrays, row_count, loss)
             self._side_terms.add_buffers(forward_pass.buffer_terms)
-            if forward_pass.targets.label_lengths is not None:
-                self._record_skipped_clips(ids, list_unalignable_clips(forward_pass.outputs, forward_pass.targets))
+            if self._loss.profile.uses_ctc:
+                self._record_skipped_clips(ids, forward_pass)
         return result
 
     def _backpropagate_head(
@@ -200,11 +218,10 @@ class PytorchStage:
         if weights is not self._head_weights:
             head.parameters.load_items(weights.items[self._size :])
             self._head_weights = weights
-        loss, synthetic, head_gradients = head.predict_gradient(forward_pass.outputs, targets, forward_pass.seed)
+        outputs = self._arrange_outputs(forward_pass) if self._has_frame_head else forward_pass.outputs
+        loss, synthetic, head_gradients = head.predict_gradient(outputs, targets, forward_pass.seed)
         inputs = forward_pass.inputs if needs_interim else []
-        stash.interim, arrays = self._backpropagate(
-            inputs, forward_pass.outputs[:1], [synthetic], weights.interim_trust, accumulate
-        )
+        stash.interim, arrays = self._backpropagate(inputs, outputs[:1], [synthetic], weights.interim_trust, accumulate)
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
             stash.estimate = self._terms.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
@@ -233,9 +250,15 @@ class PytorchStage:
             item.numpy() if item is not None and self._is_on_host else item for item in flatten_gradients(gradients)
         ]
 
-    def _record_skipped_clips(self, ids: range, indices: list[int]) -> None:
+    def _arrange_outputs(self, forward_pass: ForwardPass) -> list[Tensor]:
+        return [arrange_frames(forward_pass.outputs[0], self._axes, forward_pass.targets), *forward_pass.outputs[1:]]
+
+    def _record_skipped_clips(self, ids: range, forward_pass: ForwardPass) -> None:
         """Names do not travel with a batch, so the first few are looked up by reading its examples again."""
-        names = []
+        targets, names = forward_pass.targets, []
+        assert targets.label_lengths is not None
+        lengths = find_lengths(self._arrange_outputs(forward_pass), targets)
+        indices = list_unalignable_clips(targets.labels, lengths, targets.label_lengths)
         if indices and self._named_clip_count < NAMED_CLIP_COUNT_MAX:
             known = self._dataset.read_microbatches(ids).names
             names = [known[index] if known else f"clip {index} of microbatch {ids.start}" for index in indices]

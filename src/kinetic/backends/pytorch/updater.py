@@ -1,16 +1,18 @@
 """The user's `torch.optim` optimizer and learning-rate schedulers, in place of the built-in AdamW."""
 
 import inspect
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
-import msgspec
 import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import nn
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.utils._pytree import tree_leaves
 
+from kinetic.backends.pytorch.optimizer_state import OptimizerState, count_saved_optimizers
 from kinetic.backends.pytorch.pipeline import OptimizerFactory, SchedulerFactory
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
@@ -19,15 +21,12 @@ from kinetic.learning.schedule import StepRate, get_lookahead_steps
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.wire import check_finite
 
-STRUCTURE_NAME = "optimizer/torch/structure"
-_TENSOR_EXTENSION = 1  # MessagePack extension code; the data is the name of a saved array
-
 
 class TorchUpdater:
-    """An `Updater`. `step_count` is the number of steps in the whole job.
+    """An `Updater` with one or more optimizers. `model_parameters` are the module's own.
 
-    A scheduler is advanced to the stage's step before each update. That step is its whole saved state, so a resumed
-    job replays it with the job's current hyperparameters.
+    A scheduler's whole saved state is the job's progress, so a resumed or restored job replays it with the job's
+    current hyperparameters, length and step size.
     """
 
     def __init__(
@@ -39,94 +38,73 @@ class TorchUpdater:
         create_optimizer: OptimizerFactory | None,
         create_scheduler: SchedulerFactory | None,
         training: TrainingSettings,
-        step_count: int,
+        model_parameters: Mapping[str, nn.Parameter],
+        microbatch_count: int,
     ) -> None:
-        self._weights, self._gradient, self._step_count = weights, gradient, step_count
+        self._job_steps = microbatch_count / training.microbatches_per_step
+        self._weights, self._gradient, self._step_count = weights, gradient, math.ceil(self._job_steps)
         self._has_lookahead = bool(get_lookahead_steps(training))
         parameters = {name: nn.Parameter(torch.from_numpy(view)) for name, view in layout.split_buffer(weights).items()}
+        self._views = [parameter.data for parameter in parameters.values()]
         self._gradients = list(
             zip(parameters.values(), map(torch.from_numpy, layout.list_views(gradient)), strict=True)
         )
+        for name, parameter in parameters.items():  # attributes such as `_no_weight_decay` select parameter groups
+            vars(parameter).update(vars(model_parameters[name]))
         with _capture_schedulers() as schedulers:
-            self._optimizer = _call_optimizer_factory(create_optimizer, parameters, training, step_count)
-            if create_scheduler:
-                _require_scheduler(create_scheduler(self._optimizer, step_count))
-        self._schedulers, self._scheduler_step = _select_schedulers(schedulers, self._optimizer), 0
-        self.is_scale_invariant = type(self._optimizer) is torch.optim.AdamW
-        names = {id(parameter): name for name, parameter in parameters.items()}
-        members = [item for group in self._optimizer.param_groups for item in group["params"]]
-        if any(id(item) not in names for item in members):
-            raise ConfigError("the optimizer must be built on the parameters that are passed in, not on the model's")
-        self._names = [names[id(item)] for item in members]  # by the index that `state_dict` uses
-        self._initial_groups = [dict(group) for group in self._optimizer.param_groups]
+            self.optimizers = _call_optimizer_factory(create_optimizer, parameters, training, self._step_count)
+            for optimizer in self.optimizers:
+                if create_scheduler:
+                    _require_scheduler(create_scheduler(optimizer, self._step_count))
+        self._schedulers, self._scheduler_step = _select_schedulers(schedulers, self.optimizers), 0
+        self.is_scale_invariant = all(type(optimizer) is torch.optim.AdamW for optimizer in self.optimizers)
+        self._states = [OptimizerState(item, index, parameters) for index, item in enumerate(self.optimizers)]
+
+    def advance_schedulers(self, progress: float) -> None:
+        """`progress` is the applied fraction of the job. A step that closed without all its batches counts in full."""
+        step = min(math.ceil(progress * self._job_steps - 1e-6), self._step_count - 1)
+        for optimizer in self.optimizers:
+            # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
+            vars(optimizer)["_opt_called"] = True
+        while self._schedulers and self._scheduler_step < step:
+            self._scheduler_step += 1
+            for scheduler in self._schedulers:
+                scheduler.step()
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
-        self._advance_schedulers(rate.step)
         if not any(has_gradient):
             return
         self._gradient *= scale
         for (parameter, view), is_used in zip(self._gradients, has_gradient, strict=True):
             parameter.grad = view if is_used else None
         previous = self._weights.copy() if self._has_lookahead else None
-        groups = self._optimizer.param_groups
-        rates = [group["lr"] for group in groups]
-        for group in groups:
-            group["lr"] = group["lr"] * rate.rule_factor * (1.0 if self._schedulers else rate.schedule_factor)
-        self._optimizer.step()
-        for group, learning_rate in zip(groups, rates, strict=True):
-            group["lr"] = learning_rate
+        for optimizer in self.optimizers:
+            has_scheduler = any(scheduler.optimizer is optimizer for scheduler in self._schedulers)
+            _step_optimizer(optimizer, rate.rule_factor * (1.0 if has_scheduler else rate.schedule_factor))
+        for (parameter, _), view in zip(self._gradients, self._views, strict=True):
+            if parameter.data_ptr() != view.data_ptr():  # the optimizer assigned to `data`
+                parameter.data = view.copy_(parameter.data)
         check_finite(self._weights, "the weights after the step of Pipeline.create_optimizer")
         if previous is not None:
             np.subtract(self._weights, previous, self._gradient)
 
     def dump_state(self) -> Tensors:
-        """Return the state of each parameter, and the entries of the groups that the optimizer has changed itself."""
-        arrays: Tensors = {}
-
-        def extract_tensor(value: Any) -> msgspec.msgpack.Ext:
-            if not isinstance(value, Tensor):
-                raise ConfigError(f"cannot save a value of type {type(value).__name__} in the optimizer's state_dict")
-            name = f"optimizer/torch/{len(arrays)}"
-            arrays[name] = value.contiguous().numpy(force=True)
-            return msgspec.msgpack.Ext(_TENSOR_EXTENSION, name.encode())
-
-        changes = [
-            {key: value for key, value in group.items() if value is not initial.get(key) and key != "lr"}
-            for group, initial in zip(self._optimizer.param_groups, self._initial_groups, strict=True)
-        ]
-        content = {"state": self._optimizer.state_dict()["state"], "names": self._names, "changes": changes}
-        encoded = msgspec.msgpack.encode((type(self._optimizer).__name__, content), enc_hook=extract_tensor)
-        arrays[STRUCTURE_NAME] = np.frombuffer(encoded, np.uint8)
-        return arrays
+        return {name: values for state in self._states for name, values in state.dump_state().items()}
 
     def load_state(self, state: Tensors) -> None:
-        saved_type, content = msgspec.msgpack.decode(
-            state[STRUCTURE_NAME].tobytes(), ext_hook=lambda _, name: torch.tensor(state[bytes(name).decode()])
-        )
-        if saved_type != type(self._optimizer).__name__:
-            raise DataError(
-                f"the saved state is for {saved_type}, but the optimizer is {type(self._optimizer).__name__}"
-            )
-        groups = self._optimizer.state_dict()["param_groups"]
-        if "names" not in content:  # releases 0.1.0 and 0.2.0 saved the whole `state_dict`
-            content |= _migrate_groups(content["param_groups"], groups, self._names)
-        saved_indices = {name: index for index, name in enumerate(content["names"])}
-        kept = {key: value for key, value in content["state"].items() if not isinstance(key, int)}
-        for index, name in enumerate(self._names):  # the groups may have changed
-            if saved_indices.get(name) in content["state"]:
-                kept[index] = content["state"][saved_indices[name]]
-        self._optimizer.load_state_dict({"state": kept, "param_groups": groups})
-        self._initial_groups = [dict(group) for group in self._optimizer.param_groups]
-        for group, changes in zip(self._optimizer.param_groups, content["changes"], strict=False):
-            group.update(changes)
+        if (saved_count := count_saved_optimizers(state)) != len(self._states):
+            raise DataError(f"the saved state is for {saved_count} optimizers, but the stage has {len(self._states)}")
+        for optimizer_state in self._states:
+            optimizer_state.load_state(state)
 
-    def _advance_schedulers(self, step: int) -> None:
-        # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
-        vars(self._optimizer)["_opt_called"] = True
-        while self._schedulers and self._scheduler_step < min(step, self._step_count - 1):
-            self._scheduler_step += 1
-            for scheduler in self._schedulers:
-                scheduler.step()
+
+def _step_optimizer(optimizer: torch.optim.Optimizer, rate_factor: float) -> None:
+    groups = [(group, group["lr"]) for group in optimizer.param_groups if group.get("lr") is not None]
+    for group, learning_rate in groups:
+        group["lr"] = learning_rate * rate_factor
+    optimizer.step()
+    for group, learning_rate in groups:
+        group["lr"] = learning_rate
 
 
 def _call_optimizer_factory(
@@ -134,23 +112,25 @@ def _call_optimizer_factory(
     parameters: dict[str, nn.Parameter],
     training: TrainingSettings,
     step_count: int,
-) -> torch.optim.Optimizer:
+) -> list[torch.optim.Optimizer]:
     if create_optimizer is None:
         groups = [
             {"params": [item for item in parameters.values() if (item.ndim > 1) == is_decayed], "weight_decay": decay}
             for is_decayed, decay in ((True, training.weight_decay), (False, 0.0))
         ]
-        return torch.optim.AdamW(groups, training.learning_rate, training.betas, fused=True)
+        return [torch.optim.AdamW(groups, training.learning_rate, training.betas, fused=True)]
     options = {"step_count": step_count} if "step_count" in inspect.signature(create_optimizer).parameters else {}
     result: Any = create_optimizer(parameters, training.learning_rate, **options)
-    if isinstance(result, tuple) and len(result) == 2:
-        result, scheduler = result
-        _require_scheduler(scheduler)
-    if not isinstance(result, torch.optim.Optimizer):
-        raise ConfigError(f"expected a torch.optim.Optimizer, got {type(result).__name__}")
-    if isinstance(result, torch.optim.SparseAdam | torch.optim.LBFGS):
-        raise ConfigError(f"{type(result).__name__} is not supported: gradients are dense, and there is no closure")
-    return result
+    optimizers = [item for item in tree_leaves(result) if not isinstance(item, LRScheduler)]
+    for optimizer in optimizers or [result]:
+        name = type(optimizer).__name__
+        if not isinstance(optimizer, torch.optim.Optimizer):
+            raise ConfigError(f"expected a torch.optim.Optimizer, or a list of optimizers and schedulers, got {name}")
+        if isinstance(optimizer, torch.optim.SparseAdam | torch.optim.LBFGS) or hasattr(optimizer, "second_step"):
+            raise ConfigError(f"{name} is not supported: gradients are dense, and a step cannot repeat the passes")
+        if hasattr(optimizer, "eval"):
+            raise ConfigError(f"{name} is not supported: its eval() would not be called. Use Pipeline.average_decay")
+    return optimizers
 
 
 def _require_scheduler(scheduler: object) -> None:
@@ -176,18 +156,9 @@ def _capture_schedulers() -> Iterator[list[LRScheduler]]:
         del LRScheduler.__setattr__
 
 
-def _select_schedulers(schedulers: list[LRScheduler], optimizer: torch.optim.Optimizer) -> list[LRScheduler]:
-    """Return the schedulers of `optimizer` that no `SequentialLR` or `ChainedScheduler` steps."""
+def _select_schedulers(schedulers: list[LRScheduler], optimizers: list[torch.optim.Optimizer]) -> list[LRScheduler]:
+    """Return the schedulers of `optimizers` that no `SequentialLR` or `ChainedScheduler` steps."""
     if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
         raise ConfigError("ReduceLROnPlateau is not supported: a stage's steps cannot wait for a held-out metric")
     nested = [item for scheduler in schedulers for item in getattr(scheduler, "_schedulers", ())]
-    return [scheduler for scheduler in schedulers if scheduler.optimizer is optimizer and scheduler not in nested]
-
-
-def _migrate_groups(saved: list[dict[str, Any]], groups: list[dict[str, Any]], names: list[str]) -> dict[str, Any]:
-    if [group["params"] for group in saved] != [group["params"] for group in groups]:
-        raise DataError("the optimizer's parameter groups differ from those of the saved state")
-    changes = [
-        {key: value for key, value in old.items() if key not in new} for old, new in zip(saved, groups, strict=True)
-    ]
-    return {"names": names, "changes": changes}
+    return [scheduler for scheduler in schedulers if scheduler.optimizer in optimizers and scheduler not in nested]

@@ -1,0 +1,56 @@
+"""The CTC loss, and the recognition of its use inside a user's loss."""
+
+import inspect
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from torch import Tensor
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
+
+from kinetic.backends.pytorch.frames import create_frame_mask
+
+
+def compute_ctc_loss(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> Tensor:
+    """Return the CTC loss per token of `logits` (clips, time, tokens), where token 0 is the blank.
+
+    A clip with too few output frames for its transcript has an infinite loss, which is counted as 0.
+    """
+    return compute_ctc_sum(logits, labels, lengths, label_lengths) / max(int(label_lengths.sum()), 1)
+
+
+def compute_ctc_sum(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> Tensor:
+    log_probabilities = logits.float().log_softmax(-1).transpose(0, 1)
+    return functional.ctc_loss(log_probabilities, labels, lengths, label_lengths, reduction="sum", zero_infinity=True)
+
+
+def list_unalignable_clips(labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> list[int]:
+    """Return the indices of the clips with fewer frames than CTC needs: one a token, and a blank between repeats."""
+    is_repeat = (labels[:, 1:] == labels[:, :-1]) & create_frame_mask(label_lengths, labels)[:, 1:]
+    return (lengths < label_lengths + is_repeat.sum(1)).nonzero()[:, 0].tolist()
+
+
+class CtcRecorder(TorchFunctionMode):
+    """A context that records the arguments of each call of PyTorch's CTC loss, by parameter name."""
+
+    def __init__(self) -> None:
+        self.calls: list[dict[str, Any]] = []
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if func is functional.ctc_loss:
+            self.calls.append(inspect.getcallargs(func, *args, **kwargs or {}))
+        return func(*args, **kwargs or {})
+
+
+def decode_greedily(call: dict[str, Any], references: Sequence[list[int]]) -> list[list[int]]:
+    """Return each clip's best path in a recorded call, in the token ids of `references`, which a loss may shift."""
+    targets = call["targets"]
+    if targets.ndim == 2:
+        targets = targets[create_frame_mask(targets.new_tensor(list(call["target_lengths"])).cpu(), targets)]
+    offset = next((reference[0] - int(targets[0]) for reference in references if reference), 0)
+    return [
+        [token + offset for token in path[:length].unique_consecutive().tolist() if token != call["blank"]]
+        for path, length in zip(call["log_probs"].argmax(-1).T.cpu(), call["input_lengths"], strict=True)
+    ]

@@ -1,0 +1,159 @@
+"""Finds the number by which a loss divides its sum.
+
+A step's loss in PyTorch is S / N, with both summed over the step's batches, so a batch's mean must be weighted by its
+own N. That may count labels, clips or class weights. It is measured, not declared: appending rows to a batch multiplies
+the gradient of the original rows by N / (N + the N of the appended rows).
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.frames import create_frame_mask
+from kinetic.backends.pytorch.profile import ChainProfile, Denominator
+from kinetic.interfaces import IGNORED_LABEL
+
+EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
+_TOLERANCE = 1e-4  # relative; well above the rounding errors of float32
+_WEIGHT_MIN = 1e-6  # a measured class weight below it is a rounding error
+
+
+@dataclass(frozen=True, slots=True)
+class Arguments:
+    """The arguments of a loss or a metric. Each has one row for each frame or example, or for each padded clip."""
+
+    outputs: Tensor
+    labels: Tensor
+    named: dict[str, Tensor] = field(default_factory=dict)
+    lengths: tuple[Any, ...] = ()  # with transcripts: those of the outputs (None if unknown) and of the labels
+    clip_axis: int | None = None  # of `outputs`, if the rows are padded clips
+
+    def apply_function(self, function: Callable[..., Any]) -> Any:
+        return function(self.outputs, self.labels, *self.lengths, **self.named)
+
+    def select_rows(self, indices: Tensor) -> "Arguments":
+        def select(values: Tensor, axis: int = 0) -> Tensor:
+            return values.index_select(axis, indices.to(values.device))
+
+        return Arguments(
+            select(self.outputs, self.clip_axis or 0),
+            select(self.labels),
+            {name: select(values) for name, values in self.named.items()},
+            tuple(None if values is None else select(values) for values in self.lengths),
+            self.clip_axis,
+        )
+
+
+MeanFunction = Callable[[Arguments], Tensor]
+
+
+def list_labels(targets: Targets) -> Tensor:
+    """Return the labels without padding and without `IGNORED_LABEL`."""
+    labels, lengths = targets.labels, targets.row_lengths
+    labels = labels if lengths is None else labels[create_frame_mask(lengths, labels)]
+    return labels if labels.is_floating_point() else labels[labels != IGNORED_LABEL]
+
+
+def count_rows(denominator: Denominator, targets: Targets, *, is_transcript: bool) -> int:
+    if targets.lengths is None:
+        return len(list_labels(targets))
+    # An empty transcript has a loss too.
+    return max(int(_count_by_clip(targets, is_transcript)[denominator].sum()), int(is_transcript))
+
+
+def _count_by_clip(targets: Targets, is_transcript: bool) -> dict[Denominator, Tensor]:
+    assert targets.lengths is not None and targets.row_lengths is not None
+    labels, counts = targets.labels, targets.row_lengths
+    if not labels.is_floating_point():
+        counts = (create_frame_mask(counts, labels) & (labels != IGNORED_LABEL)).sum(1)
+    return {
+        "labels": counts,
+        "clips": (counts > 0) | is_transcript,
+        "labels_and_end": counts + 1,
+        "labels_after_first": (counts - 1).clamp(min=0),
+        "input_frames": targets.lengths,
+    }
+
+
+class ClassWeights:
+    """The loss's weight of each class, relative to the profile's reference class. Each is measured on first use."""
+
+    def __init__(self, compute_mean: MeanFunction, module: nn.Module, profile: ChainProfile) -> None:
+        self._compute_mean, self._module, self._profile = compute_mean, module, profile
+        self._weights: dict[int, float] = {}
+
+    def sum_weights(self, targets: Targets, device: torch.device) -> float:
+        return float(self.list_weights(list_labels(targets), device).sum())
+
+    def list_weights(self, labels: Tensor, device: torch.device) -> Tensor:
+        classes, indices = torch.unique(labels.cpu(), return_inverse=True)
+        for label in set(classes.tolist()) - self._weights.keys():
+            outputs = torch.rand(2, *self._profile.output_shape, generator=torch.Generator().manual_seed(0))
+            arguments = Arguments(outputs.to(device), torch.tensor([self._profile.reference_class, label]).to(device))
+            with disable_training(self._module):
+                weight = measure_ratio(self._compute_mean, arguments, torch.tensor([0]), torch.tensor([1]))
+            self._weights[label] = float(f"{weight:.6g}") if weight > _WEIGHT_MIN else 0.0
+        return torch.tensor([self._weights[label] for label in classes.tolist()], dtype=torch.float64)[indices]
+
+
+@contextmanager
+def disable_training(module: nn.Module) -> Iterator[None]:
+    """Turn off dropout and batch statistics, without the side effects that an override of `train` may have."""
+    layers = [layer for layer in module.modules() if layer.training]
+    for layer in layers:
+        layer.training = False
+    try:
+        yield
+    finally:
+        for layer in layers:
+            layer.training = True
+
+
+def measure_ratio(compute_mean: MeanFunction, arguments: Arguments, rows: Tensor, appended_rows: Tensor) -> float:
+    """Return N of `appended_rows` over N of `rows`, or NaN if the loss is no weighted mean over rows."""
+    alone = compute_row_gradients(compute_mean, arguments.select_rows(rows))
+    joined = compute_row_gradients(compute_mean, arguments.select_rows(torch.cat([rows, appended_rows])))[: len(rows)]
+    factor = (alone * joined).sum() / joined.square().sum()
+    return float(factor) - 1 if (alone - factor * joined).norm() <= 10 * _TOLERANCE * alone.norm() else math.nan
+
+
+def compute_row_gradients(compute_mean: MeanFunction, arguments: Arguments) -> Tensor:
+    """Return the gradient of the outputs as float64 (rows, values)."""
+    outputs = arguments.outputs.detach().requires_grad_()
+    with torch.enable_grad():
+        copy = Arguments(outputs.clone(), arguments.labels, arguments.named, arguments.lengths)
+        (gradient,) = torch.autograd.grad(compute_mean(copy), outputs)
+    return gradient.movedim(arguments.clip_axis or 0, 0).reshape(len(arguments.labels), -1).double()
+
+
+def list_candidates(arguments: Arguments, targets: Targets, *, is_pooled: bool) -> dict[Denominator, Tensor]:
+    """Return each row's share of N under each denominator that could apply, the most usual one first."""
+    if arguments.clip_axis is not None:
+        return _count_by_clip(targets, bool(arguments.lengths))
+    return {"clips" if is_pooled else "labels": torch.ones(len(arguments.labels))}
+
+
+def list_fitting_denominators(
+    compute_mean: MeanFunction, arguments: Arguments, candidates: dict[Denominator, Tensor]
+) -> Sequence[Denominator]:
+    """Append a third of the rows, and the rows with the least and the greatest share under each candidate."""
+    rows = torch.arange(len(arguments.labels))
+    extremes = {
+        int(select(shares.double())) for shares in candidates.values() for select in (torch.argmin, torch.argmax)
+    }
+    subsets = [rows[::3], *(torch.tensor([index]) for index in extremes)]
+    ratios = [measure_ratio(compute_mean, arguments, rows, subset) for subset in subsets]
+    return [
+        denominator
+        for denominator, shares in candidates.items()
+        if all(
+            abs(ratio - shares[subset].sum() / shares.sum()) <= _TOLERANCE * (0.1 + ratio)
+            for ratio, subset in zip(ratios, subsets, strict=True)
+        )
+    ]

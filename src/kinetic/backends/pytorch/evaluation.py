@@ -1,0 +1,61 @@
+"""Held-out evaluation of a whole pipeline."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+
+import torch
+from torch import nn
+
+from kinetic.backends.pytorch.boundary import convert_batch, convert_outputs
+from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
+from kinetic.backends.pytorch.losses import Loss
+from kinetic.backends.pytorch.metrics import MetricTotals
+from kinetic.backends.pytorch.named_inputs import copy_named_inputs
+from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
+from kinetic.errors import DataError
+from kinetic.interfaces import Batch, Dataset
+from kinetic.learning.layout import Array
+
+
+class PipelineEvaluator:
+    """Modifies the modules of `pipeline`."""
+
+    def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset, devices: Sequence[torch.device]) -> None:
+        self._pipeline, self._loss, self._dataset, self._devices = pipeline, loss, dataset, devices
+        for module, device in zip(pipeline.stages, devices, strict=True):
+            module.to(device)
+
+    def evaluate_parameters(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
+        pipeline = self._pipeline
+        load_tensors(pipeline, {name: torch.tensor(values) for name, values in parameters.items()}, "the checkpoint")
+        totals = MetricTotals(pipeline, self._loss, self._dataset)
+        with torch.no_grad(), _use_evaluation_mode([get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]):
+            for batch in batches:
+                self._evaluate_batch(batch, totals)
+        if not (metrics := totals.compute_means()):
+            raise DataError("the held-out set has no labels")
+        return metrics
+
+    def _evaluate_batch(self, batch: Batch, totals: MetricTotals) -> None:
+        values, targets = convert_batch(batch, self._devices[0], pass_lengths=self._pipeline.pass_lengths)
+        targets = self._loss.prepare_targets(targets, self._devices[-1])
+        for stage, (module, device) in enumerate(zip(self._pipeline.stages, self._devices, strict=True)):
+            named_inputs = copy_named_inputs(self._loss.profile.input_names[stage], targets, device)
+            with report_user_errors(f"stage {stage}, during evaluation,"):
+                values = convert_outputs(module(*(tensor.to(device) for tensor in values), **named_inputs))
+        totals.add_batch(values, targets)
+
+
+@contextmanager
+def _use_evaluation_mode(modules: Sequence[nn.Module]) -> Iterator[None]:
+    """Call `eval`, and `train` afterwards: a layer may derive state from its weights in them, as LoRA does."""
+    modes = {layer: layer.training for module in modules for layer in module.modules()}  # parents first
+    for layer in modes:
+        if layer.training:
+            layer.eval()
+    try:
+        yield
+    finally:
+        for layer, is_training in modes.items():
+            if layer.training != is_training:
+                layer.train(is_training)

@@ -1,0 +1,109 @@
+"""The part of the dry run that checks the loss, and measures how it must be weighted."""
+
+from collections.abc import Sequence
+
+import torch
+from msgspec.structs import replace
+
+from kinetic.backends.pytorch import denominators
+from kinetic.backends.pytorch.checks import describe_tensors, require_own_parameters
+from kinetic.backends.pytorch.ctc import CtcRecorder, list_unalignable_clips
+from kinetic.backends.pytorch.denominators import Arguments
+from kinetic.backends.pytorch.factory import report_user_errors
+from kinetic.backends.pytorch.frames import Sample
+from kinetic.backends.pytorch.losses import Loss
+from kinetic.backends.pytorch.pipeline import Pipeline
+from kinetic.backends.pytorch.profile import ChainProfile, Denominator
+from kinetic.errors import ConfigError
+
+
+def check_loss(
+    pipeline: Pipeline, profile: ChainProfile, samples: Sequence[Sample], class_count: int, *, is_accumulated: bool
+) -> ChainProfile:
+    """Return `profile` with the fields that describe the loss. `is_accumulated`: a step has several microbatches."""
+    loss, recorder = Loss(pipeline, profile), CtcRecorder()
+    description = f"the loss, given the last stage's {describe_tensors(samples[0][0])},"
+    with report_user_errors(description):
+        batches = [loss.create_arguments(loss.signature, *sample) for sample in samples]
+    has_lengths = loss.kind == "ctc" and all(arguments.lengths[0] is not None for arguments in batches)
+    if loss.kind == "ctc" and not has_lengths:
+        description += " and lengths=None (return the new lengths after the activations to get them),"
+    profile = replace(profile, input_names=[*profile.input_names, list(batches[0].named)])
+    with report_user_errors(description):
+        for arguments in batches:
+            if not callable(pipeline.loss):
+                _check_outputs(arguments, profile, class_count)
+            elif len(arguments.labels):
+                with recorder:
+                    _check_function(pipeline, loss, arguments)
+        if not callable(pipeline.loss):
+            return profile
+        profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
+        if pipeline.count_labels is not None:
+            return profile
+        with denominators.disable_training(loss.module):
+            return _measure_denominator(loss, profile, samples, is_accumulated)
+
+
+def _check_outputs(arguments: Arguments, profile: ChainProfile, class_count: int) -> None:
+    """Refuse what a built-in loss would broadcast, fail on later or ignore."""
+    kind, outputs, labels = profile.label_kind, arguments.outputs, arguments.labels
+    if kind == "regression":
+        is_valid = outputs.shape == labels.shape
+    else:
+        has_rank = outputs.ndim == (3 if kind == "ctc" else 2)
+        is_valid = has_rank and len(outputs) == len(labels) and outputs.shape[-1] >= class_count
+    if not is_valid:
+        leading = "clips, time" if profile.frame_axes[-1] else "clips" if profile.denominator == "clips" else "frames"
+        raise ConfigError(f"{kind} on this data set needs outputs of shape ({leading}, {class_count})")
+    count = len(list_unalignable_clips(labels.cpu(), *arguments.lengths)) if kind == "ctc" else 0
+    if 2 * count > len(labels) >= 4:
+        raise ConfigError(
+            f"{count} of {len(labels)} clips have fewer output frames than CTC needs for their transcripts: "
+            'subsample less, or use larger tokens. For subsampled frame labels, set loss="cross_entropy"'
+        )
+
+
+def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> None:
+    saved_layers = set(pipeline.stages[-1].modules())
+    unsaved = {} if loss.module in saved_layers else loss.module.state_dict()
+    unsaved = {name: values.to("cpu", copy=True) for name, values in unsaved.items()}
+    outputs = arguments.outputs.detach().requires_grad_().clone()
+    mean = loss.call_function(Arguments(outputs, arguments.labels, arguments.named, arguments.lengths))
+    if not mean.requires_grad:
+        raise ConfigError("its result has no gradient")
+    remedy = "make the loss an nn.Module that holds it. A loss cannot use the weights or activations of earlier stages"
+    require_own_parameters([mean], pipeline.stages[-1], remedy)
+    for name, values in unsaved.items():
+        if not values.equal(loss.module.state_dict()[name].cpu()):
+            raise ConfigError(f"it modified its buffer {name!r}, which is not saved: add the loss to Pipeline.model")
+
+
+def _measure_denominator(
+    loss: Loss, profile: ChainProfile, samples: Sequence[Sample], is_accumulated: bool
+) -> ChainProfile:
+    fitting: Sequence[Denominator] | None = None
+    for tensors, targets in samples:
+        arguments = loss.create_arguments(loss.signature, tensors, targets)
+        if not len(rows := torch.arange(len(arguments.labels))):
+            continue
+        norms = denominators.compute_row_gradients(loss.call_function, arguments).norm(dim=1)
+        if not 0 < norms.sum() < torch.inf:
+            continue
+        ratio = denominators.measure_ratio(loss.call_function, arguments, rows, rows[::3])
+        if abs(denominators.measure_ratio(loss.call_function, arguments, rows, rows)) < 1e-3:
+            raise ConfigError("Pipeline.loss must return a mean, not a sum")
+        candidates = denominators.list_candidates(arguments, targets, is_pooled=profile.denominator == "clips")
+        if loss.kind == "cross_entropy" and arguments.clip_axis is None and not arguments.named and ratio >= 0:
+            profile = replace(profile, reference_class=int(arguments.labels[norms.argmax()]))
+            weights = denominators.ClassWeights(loss.call_function, loss.module, profile)
+            candidates = {"class_weights": weights.list_weights(arguments.labels, norms.device), **candidates}
+        names = denominators.list_fitting_denominators(loss.call_function, arguments, candidates)
+        fitting = [name for name in names if fitting is None or name in fitting]
+    if fitting is not None and not fitting and is_accumulated:
+        raise ConfigError(
+            "it is not a mean over labels, clips or weighted classes, so the losses of a step's microbatches cannot "
+            "be combined into the step's loss. Set Pipeline.count_labels to its denominator, or to `lambda *_: 1` to "
+            "average the microbatches' losses as gradient accumulation does"
+        )
+    return replace(profile, denominator=fitting[0]) if fitting else profile

@@ -1,0 +1,40 @@
+"""The batch inputs that a stage, a loss or a metric requests through the names of its parameters."""
+
+import inspect
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.pipeline import StageWithLoss
+
+# A parameter with a default does not get these, because a Hugging Face model would then return its own loss.
+_TARGET_NAMES = ("labels", "label_lengths")
+
+
+def get_signature(function: Callable[..., Any]) -> inspect.Signature:
+    if isinstance(function, StageWithLoss):
+        return get_signature(function.stage)
+    function = getattr(function, "_orig_mod", function)  # of `torch.compile`
+    return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
+
+
+def list_requested_names(signature: inspect.Signature, positional_count: int, targets: Targets) -> list[str]:
+    """Return the parameters that `positional_count` arguments leave unbound, and for which the batch has a value."""
+    return [
+        name
+        for index, (name, item) in enumerate(signature.parameters.items())
+        if item.kind is item.KEYWORD_ONLY or (item.kind is item.POSITIONAL_OR_KEYWORD and index >= positional_count)
+        if name in targets.extras or (name in _TARGET_NAMES and item.default is item.empty)
+    ]
+
+
+def copy_named_inputs(names: Iterable[str], targets: Targets, device: torch.device) -> dict[str, Tensor]:
+    values = {"labels": targets.labels, "label_lengths": targets.label_lengths, **targets.extras}
+    return {
+        name: value.to(device, torch.int64 if value.dtype == torch.int32 else value.dtype, copy=True)
+        for name in names
+        if (value := values.get(name)) is not None
+    }

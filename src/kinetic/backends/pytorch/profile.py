@@ -1,0 +1,22 @@
+"""What the dry run finds out about a chain's inputs, outputs and loss."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from kinetic.backends.pytorch.pipeline import LossName
+
+FrameAxes = tuple[int, int] | None  # the axes of clips and of time; None for frame data and for pooled clips
+Denominator = Literal["labels", "clips", "labels_and_end", "labels_after_first", "input_frames", "class_weights"]
+
+
+class ChainProfile(Struct, frozen=True, kw_only=True):
+    input_names: list[list[str]]  # the named inputs of each stage, and then those of the loss
+    has_clips: bool
+    frame_axes: list[FrameAxes]  # of each stage's first output
+    has_output_time: list[bool]  # whether each stage's first output has as many frames as the last stage's
+    output_shape: tuple[int, ...]  # of one frame of the last stage's first output
+    label_kind: LossName
+    uses_ctc: bool  # whether the loss aligns the last stage's frames by CTC
+    denominator: Denominator  # what the loss divides its sum by
+    reference_class: int = 0  # the class whose weight counts as 1
