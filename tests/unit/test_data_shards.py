@@ -1,12 +1,13 @@
 import json
+import resource
 import shutil
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 from kinetic.config import load_config
-from kinetic.data import shards
 from kinetic.data.datasets import open_dataset, validate_dataset
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError, NonFiniteError
@@ -60,10 +61,31 @@ def test_each_frame_is_used_once_in_each_epoch(tmp_path, shard_sizes):
     assert len({order.tobytes() for order in orders}) == 3
 
 
-def test_more_shards_than_memory_maps_are_readable(tmp_path, monkeypatch):
-    monkeypatch.setattr(shards, "MAPPED_SHARDS_MAX", 2)
-    write_frames(tmp_path, [3] * 10)
-    assert sorted(open_shards(tmp_path).read_microbatches(range(2)).features[:, 0]) == list(range(30))
+def test_shards_stay_mapped_without_file_descriptors(tmp_path):
+    write_frames(tmp_path, [3] * 300)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (psutil.Process().num_fds() + 32, limits[1]))
+    try:
+        dataset = open_shards(tmp_path)
+        dataset.read_microbatches(range(1))
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    shutil.rmtree(tmp_path / "train")  # a read that opened a file would now fail
+    batch = dataset.read_microbatches(range(dataset.microbatch_count))
+    assert sorted(batch.features[:, 0]) == list(range(900))
+    assert np.array_equal(batch.labels, batch.features[:, 0] % 5)
+
+
+def test_shards_may_differ_in_dtype_and_order(tmp_path):
+    values = np.arange(300).reshape(100, 3)
+    layouts = [("<f4", "C"), ("<f2", "C"), (">f4", "C"), ("<f8", "F"), ("<f4", "F")]
+    for split in ("train", "validation"):
+        for index, rows in enumerate(np.split(values, [10, 25, 45, 70])):
+            features = np.array(rows, layouts[index][0], order=layouts[index][1])
+            save_shard(tmp_path / split, str(index), features=features, labels=features[:, :2] + 0.5)
+    batch = open_shards(tmp_path).read_microbatches(range(7))
+    assert np.array_equal(batch.features[batch.features[:, 0].argsort()], values)
+    assert np.array_equal(batch.labels, batch.features[:, :2] + 0.5)
 
 
 @pytest.mark.parametrize(("total_frames", "expected_count"), [(1, 1), (17, 2), (103, 7), (104, 8), (223, 16)])

@@ -6,17 +6,16 @@ Opening a shard reads its array headers and clip lengths and checks their struct
 import hashlib
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
-from functools import cached_property, lru_cache, partial
+from collections.abc import Iterator
+from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from kinetic import native
+from kinetic.data.mapping import ArrayFile, MappedArrays, compute_offsets, describe_array
 from kinetic.data.metadata import Task
 from kinetic.data.shuffle import Indices
 from kinetic.errors import DataError, NonFiniteError
@@ -24,21 +23,17 @@ from kinetic.interfaces import Batch
 
 SPLIT_NAMES = ("train", "validation")
 ARRAY_NAMES = ("features", "labels", "lengths", "label_lengths", "window_starts")
-MAPPED_SHARDS_MAX = 128  # for each split; every memory map holds a file descriptor
 SCAN_ROWS = 1 << 20
 DIGEST_SAMPLE_ROWS = 16
-
-RowReader = Callable[[Indices], NDArray[Any]]
 
 
 def get_array_path(split_directory: Path, shard_name: str, array_name: str) -> Path:
     return split_directory / f"{shard_name}.{array_name}.npy"
 
 
-def map_array(path: Path) -> NDArray[Any]:
+def map_array(path: Path) -> np.memmap[Any, Any]:
     try:
-        # The base class avoids the per-call overhead of numpy.memmap.
-        return np.asarray(np.lib.format.open_memmap(path, mode="r"))
+        array: np.memmap[Any, Any] = np.lib.format.open_memmap(str(path), mode="r")  # NumPy would resolve a Path
     except FileNotFoundError as error:
         raise DataError(f"{path} is missing") from error
     except OSError as error:
@@ -46,6 +41,7 @@ def map_array(path: Path) -> NDArray[Any]:
     except (ValueError, EOFError) as error:
         cause = "is empty" if path.stat().st_size == 0 else f"is truncated or is not a numeric .npy file ({error})"
         raise DataError(f"{path} {cause}") from error
+    return array
 
 
 def find_non_finite(values: NDArray[Any]) -> list[int] | None:
@@ -69,16 +65,12 @@ def _require_array(is_valid: bool, path: Path, array: NDArray[Any], expected: st
 def _read_lengths(path: Path, minimum: int, data_path: Path, row_count: int) -> Indices:
     array = map_array(path)
     _require_array(array.ndim == 1 and array.dtype.kind in "iu", path, array, "integers of shape (clips,)")
-    lengths = array.astype(np.int64)
+    lengths = np.array(array, np.int64)
     if lengths.sum() != row_count:
         raise DataError(f"{path} sums to {lengths.sum()}, but {data_path.name} has {row_count} rows")
     if lengths.min(initial=minimum) < minimum:
         raise DataError(f"{path} has length {lengths.min()} at index {lengths.argmin()}; the minimum is {minimum}")
     return lengths
-
-
-def _compute_offsets(lengths: NDArray[Any]) -> Indices:
-    return np.concatenate([[0], lengths]).cumsum(dtype=np.int64)
 
 
 class Shard:
@@ -101,6 +93,7 @@ class Shard:
         # A padded shard repeats the edge frames of each clip, so a frame with its context is one contiguous window.
         self.is_padded = self._starts_path.exists()
         self._window_rows = 2 * context_frames + 1
+        self.starts_file: ArrayFile | None = None
         if self.is_padded:
             self.lengths = self._read_padded_lengths(features)
             self.frame_count = int(self.lengths.sum())
@@ -116,6 +109,8 @@ class Shard:
                 )
         self._validate_labels(labels)
         self.target_count = labels.size // self.frame_count if self.task == "regression" else 0
+        self.features_file = describe_array(self.features_path, features)
+        self.labels_file = describe_array(self.labels_path, labels)
 
     def _read_padded_lengths(self, features: NDArray[Any]) -> Indices:
         starts = map_array(self._starts_path)
@@ -127,6 +122,7 @@ class Shard:
             f"{row_count} rows for {len(starts)} frames with context_frames {self._window_rows // 2} (metadata.json)"
         )
         _require_array(len(features) == row_count, self.features_path, features, expected)
+        self.starts_file = describe_array(self._starts_path, starts)
         return lengths
 
     def _validate_labels(self, labels: NDArray[Any]) -> None:
@@ -164,27 +160,11 @@ class Shard:
             if starts.min() < 0 or starts.max() > start_max:
                 raise DataError(f"{self._starts_path} has a row index outside the range 0 to {start_max}")
 
-    def open_features(self) -> RowReader:
-        features = map_array(self.features_path)
-        window_rows = self._window_rows if self.is_padded else 1
-        starts = map_array(self._starts_path) if self.is_padded else None
-        if features.dtype == np.float32 and features.flags.c_contiguous and features.flags.aligned:
-            read_windows: RowReader = partial(_gather_windows, features, window_rows)
-        elif self.is_padded:
-            windows = sliding_window_view(features.ravel(), window_rows * self.feature_count)[:: self.feature_count]
-            read_windows = windows.__getitem__
-        else:
-            read_windows = partial(_take_rows, features)
-        return read_windows if starts is None else lambda frames: read_windows(starts.take(frames))
-
     def describe_feature(self, frame: int, feature_index: int) -> str:
-        """Name the stored value that is non-finite at `feature_index` of the window that `open_features` reads."""
+        """Name the stored value that is non-finite at `feature_index` of the window of `frame`."""
         row_offset, column = divmod(feature_index, self.feature_count)
         first_row = int(map_array(self._starts_path)[frame]) if self.is_padded else frame
         return _describe_value(self.features_path, first_row + row_offset, column)
-
-    def open_labels(self) -> RowReader:
-        return partial(_take_rows, map_array(self.labels_path))
 
     def iterate_labels(self) -> Iterator[tuple[int, NDArray[Any]]]:
         """Yield (first index, labels) in chunks. Each has its own memory map, so the resident size stays bounded."""
@@ -210,8 +190,23 @@ class Split:
         self.feature_count = self.shards[0].feature_count * (2 * context_frames + 1)
         needs_gather = context_frames and not self.shards[0].is_padded
         self._context_offsets = np.arange(-context_frames, context_frames + 1)[:, None] if needs_gather else None
-        self._features = _ShardedArray([(shard.open_features, shard.frame_count) for shard in self.shards])
-        self._labels = _ShardedArray([(shard.open_labels, shard.label_count) for shard in self.shards])
+        self._window_rows = 1 if needs_gather else 2 * context_frames + 1
+        self._frame_offsets = compute_offsets([shard.frame_count for shard in self.shards])
+        self._label_offsets = compute_offsets([shard.label_count for shard in self.shards])
+
+    @cached_property
+    def _features(self) -> MappedArrays:
+        return MappedArrays([shard.features_file for shard in self.shards], np.float32, self._window_rows)
+
+    @cached_property
+    def _labels(self) -> MappedArrays:
+        dtype = np.float32 if self.task == "regression" else np.int32
+        return MappedArrays([shard.labels_file for shard in self.shards], dtype)
+
+    @cached_property
+    def _window_starts(self) -> MappedArrays | None:
+        files = [shard.starts_file for shard in self.shards if shard.starts_file]
+        return MappedArrays(files, np.int64) if files else None
 
     @cached_property
     def clip_offsets(self) -> Indices:
@@ -219,12 +214,12 @@ class Split:
         for shard in self.shards:
             if shard.lengths is None:
                 raise DataError(f'{shard.lengths_path} is missing; data.unit = "clips" and context frames need it')
-        return _compute_offsets(np.concatenate([shard.lengths for shard in self.shards if shard.lengths is not None]))
+        return compute_offsets(np.concatenate([shard.lengths for shard in self.shards if shard.lengths is not None]))
 
     @cached_property
     def _token_offsets(self) -> Indices:
         lengths = [shard.label_lengths for shard in self.shards if shard.label_lengths is not None]
-        return _compute_offsets(np.concatenate(lengths))
+        return compute_offsets(np.concatenate(lengths))
 
     def compute_digest(self) -> str:
         """Hash the sizes, the clip lengths and evenly spaced rows; hashing every frame would delay each worker."""
@@ -268,62 +263,31 @@ class Split:
             np.maximum(neighbours, self.clip_offsets[next_clips - 1], out=neighbours)
             np.minimum(neighbours, self.clip_offsets[next_clips] - 1, out=neighbours)
             rows = neighbours.T.ravel()
-        features = self._features.read_rows(rows, np.float32)
+        shard_indices, shard_frames = _locate_rows(self._frame_offsets, rows)
+        starts = shard_frames
+        if self._window_starts is not None:
+            starts = self._window_starts.read_windows(shard_indices, shard_frames)[:, 0]
+        features = self._features.read_windows(shard_indices, starts)
         if (position := find_non_finite(features)) is not None:
-            shard_index, frame = self._features.locate_row(int(rows[position[0]]))
-            raise NonFiniteError(self.shards[shard_index].describe_feature(frame, position[1]))
+            row, column = position
+            raise NonFiniteError(self.shards[shard_indices[row]].describe_feature(int(shard_frames[row]), column))
         return features.reshape(len(frames), self.feature_count)
 
     def _read_labels(self, rows: Indices) -> NDArray[Any]:
-        if self.task == "regression":
-            targets = self._labels.read_rows(rows, np.float32).reshape(len(rows), -1)
-            if (position := find_non_finite(targets)) is not None:
-                shard_index, row = self._labels.locate_row(int(rows[position[0]]))
-                raise NonFiniteError(_describe_value(self.shards[shard_index].labels_path, row, position[1]))
-            return targets
-        return self._labels.read_rows(rows, np.int32)
+        shard_indices, shard_rows = _locate_rows(self._label_offsets, rows)
+        labels = self._labels.read_windows(shard_indices, shard_rows)
+        if self.task != "regression":
+            return labels[:, 0]
+        if (position := find_non_finite(labels)) is not None:
+            row, column = position
+            raise NonFiniteError(_describe_value(self.shards[shard_indices[row]].labels_path, shard_rows[row], column))
+        return labels
 
 
-class _ShardedArray:
-    """The concatenation of one array of every shard."""
-
-    def __init__(self, shards: list[tuple[Callable[[], RowReader], int]]) -> None:
-        self._offsets = _compute_offsets(np.array([row_count for _, row_count in shards]))
-        self._get_reader = lru_cache(MAPPED_SHARDS_MAX)(lambda index: shards[index][0]())
-
-    def locate_row(self, row: int) -> tuple[int, int]:
-        """Return the index of the shard that holds `row`, and the row's index in that shard."""
-        shard_index = int(self._offsets.searchsorted(row, "right")) - 1
-        return shard_index, row - int(self._offsets[shard_index])
-
-    def read_rows(self, rows: Indices, dtype: type[np.generic]) -> NDArray[Any]:
-        if len(self._offsets) == 2 or len(rows) == 0:
-            return self._get_reader(0)(rows).astype(dtype, copy=False)
-        order = rows.argsort()
-        sorted_rows = rows[order]
-        bounds = sorted_rows.searchsorted(self._offsets)
-        row_counts = bounds[1:] - bounds[:-1]
-        sorted_rows -= self._offsets[:-1].repeat(row_counts)
-        limits = bounds.tolist()
-        parts = [
-            self._get_reader(index)(sorted_rows[limits[index] : limits[index + 1]])
-            for index in row_counts.nonzero()[0].tolist()
-        ]
-        result = np.empty((len(rows), *parts[0].shape[1:]), dtype)
-        result[order] = np.concatenate(parts)
-        return result
-
-
-def _gather_windows(features: NDArray[Any], window_rows: int, starts: Indices) -> NDArray[Any]:
-    """Return `window_rows` consecutive rows from each start, flattened."""
-    windows = np.empty((len(starts), window_rows * features.shape[1]), np.float32)
-    native.gather_windows(features.ravel(), np.ascontiguousarray(starts, np.int64), features.shape[1], windows)
-    return windows
-
-
-def _take_rows(array: NDArray[Any], rows: Indices) -> NDArray[Any]:
-    # `take` is faster than indexing, but it copies the whole of a Fortran-ordered array first.
-    return array.take(rows, axis=0) if array.flags.c_contiguous else np.ascontiguousarray(array[rows])
+def _locate_rows(offsets: Indices, rows: Indices) -> tuple[Indices, Indices]:
+    """Return the index of the shard that holds each of `rows`, and the row's index in that shard."""
+    shard_indices = offsets[1:-1].searchsorted(rows, "right")
+    return shard_indices, rows - offsets.take(shard_indices)
 
 
 def _expand_clips(offsets: Indices, clips: Indices) -> tuple[Indices, NDArray[np.bool_]]:
