@@ -55,9 +55,15 @@ def test_file_and_its_segments_give_their_samples(tmp_path, case):
     for start in (0.5, 1.25, 4.37):
         segment = decode_file(path, start=start, end=start + 0.5)
         assert len(segment) == RATE // 2
-        # Matroska's timestamps are in milliseconds, and an ADPCM block's are computed from the mean bit rate.
-        shifts = range(-16, 17) if case.startswith(("webm", "mka")) or "ADPCM" in case else [0]
+        # Matroska's timestamps are in milliseconds.
+        shifts = range(-16, 17) if case.startswith(("webm", "mka")) else [0]
         assert max(compute_correlation(segment, samples[round(start * RATE) + shift :]) for shift in shifts) > 0.99
+
+
+@pytest.mark.parametrize("case", ["WAV IMA_ADPCM", "WAV MS_ADPCM", "W64 IMA_ADPCM", "W64 MS_ADPCM", "AIFF IMA_ADPCM"])
+def test_late_segment_of_a_block_codec_starts_at_the_exact_sample(tmp_path, case):
+    path = write_case(tmp_path, case, np.random.default_rng(0).uniform(-0.3, 0.3, 100 * RATE))
+    assert np.allclose(decode_file(path, start=98, end=99), decode_file(path)[98 * RATE : 99 * RATE], atol=0.005)
 
 
 @pytest.mark.parametrize("case", SOUNDFILE_CASES + FFMPEG_CASES)

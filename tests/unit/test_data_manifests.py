@@ -171,6 +171,8 @@ def test_corpus_layout_gives_its_clip(corpus, files, audio_name, name):
         ("cat a.wav | sox --vol 0.5 -t wav - -t wav - |", LEFT / 2),
         ("sox -t wav a.wav -t wav - speed 1.5 |", soxr.resample(LEFT, 3, 2)),
         ("sox a.wav -r 4000 -t wav - |", soxr.resample(soxr.resample(LEFT, 2, 1), 1, 2)),
+        ("sox a.wav -r 4000 -t wav - | sox - -r 8000 -t wav - |", soxr.resample(soxr.resample(LEFT, 2, 1), 1, 2)),
+        ("sox a.wav -t wav - rate 4k speed 0.5 rate 8k |", soxr.resample(soxr.resample(LEFT, 2, 1), 1, 4)),
         ("ffmpeg -v 8 -ss 1 -i a.flac -t 1 -f wav -acodec pcm_s16le -ar 8000 -ac 1 - |", LEFT[SECOND]),
         ("ffmpeg -i stereo.sph -af 'pan=mono|c0=c1' -f wav pipe:1 |", RIGHT),
         ("wav.ark:2", LEFT),
@@ -257,6 +259,9 @@ def test_manifests_that_lhotse_wrote_give_their_clips(corpus):
     cuts.perturb_speed(0.5).to_file(corpus / "slow.jsonl")
     expected = [("one", soxr.resample(LEFT[SECOND], 1, 2)), ("two", soxr.resample(RIGHT[SECOND], 1, 2))]
     assert_clips(read_files(corpus, {}, "slow.jsonl"), *expected)
+    cuts.resample(RATE // 2).resample(RATE).to_file(corpus / "narrow.jsonl")
+    expected = [soxr.resample(soxr.resample(samples[SECOND], 2, 1), 1, 2) for samples in (LEFT, RIGHT)]
+    assert_clips(read_files(corpus, {}, "narrow.jsonl"), *zip(["one", "two"], expected, strict=True))
     cuts.pad(duration=2).to_file(corpus / "padded.jsonl")
     assert "a MixedCut is not one audio file" in read_files(corpus, {}, "padded.jsonl").invalid_rows[0]
     cuts.cut_into_windows(0.5).to_file(corpus / "windows.jsonl")

@@ -1,7 +1,7 @@
 """The clip record that every manifest reader produces."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -29,6 +29,7 @@ class Clip:
     sample_rate: int | None = None
     speed: float = 1.0
     gain: float = 1.0
+    resamplings: tuple[tuple[int | None, float], ...] = ()  # each step's rate (None: the file's) and `speed` until then
 
     @property
     def segment(self) -> tuple[Path, int, float, float, tuple[str, ...]]:
@@ -46,6 +47,11 @@ class Manifest:
     invalid_rows: list[str]  # an error message for each row that gave no clip
     label_column: str  # the column or file that the labels came from
     label_type: LabelType | None  # None if the name of `label_column` does not give it
+
+
+def resample_clip(clip: Clip, sample_rate: int | None) -> Clip:
+    """A later step to a higher rate does not restore the band that this one removes."""
+    return replace(clip, sample_rate=sample_rate, resamplings=(*clip.resamplings, (sample_rate, clip.speed)))
 
 
 def create_clip_error(clip: Clip, cause: str) -> InvalidClipError:

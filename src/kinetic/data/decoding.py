@@ -3,9 +3,9 @@
 import io
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import av
 import numpy as np
@@ -69,7 +69,8 @@ def read_samples(clip: Clip, sample_rate: int) -> Samples:
         raise create_clip_error(clip, "has a NaN or infinite sample")
     samples *= clip.gain
     current_rate = file_rate * clip.speed
-    for rate in (min(clip.sample_rate or sample_rate, sample_rate), sample_rate):
+    step_rates = [(rate or file_rate) * (clip.speed / speed) for rate, speed in clip.resamplings]
+    for rate in (min([*step_rates, sample_rate]), sample_rate):
         if rate != current_rate:
             samples, current_rate = soxr.resample(samples, current_rate, rate), rate
     return samples
@@ -145,10 +146,10 @@ def _select_channels(clip: Clip, channel_count: int) -> list[int]:
     return indices
 
 
-def _decode_frames(container: InputContainer) -> Iterator[av.AudioFrame]:
+def _decode_frames(container: InputContainer, first_packets: Iterable[Any] = ()) -> Iterator[av.AudioFrame]:
     stream = container.streams.audio[0]
     is_g721_wav = stream.codec_context.name == "g726" and stream.codec_context.codec_tag == _G721_WAV_TAG
-    for packet in container.demux(stream):
+    for packet in itertools.chain(first_packets, container.demux(stream)):
         if is_g721_wav and packet.size:
             packet.update(bytes(packet).translate(_SWAPPED_NIBBLES))
         try:
@@ -172,19 +173,30 @@ def _convert_frame(frame: av.AudioFrame) -> Samples:
 
 def _seek_frames(container: InputContainer, seconds: float) -> tuple[float, Iterator[av.AudioFrame]] | None:
     """Return the time of a frame at or before `seconds`, and the frames from it; None if the stream cannot seek."""
-    if container.streams.audio[0].codec_context.name == "shorten":  # in NIST files, FFmpeg would seek as if in PCM
+    stream = container.streams.audio[0]
+    codec_name = stream.codec_context.name
+    if codec_name == "shorten":  # in NIST files, FFmpeg would seek as if in PCM
         return None
     try:
-        if (origin_seconds := next(_decode_frames(container)).time) is None:
+        origin_packet = next(container.demux(stream))
+        origin_frame = next(_decode_frames(container, [origin_packet]))
+        if origin_frame.time is None:
             return None
-        container.seek(round((origin_seconds + seconds - PREROLL_SECONDS) * av.time_base))
-        frames = _decode_frames(container)
+        container.seek(round((origin_frame.time + seconds - PREROLL_SECONDS) * av.time_base))
+        first_packet = next(container.demux(stream))
+        frames = _decode_frames(container, [first_packet])
         first_frame = next(frames)
     except (av.FFmpegError, StopIteration):
         return None
-    if first_frame.time is None or not 0 < first_frame.time - origin_seconds <= seconds:
+    if first_frame.time is None:
         return None
-    return first_frame.time - origin_seconds, itertools.chain([first_frame], frames)
+    frame_seconds = first_frame.time - origin_frame.time
+    if _get_demuxer(container) in ("wav", "w64") and codec_name.startswith(("adpcm_", "gsm")):
+        # FFmpeg derives the time of these fixed-size blocks from the header's byte rate, which is rounded.
+        byte_count = (first_packet.pos or 0) - (origin_packet.pos or 0)
+        block_bytes = stream.codec_context.block_align
+        frame_seconds = byte_count / block_bytes * origin_frame.samples / origin_frame.sample_rate
+    return (frame_seconds, itertools.chain([first_frame], frames)) if 0 < frame_seconds <= seconds else None
 
 
 def _decode_clip(clip: Clip, *, should_seek: bool) -> tuple[Samples, int]:

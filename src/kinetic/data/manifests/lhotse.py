@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from kinetic.data.clips import Clip, InvalidClipError, Manifest
+from kinetic.data.clips import Clip, InvalidClipError, Manifest, resample_clip
 from kinetic.data.manifests.documents import parse_json
 from kinetic.data.manifests.locations import parse_audio_location, select_range
 from kinetic.data.manifests.parsing import ReadOptions, convert_items, parse_label, read_lines
@@ -111,11 +111,11 @@ def _apply_transforms(clip: Clip, transforms: list[_Transform]) -> Clip:
     for transform in transforms:
         match transform.name, transform.kwargs:
             case "Speed", {"factor": float(factor) | int(factor)} if _SPEED_RANGE[0] <= factor <= _SPEED_RANGE[1]:
-                clip = replace(clip, speed=clip.speed * factor)
+                clip = resample_clip(replace(clip, speed=clip.speed * factor), clip.sample_rate)
             case "Volume", {"factor": float(factor) | int(factor)}:
                 clip = replace(clip, gain=clip.gain * factor)
             case "Resample", {"target_sampling_rate": int(rate)} if rate > 0:
-                clip = replace(clip, sample_rate=rate)
+                clip = resample_clip(clip, rate)
             case _:
                 raise InvalidClipError(f"{clip.source}: the transform {transform.name} is unknown; {FACTORY_ADVICE}")
     return clip

@@ -12,7 +12,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from kinetic.data.clips import Clip, InvalidClipError
+from kinetic.data.clips import Clip, InvalidClipError, resample_clip
 from kinetic.data.manifests.parsing import resolve_audio_path
 
 _STANDARD_STREAMS = ("-", "pipe:", "pipe:0", "pipe:1", "/dev/stdin", "/dev/stdout")
@@ -123,15 +123,16 @@ def _parse_sox(arguments: list[str], clip: Clip) -> tuple[list[str], Clip]:
     long_options = ["type=", "rate=", "bits=", "channels=", "encoding=", "volume=", "no-dither"]
     input_options, (input_name, *arguments) = getopt.getopt(arguments, "qDRt:v:", ["type=", "volume=", "no-dither"])
     output_options, (output_name, *effects) = getopt.getopt(arguments, "qDRLst:r:b:c:e:", long_options)
+    output_rate = None
     for option, value in input_options + output_options:
         if option in ("-v", "--volume"):
             clip = replace(clip, gain=clip.gain * _parse_positive(value))
         elif option in ("-r", "--rate"):
-            clip = replace(clip, sample_rate=round(_parse_positive(value)))
+            output_rate = round(_parse_positive(value))
     while effects:
         stop = next((index for index in range(1, len(effects)) if effects[index] in _SOX_EFFECTS), len(effects))
         clip, effects = _apply_sox_effect(effects[:stop], clip), effects[stop:]
-    return [input_name, output_name], clip
+    return [input_name, output_name], resample_clip(clip, output_rate or clip.sample_rate)
 
 
 def _apply_sox_effect(effect: list[str], clip: Clip) -> Clip:
@@ -141,7 +142,7 @@ def _apply_sox_effect(effect: list[str], clip: Clip) -> Clip:
         case ["remix", number]:
             return _select_channel(clip, number)
         case ["rate", rate] | ["rate", "-v" | "-h", rate]:
-            return replace(clip, sample_rate=round(_parse_positive(rate)))
+            return resample_clip(clip, round(_parse_positive(rate)))
         case ["speed", factor]:
             return replace(clip, speed=clip.speed * _parse_positive(factor))
         case ["vol", factor]:
@@ -168,7 +169,7 @@ def _parse_ffmpeg(arguments: list[str], clip: Clip) -> tuple[list[str], Clip]:
     start_seconds = _parse_seconds(options.pop("-ss", "0"))
     end_seconds = start_seconds + _parse_seconds(options.pop("-t")) if "-t" in options else math.inf
     if rate := options.pop("-ar", None):
-        clip = replace(clip, sample_rate=round(_parse_positive(rate)))
+        clip = resample_clip(clip, round(_parse_positive(rate)))
     if match := re.fullmatch(r"pan=(?:mono|1c)\|c0=c([0-9]+)", options.get("-af", "")):
         clip = _select_channel(clip, str(int(match[1]) + 1))
         del options["-af"]
