@@ -25,6 +25,8 @@ class Batch:
     dimension. For transcripts it is padded (clips, tokens), token 0 is the CTC blank, and `label_lengths` is set.
     `features` may also be integer tokens, for a PyTorch model. `names` identifies each clip in messages to the user.
     `extras` holds further model inputs by name, each with the leading dimension of `features`.
+    From a data factory, class labels may be `IGNORED_LABEL`, and time-strided regression targets have `label_lengths`.
+    With `decoder_input_ids` in `extras`, transcripts may hold token 0, and are padded with `IGNORED_LABEL`.
     """
 
     features: NDArray[Any]

@@ -1,6 +1,7 @@
 """`data.factory`: the user's own data sets, from their examples to the batches that training reads."""
 
 import itertools
+import pickle
 import random
 import sys
 import types
@@ -10,7 +11,7 @@ import pytest
 import soundfile
 
 from kinetic.data import Corpus
-from kinetic.data.datasets import open_dataset
+from kinetic.data.datasets import open_dataset, pin_dataset, sample_dataset
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError, KineticError, NonFiniteError
 from tests.audio_support import create_sweep
@@ -186,6 +187,149 @@ def test_label_of_a_clip_with_a_length_applies_to_its_frames(open_corpus):
     assert dataset.read_microbatches(range(1)).labels.tolist() == [[2, 2, 2, 0]]
 
 
+class ClassGenerator(Clips):
+    generator = np.random.RandomState()
+
+    def __getitem__(self, index):
+        return np.array([self.generator.random(), self.draw_value()]), 0
+
+    def draw_value(self):
+        return MODULE_GENERATOR.random()
+
+
+def test_generators_of_a_class_and_of_its_helper_methods_are_seeded(open_corpus):
+    first, second = (open_corpus(Corpus(ClassGenerator(1), ClassGenerator(1)), epochs=5) for _ in range(2))
+    draws = first.read_microbatches(range(5)).features
+    assert len(np.unique(draws)) == 10
+    assert np.array_equal(second.read_microbatches(range(3, 4)).features, draws[3:4])
+
+
+class EpochExamples(Clips):
+    epoch = -1
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __getitem__(self, index):
+        return np.array([index, self.epoch], float), 0
+
+
+def test_set_epoch_reaches_a_wrapped_data_set_in_any_order_of_reads(open_corpus):
+    dataset = open_corpus(Corpus(*torch.utils.data.random_split(EpochExamples(6), [4, 2])), microbatch_frames=2)
+    for index in (0, 5, 1, 4, 2):
+        assert (dataset.read_microbatches(range(index, index + 1)).features[:, 1] == index // 2).all()
+        assert (next(dataset.iterate_validation()).features[:, 1] == 0).all()
+
+
+@pytest.mark.parametrize(
+    ("change", "message"), [(random.shuffle, "earlier calls of set_epoch"), (list.pop, "changed from 9 to 8")]
+)
+def test_set_epoch_that_cannot_be_repeated_is_refused(open_corpus, change, message):
+    class Examples(list):
+        def set_epoch(self, epoch):
+            change(self)
+
+    examples = [(np.full(2, float(index)), 0) for index in range(9)]
+    with pytest.raises(KineticError, match=message):
+        pin_dataset(DataSettings(), open_corpus(Corpus(Examples(examples), examples)), is_dense_model=False)
+
+
+@pytest.mark.parametrize("length_item", [{"lengths": 3}, {"attention_mask": [1, 1, 1, 0, 0]}])
+@pytest.mark.parametrize(
+    ("label_items", "expected_labels", "expected_label_lengths"),
+    [
+        ({"labels": [1, -100, 1, 1, 1]}, [1, -100, 1, 0, 0], None),
+        ({"labels": [1, 2, 2, 2], "label_lengths": 2}, [1, 2, 0, 0], 2),
+        ({"labels": [1, 2, -100]}, [1, 2, 0], 2),
+    ],
+)
+def test_padding_of_an_example_is_not_scored(
+    open_corpus, length_item, label_items, expected_labels, expected_label_lengths
+):
+    examples = [{"features": np.ones((5, 2))} | length_item | label_items]
+    batch = open_corpus(Corpus(examples, examples)).read_microbatches(range(1))
+    assert (batch.lengths.tolist(), batch.labels.tolist()) == ([3], [expected_labels])
+    assert batch.label_lengths == expected_label_lengths
+
+
+def test_other_items_of_examples_are_padded_extras_or_are_reported(open_corpus, capsys):
+    examples = [
+        {"features": np.ones((time, 2)), "label": time, "speaker": time, "mask": np.ones(time, bool), "path": "a"}
+        for time in (2, 4)
+    ]
+    dataset = open_corpus(Corpus(examples, examples))
+    batch = dataset.read_microbatches(range(2))
+    assert (batch.lengths, batch.extras["mask"].dtype) == (None, bool)
+    for values in (batch.extras["lengths"], batch.extras["speaker"], batch.extras["mask"].sum(1)):
+        assert values.tolist() == batch.labels.tolist()
+    pin_dataset(DataSettings(), dataset, is_dense_model=False)
+    assert "No stage gets 'path' of a batch" in capsys.readouterr().err
+
+
+def test_targets_of_a_decoder_keep_token_0_and_their_padding(open_corpus):
+    def collate(times):
+        labels = pad_tensors([torch.arange(time).flip(0) for time in times], -100)
+        return {"input_ids": labels.clamp(min=0), "labels": labels, "decoder_input_ids": labels.clamp(min=0)}
+
+    batch = open_corpus(Corpus([2, 4], [2], collate=collate)).read_microbatches(range(2))
+    assert sorted(batch.labels.tolist()) == [[1, 0, -100, -100], [3, 2, 1, 0]]
+    assert sorted(batch.label_lengths) == [2, 4]
+    assert np.array_equal(batch.extras["decoder_input_ids"], batch.labels.clip(0))
+
+
+@pytest.mark.parametrize(("has_mask", "expected_length"), [(False, 3000), (True, 200)])
+def test_whisper_features_have_time_last(open_corpus, has_mask, expected_length):
+    extractor = pytest.importorskip("transformers").WhisperFeatureExtractor()
+
+    def collate(waveforms):
+        return {**extractor(waveforms, sampling_rate=16000, return_attention_mask=has_mask), "labels": [[1, 2]]}
+
+    dataset = open_corpus(Corpus([np.ones(32000)], [np.ones(32000)], collate=collate))
+    for batch in (dataset.read_microbatches(range(1)), next(dataset.iterate_validation())):
+        assert (batch.features.shape, batch.time_axis, batch.lengths.tolist()) == ((1, 80, 3000), 2, [expected_length])
+    assert dataset.feature_count == 80
+
+
+@pytest.mark.parametrize("stride", [1, 2])
+@pytest.mark.parametrize("axes", [(0, 1), (1, 0)])
+def test_regression_may_be_strided_and_channel_first(open_corpus, axes, stride):
+    examples = [(np.ones((time, 3)).transpose(axes), np.ones((time // stride, 2)).transpose(axes)) for time in (8, 20)]
+    dataset = open_corpus(Corpus(examples, examples))
+    batch = dataset.read_microbatches(range(2))
+    assert (dataset.feature_count, dataset.class_count, batch.labels.shape) == (3, 2, (2, 20 // stride, 2))
+    assert (batch.features.shape[batch.time_axis], sorted(batch.lengths)) == (20, [8, 20])
+    label_lengths = batch.lengths if stride == 1 else batch.label_lengths
+    assert label_lengths.tolist() == (batch.lengths // stride).tolist() == batch.labels[..., 0].sum(1).tolist()
+
+
+def test_time_axis_setting_applies_to_features_of_one_shape(open_corpus):
+    examples = [(np.ones((3, 5)), np.arange(5))]
+    batch = open_corpus(Corpus(examples, examples), time_axis=-1).read_microbatches(range(1))
+    assert (batch.lengths.tolist(), batch.label_lengths) == ([5], None)
+
+
+def test_sample_detects_one_changed_example_but_not_rounding(open_corpus):
+    def sample_examples(features, labels):
+        examples = torch.utils.data.TensorDataset(features, labels)
+        return sample_dataset(open_corpus(Corpus(examples, examples, class_count=2), microbatch_frames=8))
+
+    features, labels = torch.arange(800.0).reshape(200, 4).sin(), torch.zeros(200, dtype=int)
+    expected, is_changed = sample_examples(features, labels), torch.arange(200) == 101
+    assert expected.is_close(sample_examples(features + 1e-5, labels))
+    assert not expected.is_close(sample_examples(features, labels + is_changed))
+    assert not expected.is_close(sample_examples(features + is_changed[:, None] * torch.eye(4)[0], labels))
+
+
+def test_token_for_a_space_is_listed_as_a_space(open_corpus):
+    class BarTokenizer(LetterTokenizer):
+        def __getitem__(self, index):
+            return super().__getitem__(index).replace(" ", "|")
+
+    examples = [(np.ones((6, 2)), "a b")]
+    dataset = open_corpus(Corpus(examples, examples, tokenizer=BarTokenizer()))
+    assert decode_transcripts(dataset, read_all(dataset)) == ["a b"]
+
+
 def test_hugging_face_tokens_stay_integers(open_corpus):
     datasets = pytest.importorskip("datasets")
     rows = [list(range(5, 5 + length)) for length in (3, 20, 3, 21)]
@@ -270,6 +414,33 @@ def test_lhotse_dataset_with_transforms_is_a_pure_collate_function(open_corpus, 
         assert np.array_equal(second.read_microbatches(range(index, index + 1)).features, batches[index].features)
     assert sorted(decode_transcripts(first, batches)) == sorted(WORDS * 4)
     assert len({batch.lengths[0] for batch in batches}) > 4
+
+
+def test_lazy_cut_set_is_augmented_anew_and_repeatably_in_each_epoch(open_corpus, cuts):
+    def build():
+        mixed = cuts.shuffle(random.Random(0)).mix(cuts.drop_supervisions(), snr=(0, 20))
+        return Corpus(mixed, cuts, tokenizer=LetterTokenizer())
+
+    first, second = open_corpus(build, epochs=4), open_corpus(build, epochs=4)
+    batches = read_all(first)
+    assert len({batch.features.tobytes() for batch in batches}) == 16
+    for start in (12, 4, 8, 0):
+        assert sorted(decode_transcripts(first, batches[start : start + 4])) == sorted(WORDS)
+        assert np.array_equal(second.read_microbatches(range(start, start + 1)).features, batches[start].features)
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_shar_audio_stays_in_its_tar_file(open_corpus, cuts, tmp_path, is_indexed):
+    def collate(items):
+        assert len(pickle.dumps(list(items))) < 2000
+        return items[0].load_audio(), [0]
+
+    (tmp_path / "shar").mkdir()
+    cuts.to_shar(tmp_path / "shar", fields={"recording": "wav"}, compress_jsonl=not is_indexed)
+    shar = type(cuts).from_shar(in_dir=tmp_path / "shar", indexed=is_indexed)
+    batches = read_all(open_corpus(Corpus(shar, shar, collate=collate)))
+    for cut, batch in zip(cuts, sorted(batches, key=lambda batch: batch.features.size), strict=True):
+        assert np.array_equal(batch.features, cut.load_audio())
 
 
 def test_command_source_of_a_cut_is_never_run(open_corpus, cuts, tmp_path):

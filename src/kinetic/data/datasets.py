@@ -1,5 +1,6 @@
 """Open the data set of a job. Every worker imports this module, so it loads no audio library."""
 
+import sys
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
@@ -10,6 +11,7 @@ import numpy as np
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
 from kinetic.data.metadata import METADATA_NAME, read_metadata
+from kinetic.data.sample import SAMPLE_MICROBATCHES_MAX, DataSample, summarize_batches
 from kinetic.data.schedules import (
     BucketedSchedule,
     Schedule,
@@ -44,6 +46,8 @@ def open_dataset(settings: DataSettings, *, seed: int, total_frames: int | None,
         return FactoryDataset(settings, seed, total_frames, epochs or 1)
     if settings.arguments:
         raise ConfigError("data.arguments needs data.factory")
+    if settings.time_axis == -1:
+        raise ConfigError("data.time_axis = -1 needs data.factory")
     if settings.path is not None:
         return ShardDataset(Path(settings.path), settings, seed, total_frames, epochs or 1)
     if epochs is not None:
@@ -66,6 +70,8 @@ def validate_dataset(settings: DataSettings, previous: DataSettings | None = Non
     settings = msgspec.structs.replace(settings, fingerprint=None)
     if settings.bucket_clips is None:
         settings = msgspec.structs.replace(settings, bucket_clips=previous.bucket_clips if previous else True)
+    if settings.time_axis is None and previous:
+        settings = msgspec.structs.replace(settings, time_axis=previous.time_axis)
     dataset = open_dataset(settings, seed=0, total_frames=None, epochs=None)
     if not isinstance(dataset, ShardDataset):
         return settings
@@ -75,18 +81,32 @@ def validate_dataset(settings: DataSettings, previous: DataSettings | None = Non
 
 def pin_dataset(settings: DataSettings, dataset: Dataset, *, is_dense_model: bool) -> DataSettings:
     """Return the settings for the job record, with which workers verify that a factory gave them the same data."""
-    if settings.factory is None:
+    if not isinstance(dataset, FactoryDataset):
         return settings
+    dataset.reject_impure_epochs()
     batch = dataset.read_microbatches(range(1))
+    if keys := ", ".join(sorted(map(repr, dataset.dropped_keys))):
+        print(f"No stage gets {keys} of a batch: only numeric arrays with a row an example travel.", file=sys.stderr)
     is_frames = batch.features.dtype.kind == "f" and batch.features.ndim == (2 if batch.lengths is None else 3)
     if is_dense_model and (
-        not is_frames or batch.features.shape[-1] != dataset.feature_count or batch.label_lengths is not None
+        not is_frames
+        or batch.time_axis != 1
+        or batch.features.shape[-1] != dataset.feature_count
+        or batch.label_lengths is not None
     ):
         raise ConfigError(
             f"data.factory gives {batch.features.dtype} features of shape {batch.features.shape}, but the built-in "
             "model needs frames of float features with one label each; set model.factory"
         )
     return msgspec.structs.replace(settings, fingerprint=dataset.fingerprint)
+
+
+def sample_dataset(dataset: Dataset) -> DataSample | None:
+    """Return None for the generator, whose fingerprint determines its values."""
+    if not isinstance(dataset, FactoryDataset | ShardDataset):
+        return None
+    ids = range(min(dataset.epoch_microbatches, SAMPLE_MICROBATCHES_MAX))
+    return summarize_batches(dataset.read_microbatches(range(index, index + 1)) for index in ids)
 
 
 class ShardDataset:
@@ -109,8 +129,9 @@ class ShardDataset:
 
         self.tokens = self._metadata.class_names if self.task == "transcription" else None
         self._schedule = self._create_schedule()
+        self.epoch_microbatches = self._schedule.epoch_microbatches
         self.microbatch_count = (
-            epochs * self._schedule.epoch_microbatches
+            epochs * self.epoch_microbatches
             if total_frames is None
             else self._schedule.count_microbatches(total_frames)
         )

@@ -16,6 +16,8 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     unit: Literal["auto", "frames", "clips"] = "auto"
     # Whether a microbatch holds clips of similar length. None: yes, unless the job continues one that did not.
     bucket_clips: bool | None = None
+    # For `factory`: 1 for (clips, time, ...) and -1 for (clips, ..., time). None detects it from the examples.
+    time_axis: Literal[1, -1] | None = None
     # For shards without metadata.json. None reads the training labels and takes the largest plus one.
     class_count: Annotated[int, Meta(gt=0, le=CLASS_COUNT_MAX)] | None = None
     # Filled in when a job with `factory` starts. Each worker calls the factory, and refuses any other result.

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from kinetic.backends.models import create_model
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
-from kinetic.data.datasets import open_dataset, pin_dataset, validate_dataset
+from kinetic.data.datasets import open_dataset, pin_dataset, sample_dataset, validate_dataset
+from kinetic.data.sample import DataSample
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, TermReducer
 from kinetic.learning.reduction import FlatReducer
@@ -47,6 +48,7 @@ class Job(Struct, frozen=True, kw_only=True):
     config: JobConfig  # with the stage and class counts resolved
     plan: Plan
     data_fingerprint: str
+    data_sample: DataSample | None = None
     import_paths: list[str]  # where `model.factory` and `data.factory` are looked up
     checkpoint_path: str | None = None  # the checkpoint from which the run started
     checkpoint_digest: str | None = None
@@ -103,6 +105,7 @@ def migrate_job(fields: dict[str, Any]) -> dict[str, Any]:
     tables = {table: dict(settings) for table, settings in fields["config"].items()}
     delete_removed_settings(tables)
     tables["data"].setdefault("bucket_clips", False)  # 0.2.0 shuffled clips without buckets
+    tables["data"].setdefault("time_axis", 1)  # the stored fingerprint covers the lengths along that axis
     reduction = fields["plan"].get("reduction", "leader").replace("sharded", "tree")
     tables["cluster"]["reduction"] = reduction
     return fields | {"config": tables, "plan": fields["plan"] | {"reduction": reduction}}
@@ -140,6 +143,7 @@ def create_job(
         config=config,
         plan=plan,
         data_fingerprint=dataset.fingerprint,
+        data_sample=sample_dataset(dataset),
         import_paths=import_paths,
         authority_digest=_identify_credentials(config),
         model_profile=model.profile,
@@ -167,7 +171,8 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
     differences = [
         text for name, text in list_differences(previous.config, job.config).items() if name.startswith(fixed)
     ]
-    if not differences and previous.data_fingerprint != job.data_fingerprint:
+    has_other_values = previous.data_sample and job.data_sample and not previous.data_sample.is_close(job.data_sample)
+    if not differences and (previous.data_fingerprint != job.data_fingerprint or has_other_values):
         source = job.config.data.path or job.config.data.factory or "the generator"
         differences = [f"the data at {source} differs from the data that was trained on"]
     if differences:

@@ -1,6 +1,7 @@
 """Convert what a collate function returns to a `Batch`."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 
 from kinetic.data.factory.tokenizers import Tokenizer
 from kinetic.errors import ConfigError, DataError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import IGNORED_LABEL, Batch
 
 # The accepted keys of each field, in the order of a tuple's items. The later keys are Hugging Face's and Lhotse's.
 FIELD_KEYS = {
@@ -18,55 +19,115 @@ FIELD_KEYS = {
     "lengths": ("lengths", "input_lengths"),
     "label_lengths": ("label_lengths", "target_lengths"),
 }
+DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
+_EXTRA_LENGTHS_KEY = "extras.lengths"
 
 
-def _select_fields(value: Any, description: str) -> dict[str, Any]:
+def _select_fields(value: Any, description: str) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Return the fields of `FIELD_KEYS` that are present, and the other items by key."""
     if isinstance(value, tuple | list) and 2 <= len(value) <= len(FIELD_KEYS):
-        fields = dict(zip(FIELD_KEYS, value, strict=False))
-    elif isinstance(value, Mapping):
-        fields = {name: next((value[key] for key in keys if key in value), None) for name, keys in FIELD_KEYS.items()}
-    else:
+        value = dict(zip(FIELD_KEYS, value, strict=False))
+    elif not isinstance(value, Mapping):
         raise ConfigError(f"{description} has the type {type(value).__name__}; expected (features, labels) or a dict")
-    for name in ("features", "labels"):
-        if fields[name] is None:
-            raise ConfigError(f"{description} has no {name}; expected one of the keys {', '.join(FIELD_KEYS[name])}")
-    return {name: item for name, item in fields.items() if item is not None}
+    fields, extras = {}, {key: item for key, item in value.items() if item is not None}
+    for name, keys in FIELD_KEYS.items():
+        if key := next((key for key in keys if key in extras), None):
+            fields[name] = extras.pop(key)
+        elif name in ("features", "labels"):
+            raise ConfigError(f"{description} has no {name}; expected one of the keys {', '.join(keys)}")
+    return fields, extras
 
 
-def _convert_array(value: Any) -> NDArray[Any]:
+def _convert_array(value: Any, *, keeps_bool: bool = False) -> NDArray[Any]:
     if hasattr(value, "is_floating_point"):  # a PyTorch tensor, whose dtype NumPy may lack
         value = (value.float() if value.is_floating_point() else value).numpy(force=True)
     array = np.asarray(value)
-    if array.dtype.kind not in "fiub":
+    dtypes = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.bool_ if keeps_bool else np.int64}
+    if array.dtype.kind not in dtypes:
         raise ConfigError(f"expected numbers, but got {value!r:.80}; convert the examples in Corpus.collate")
-    return array.astype(np.float32 if array.dtype.kind == "f" else np.int64, "C", copy=False)
+    return array.astype(dtypes[array.dtype.kind], "C", copy=False)
 
 
-def _stack_padded(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
-    """Stack along a new first dimension, after padding the existing first dimension with zeros."""
-    longest = max(arrays, key=len)  # an empty list has no meaningful dtype
-    result = np.zeros((len(arrays), *longest.shape), longest.dtype)
-    for row, array in zip(result, arrays, strict=True):
-        row[: len(array)] = array
+def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding: int = 0) -> NDArray[Any]:
+    """Stack along a new first dimension, after padding the end of `axis`, or of every axis if that is None."""
+    nonempty = [array for array in arrays if array.size] or arrays[:1]  # an empty list has no meaningful dtype or shape
+    sizes = list(zip(*(array.shape for array in nonempty), strict=True))
+    if axis is not None and any(len(set(item)) > 1 for index, item in enumerate(sizes) if index != axis % len(sizes)):
+        raise ValueError(f"the shapes {sorted({array.shape for array in nonempty})} differ outside the time dimension")
+    result = np.full((len(arrays), *map(max, sizes)), padding, np.result_type(*{array.dtype for array in nonempty}))
+    for index, array in enumerate(arrays):
+        if array.size:
+            result[(slice(index, index + 1), *(slice(size) for size in array.shape))] = array
     return result
 
 
-def pad_examples(examples: Sequence[Any]) -> dict[str, Any]:
-    """The default collate function. Examples with a sequence of labels are clips, and have lengths."""
+def _count_prefix(mask: NDArray[Any], cause: str) -> NDArray[Any]:
+    """Return the number of true values in each row of `mask`, which must all precede the false ones."""
+    if (mask[:, 1:] > mask[:, :-1]).any():
+        raise DataError(cause)
+    counts: NDArray[Any] = mask.sum(axis=1)
+    return counts
+
+
+def _count_unmasked(attention_mask: Any) -> NDArray[Any]:
+    cause = "attention_mask has padding before the end of a row; pad on the right"
+    return _count_prefix(_convert_array(attention_mask) > 0, cause)
+
+
+def _count_unpadded(labels: NDArray[Any]) -> int:
+    """Return the length of one example's labels without the `IGNORED_LABEL`s at their end."""
+    return int((labels != IGNORED_LABEL).nonzero()[0].max(initial=-1)) + 1
+
+
+def _pad_extras(extras: Sequence[dict[str, Any]]) -> dict[str, Any]:
+    result: dict[str, Any] = {key: [item.get(key) for item in extras] for key in extras[0]}
+    for key, values in result.items():
+        with suppress(ConfigError, ValueError):  # `convert_collated` reports the values that are not arrays
+            result[key] = _stack_padded([_convert_array(value, keeps_bool=True) for value in values], None)
+    return result
+
+
+def pad_examples(examples: Sequence[Any], *, is_time_last: bool = False) -> dict[str, Any]:
+    """The default collate function. Examples with a sequence of labels are clips, and have lengths.
+
+    The lengths of other examples are an extra input, which only a stage that asks for it gets.
+    """
     if any(isinstance(example, tuple | list) and len(example) != 2 for example in examples):
         raise ConfigError("an example is not a (features, label) pair; set Corpus.collate")
-    fields = [_select_fields(example, "an example") for example in examples]
+    fields, extras = zip(*(_select_fields(example, "an example") for example in examples), strict=True)
     features, labels = [_convert_array(item["features"]) for item in fields], [item["labels"] for item in fields]
-    result = {"features": _stack_padded(features), "labels": labels, "lengths": [len(item) for item in features]}
+    axis = -1 if is_time_last else 0
+    lengths = padded_lengths = [item.shape[axis] for item in features]
+    result = _pad_extras(extras) | {"features": _stack_padded(features, axis)}
+    if "lengths" in fields[0]:
+        lengths = [_convert_array(item["lengths"]).item() for item in fields]
+    elif "attention_mask" in result:
+        lengths = _count_unmasked(result["attention_mask"]).tolist()
     if isinstance(labels[0], str):
-        return result
+        return result | {"labels": labels, "lengths": lengths}
     labels = [_convert_array(item) for item in labels]
     longest = max(labels, key=np.size)
     if longest.ndim < (2 if longest.dtype.kind == "f" and longest.size else 1):
-        return {"features": result["features"], "labels": np.stack(labels)}
-    result["labels"] = _stack_padded(labels)
-    has_frame_labels = [len(item) for item in labels] == result["lengths"]
-    return result if has_frame_labels else result | {"label_lengths": [len(item) for item in labels]}
+        return result | {"labels": np.stack(labels), _EXTRA_LENGTHS_KEY: lengths}
+    label_axis = (
+        -1
+        if all(
+            _has_time_last(item.shape, time, is_time_last) for item, time in zip(labels, padded_lengths, strict=True)
+        )
+        else 0
+    )
+    result |= {"labels": _stack_padded(labels, label_axis), "lengths": lengths}
+    label_lengths = [item.shape[label_axis] for item in labels]
+    if "label_lengths" in fields[0]:
+        return result | {"label_lengths": [_convert_array(item["label_lengths"]).item() for item in fields]}
+    if label_lengths == padded_lengths and DECODER_INPUT_KEY not in result:
+        return result
+    return result | {"label_lengths": label_lengths if longest.ndim > 1 else list(map(_count_unpadded, labels))}
+
+
+def _has_time_last(label_shape: tuple[int, ...], time: int, is_time_last: bool) -> bool:
+    """Return whether the regression targets of one clip are (targets, time). They follow the features' layout."""
+    return is_time_last and len(label_shape) == 2 and (label_shape[1] == time or label_shape[0] != time)
 
 
 def _convert_lhotse_batch(batch: Mapping[str, Any]) -> dict[str, Any]:
@@ -79,41 +140,51 @@ def _convert_lhotse_batch(batch: Mapping[str, Any]) -> dict[str, Any]:
     for start, row, count, text in sorted(zip(starts, rows, counts, supervisions["text"], strict=True)):
         texts[row].append(text)
         lengths[row] = min(max(lengths[row], start + count), batch["inputs"].shape[1])
-    return {"features": batch["inputs"], "labels": [" ".join(items) for items in texts], "lengths": lengths}
+    others = {key: value for key, value in batch.items() if key != "supervisions"}
+    return others | {"labels": [" ".join(items) for items in texts], "lengths": lengths}
 
 
-def _count_prefix(mask: NDArray[Any], cause: str) -> NDArray[Any]:
-    """Return the number of true values in each row of `mask`, which must all precede the false ones."""
-    if (mask[:, 1:] > mask[:, :-1]).any():
-        raise DataError(cause)
-    counts: NDArray[Any] = mask.sum(axis=1)
-    return counts
+def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: bool) -> tuple[Batch, set[str]]:
+    """Return the arrays of `result` as they are, and the keys whose values are not arrays with a row for each example.
 
-
-def convert_collated(result: Any, tokenizer: Tokenizer | None) -> Batch:
-    """Return the arrays of `result` as they are. `complete_batch` interprets their labels."""
+    `complete_batch` interprets the labels.
+    """
     if isinstance(result, Mapping) and "supervisions" in result:
         result = _convert_lhotse_batch(result)
-    fields = _select_fields(result, "the result of Corpus.collate")
+    fields, others = _select_fields(result, "the result of Corpus.collate")
     if isinstance(fields["labels"], list | tuple) and all(isinstance(label, str) for label in fields["labels"]):
         if tokenizer is None:
             raise ConfigError(f"the labels are text, such as {fields['labels'][0]!r}; set Corpus.tokenizer")
         token_ids = [np.array(tokenizer.encode_text(text), np.int64) for text in fields["labels"]]
         fields |= {"labels": _stack_padded(token_ids), "label_lengths": [len(item) for item in token_ids]}
-    if "lengths" not in fields and isinstance(result, Mapping) and "attention_mask" in result:
-        mask = _convert_array(result["attention_mask"]) > 0
-        fields["lengths"] = _count_prefix(mask, "attention_mask has padding before the end of a row; pad on the right")
+    if _EXTRA_LENGTHS_KEY in others:
+        others["lengths"] = others.pop(_EXTRA_LENGTHS_KEY)
+    elif "lengths" not in fields and "attention_mask" in others:
+        fields["lengths"] = _count_unmasked(others["attention_mask"])
     arrays = {name: _convert_array(value) for name, value in fields.items()}
-    if arrays["features"].ndim < 2 or any(array.shape[:1] != arrays["features"].shape[:1] for array in arrays.values()):
+    features, extras = arrays["features"], {}
+    if features.ndim < 2 or any(array.shape[:1] != features.shape[:1] for array in arrays.values()):
         shapes = ", ".join(f"{name} {array.shape}" for name, array in arrays.items())
         raise ConfigError(f"the collated batch has {shapes}; expected one row for each example in every array")
-    return Batch(arrays["features"], arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
+    for key, value in others.items():
+        with suppress(ConfigError, ValueError):
+            if (array := _convert_array(value, keeps_bool=True)).shape[:1] == features.shape[:1]:
+                extras[key] = array
+    batch = Batch(features, arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
+    return replace(batch, extras=extras, time_axis=features.ndim - 1 if is_time_last else 1), others.keys() - extras
 
 
-def has_transcripts(batch: Batch) -> bool:
-    """Return whether the labels are token sequences, as opposed to one label for each example or frame."""
-    is_sequence = batch.labels.ndim == 2 and batch.labels.dtype.kind == "i"
-    return batch.label_lengths is not None or (is_sequence and batch.labels.shape[1] != batch.features.shape[1])
+def has_label_time(batch: Batch) -> bool:
+    """Return whether the labels have a time dimension of their own: transcripts, or time-strided regression targets."""
+    labels = _get_time_major_labels(batch)
+    is_sequence = labels.ndim == (3 if labels.dtype.kind == "f" else 2)
+    is_unaligned = labels.shape[1:2] != (batch.features.shape[batch.time_axis],) or DECODER_INPUT_KEY in batch.extras
+    return batch.label_lengths is not None or (is_sequence and is_unaligned)
+
+
+def _get_time_major_labels(batch: Batch) -> NDArray[Any]:
+    is_transposed = _has_time_last(batch.labels.shape[1:], batch.features.shape[-1], batch.time_axis != 1)
+    return batch.labels.swapaxes(1, 2) if is_transposed else batch.labels
 
 
 def _validate_lengths(name: str, lengths: NDArray[Any], minimum: int, maximum: int) -> NDArray[Any]:
@@ -122,46 +193,73 @@ def _validate_lengths(name: str, lengths: NDArray[Any], minimum: int, maximum: i
     return lengths.astype(np.int32)
 
 
-def complete_batch(batch: Batch, *, is_transcription: bool) -> Batch:
-    """Return `batch` in the form that `Batch` documents: with all lengths, and labels that are padded with zeros."""
-    features, labels, time = batch.features, batch.labels, batch.features.shape[1]
+def _infer_label_lengths(batch: Batch, labels: NDArray[Any], lengths: NDArray[Any]) -> NDArray[Any]:
+    time = batch.features.shape[batch.time_axis]
+    if batch.label_lengths is not None:
+        return batch.label_lengths
+    if labels.dtype.kind == "f":
+        if lengths.min() < time:
+            raise DataError(
+                f"the padded targets have {labels.shape[1]} frames and the features {time}; return label_lengths"
+            )
+        return np.full(len(labels), labels.shape[1])
+    if DECODER_INPUT_KEY in batch.extras:
+        return np.array(list(map(_count_unpadded, labels)))
+    return _count_prefix(
+        labels > 0, "a transcript has id 0, which is reserved for the CTC blank, or padding before its end"
+    )
+
+
+def _get_label_padding(batch: Batch) -> int:
+    return IGNORED_LABEL if DECODER_INPUT_KEY in batch.extras and batch.labels.dtype.kind == "i" else 0
+
+
+def complete_batch(batch: Batch, *, needs_label_lengths: bool) -> Batch:
+    """Return `batch` in the form that `Batch` documents: with all lengths, and uniformly padded labels."""
+    labels, time = _get_time_major_labels(batch), batch.features.shape[batch.time_axis]
     is_regression = labels.dtype.kind == "f"
     has_sequences = labels.ndim == (3 if is_regression else 2)
-    if labels.ndim > (3 if is_regression else 2) or (is_transcription and (is_regression or not has_sequences)):
+    if labels.ndim > (3 if is_regression else 2) or (needs_label_lengths and not has_sequences):
         raise ConfigError(f"the labels have dtype {labels.dtype} and shape {labels.shape}; see docs/data.md")
     if is_regression and not has_sequences:
         labels = labels.reshape(len(labels), -1)
     if batch.lengths is None and not has_sequences:
-        return Batch(features, labels if is_regression else labels.astype(np.int32))
+        return replace(batch, labels=labels if is_regression else labels.astype(np.int32))
     lengths = _validate_lengths(
         "lengths", np.full(len(labels), time) if batch.lengths is None else batch.lengths, 1, time
     )
     label_lengths = None
-    if is_transcription:
-        label_lengths = batch.label_lengths
-        if label_lengths is None:
-            cause = "a transcript has id 0, which is reserved for the CTC blank, or padding before its end"
-            label_lengths = _count_prefix(labels > 0, cause)
+    if needs_label_lengths:
+        label_lengths = _infer_label_lengths(batch, labels, lengths)
         label_lengths = _validate_lengths("label_lengths", label_lengths, 0, labels.shape[1])
-    elif has_transcripts(batch) or (has_sequences and labels.shape[1] != time):
+    elif has_label_time(batch):
         raise DataError(f"the labels have shape {labels.shape}; expected one for each frame, as in other examples")
     elif not has_sequences:  # as in shards, the label of a clip applies to all of its frames
         labels = labels[:, None].repeat(time, axis=1)
-    labels = labels.astype(np.float32 if is_regression else np.int32)
-    labels[np.arange(labels.shape[1]) >= (lengths if label_lengths is None else label_lengths)[:, None]] = 0
-    return Batch(features, labels, lengths, label_lengths)
+    labels = labels.astype(np.float32 if is_regression else np.int32, "C")
+    is_padding = np.arange(labels.shape[1]) >= (lengths if label_lengths is None else label_lengths)[:, None]
+    labels[is_padding] = _get_label_padding(batch)
+    return replace(batch, labels=labels, lengths=lengths, label_lengths=label_lengths)
 
 
 def join_batches(batches: Sequence[Batch]) -> Batch:
-    def join_field(name: str) -> Any:
-        parts = [getattr(batch, name) for batch in batches]
+    def join_arrays(parts: list[Any], axis: int | None = 0, padding: int = 0) -> Any:
         if parts[0] is None:
             return None
         if len({part.shape[1:] for part in parts}) == 1:
             return np.concatenate(parts)
-        return _stack_padded([row for part in parts for row in part])
+        return _stack_padded([row for part in parts for row in part], axis, padding)
 
+    first = batches[0]
     if len(batches) == 1:
-        return batches[0]
-    names = [name for batch in batches for name in batch.names or ()]
-    return replace(Batch(*map(join_field, FIELD_KEYS)), names=names or None)
+        return first
+    extra_keys = [key for key in first.extras if all(key in batch.extras for batch in batches)]
+    return Batch(
+        join_arrays([batch.features for batch in batches], first.time_axis - 1),
+        join_arrays([batch.labels for batch in batches], padding=_get_label_padding(first)),
+        join_arrays([batch.lengths for batch in batches]),
+        join_arrays([batch.label_lengths for batch in batches]),
+        [name for batch in batches for name in batch.names or ()] or None,
+        {key: join_arrays([batch.extras[key] for batch in batches], None) for key in extra_keys},
+        first.time_axis,
+    )

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.data.factory.collation import FIELD_KEYS, complete_batch, has_transcripts, join_batches
+from kinetic.data.factory.collation import DECODER_INPUT_KEY, FIELD_KEYS, complete_batch, has_label_time, join_batches
 from kinetic.data.factory.corpus import Corpus
 from kinetic.data.factory.measurement import measure_examples
 from kinetic.data.factory.reader import SplitReader, report_errors
@@ -31,11 +31,12 @@ from kinetic.data.settings import DataSettings
 from kinetic.data.shards import find_non_finite
 from kinetic.data.shuffle import Indices, compute_fingerprint
 from kinetic.errors import ConfigError, DataError, NonFiniteError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import IGNORED_LABEL, Batch
 
 MAPPING_VERSION = 1
 FRAMES_PER_SECOND = 100
 PROBE_EXAMPLES = 16
+_WHISPER_SHAPES = ((80, 3000), (128, 3000))
 
 
 def call_data_factory(settings: DataSettings) -> Corpus:
@@ -65,11 +66,35 @@ def _is_equal_after_rounding(first: NDArray[Any], second: NDArray[Any]) -> bool:
     return np.allclose(first, second, rtol=0, atol=1e-4 * scale, equal_nan=True)
 
 
+def _find_difference(first_batches: list[Batch], second_batches: list[Batch]) -> str | None:
+    """Return the name of an array that differs."""
+    for first, second in zip(first_batches, second_batches, strict=True):
+        for name in FIELD_KEYS:
+            if not _is_equal_after_rounding(np.asarray(getattr(first, name)), np.asarray(getattr(second, name))):
+                return name
+    return None
+
+
+def _detect_time_last(probes: list[Batch]) -> bool:
+    """Return whether the features are channel-first, as for `nn.Conv1d` and Whisper."""
+    shapes = {batch.features.shape[1:] for batch in probes}
+    if len({shape[0] for shape in shapes}) > 1 or probes[0].features.ndim < 3:
+        return False
+    if len({shape[-1] for shape in shapes}) > 1:
+        return True
+    shape, mask = shapes.pop(), probes[0].extras.get("attention_mask")
+    if mask is not None:
+        return bool(shape[0] != mask.shape[-1] == shape[-1])
+    longest = max(0 if batch.lengths is None else batch.lengths.max() for batch in probes)
+    return shape in _WHISPER_SHAPES or bool(shape[0] < longest <= shape[-1])
+
+
 class FactoryDataset:
     """The factory is called on first use, when the job's import paths are set and only where the data is needed."""
 
     def __init__(self, settings: DataSettings, seed: int, total_frames: int | None, epochs: int) -> None:
         self._settings, self._seed, self._total_frames, self._epochs = settings, seed, total_frames, epochs
+        self._epochs_by_id: dict[int, int] = {}
 
     @cached_property
     def _corpus(self) -> Corpus:
@@ -81,13 +106,15 @@ class FactoryDataset:
 
     @cached_property
     def _train(self) -> SplitReader:
-        return SplitReader("train", self._corpus.train, self._corpus.collate, self._tokenizer)
+        return SplitReader("train", self._corpus.train, self._corpus.collate, self._tokenizer, self._epochs_by_id)
 
     @cached_property
     def _validation(self) -> SplitReader:
         corpus = self._corpus
         collate = corpus.collate if corpus.validation_collate is None else corpus.validation_collate
-        return SplitReader("validation", corpus.validation, collate, self._tokenizer)
+        reader = SplitReader("validation", corpus.validation, collate, self._tokenizer, self._epochs_by_id)
+        reader.is_time_last = self._probes[0].time_axis != 1
+        return reader
 
     def _read_probes(self) -> list[Batch]:
         count = self._train.source.example_count
@@ -97,23 +124,31 @@ class FactoryDataset:
     @cached_property
     def _probes(self) -> list[Batch]:
         """Evenly spaced training examples, which give the shapes and the kind of the labels."""
+        if self._settings.time_axis is None and not _detect_time_last(probes := self._read_probes()):
+            return probes
+        self._train.is_time_last = self._settings.time_axis != 1
         return self._read_probes()
 
     @cached_property
-    def _is_transcription(self) -> bool:
-        return any(map(has_transcripts, self._probes))
+    def _first_example(self) -> Batch:
+        with report_errors(f"reading {self._train.describe_examples([0])}"):
+            return complete_batch(self._probes[0], needs_label_lengths=self._has_label_time)
+
+    @cached_property
+    def _has_label_time(self) -> bool:
+        return any(map(has_label_time, self._probes))
 
     @cached_property
     def _probe_digest(self) -> str:
         """Float values are left out, because feature extraction rounds differently on different processors."""
         arrays = [array for batch in self._probes for array in (batch.features, batch.labels)]
         values = [(array.shape, array.tobytes() if array.dtype.kind == "i" else b"") for array in arrays]
-        return compute_fingerprint(self._train.source.example_count, self.tokens, values)
+        return compute_fingerprint(self._train.source.example_count, self._token_names, values)
 
     def _measure_split(self, reader: SplitReader) -> Indices:
         settings, source = self._settings, reader.source
         key_values = settings.factory, settings.arguments, source.name, source.example_count, self._probe_digest
-        return measure_examples(reader, compute_fingerprint(*key_values))
+        return measure_examples(reader, compute_fingerprint(*key_values, reader.is_time_last))
 
     @cached_property
     def _measurements(self) -> Indices:
@@ -129,7 +164,7 @@ class FactoryDataset:
         elif durations is not None:
             lengths = np.asarray(durations, np.float64) * FRAMES_PER_SECOND
         else:
-            is_clips = complete_batch(self._probes[0], is_transcription=self._is_transcription).lengths is not None
+            is_clips = self._first_example.lengths is not None
             is_variable = len({batch.features.shape for batch in self._probes}) > 1
             return self._measurements[:, 0] if is_clips or is_variable else None
         if lengths.shape != (source.example_count,) or not ((lengths > 0) & (lengths < 2**31)).all():
@@ -152,15 +187,15 @@ class FactoryDataset:
 
     @cached_property
     def feature_count(self) -> int:
-        """The last dimension of the features, or 1 for a waveform or for tokens."""
-        features = self._probes[0].features
+        """The last dimension of the features other than time, or 1 for a waveform or for tokens."""
+        features = np.moveaxis(self._probes[0].features, self._probes[0].time_axis, 1)
         is_sequence = features.ndim == 2 and (features.dtype.kind == "i" or self._lengths is not None)
         return 1 if is_sequence else int(features.shape[-1])
 
     @cached_property
     def class_count(self) -> int:
-        if (labels := self._probes[0].labels).dtype.kind == "f":
-            return 1 if labels.ndim == 1 else int(labels.shape[-1])
+        if (labels := self._first_example.labels).dtype.kind == "f":
+            return int(labels.shape[-1])
         configured_count, corpus_count = self._settings.class_count, self._corpus.class_count
         if configured_count and corpus_count not in (None, configured_count):
             raise ConfigError(f"data.class_count is {configured_count}, but Corpus.class_count is {corpus_count}")
@@ -168,8 +203,15 @@ class FactoryDataset:
         return known_count or int(self._measurements[:, 1].max()) + 1
 
     @cached_property
-    def tokens(self) -> list[str] | None:
+    def _token_names(self) -> list[str] | None:
         return self._tokenizer.list_tokens() if self._tokenizer else None
+
+    @cached_property
+    def tokens(self) -> list[str] | None:
+        if self._tokenizer is None or self._token_names is None:
+            return None
+        space_id = self._tokenizer.find_space_id()
+        return [" " if token_id == space_id else name for token_id, name in enumerate(self._token_names)]
 
     @cached_property
     def microbatch_count(self) -> int:
@@ -187,43 +229,77 @@ class FactoryDataset:
         return compute_fingerprint(MAPPING_VERSION, self._seed, *schedule_values, lengths_digest, self._probe_digest)
 
     def _reject_impure_examples(self) -> None:
-        for first, second in zip(self._probes, self._read_probes(), strict=True):
-            for name in FIELD_KEYS:
-                arrays = np.asarray(getattr(first, name)), np.asarray(getattr(second, name))
-                if not _is_equal_after_rounding(*arrays):
-                    raise ConfigError(
-                        f"reading one training example twice with one seed gave different {name}, so a microbatch "
-                        "could not be repeated after a failure. Draw random numbers from `random`, `numpy.random` or "
-                        "`torch`, or from a generator that the data set or the collate function keeps"
-                    )
+        if name := _find_difference(self._probes, self._read_probes()):
+            raise ConfigError(
+                f"reading one training example twice with one seed gave different {name}, so a microbatch "
+                "could not be repeated after a failure. Draw random numbers from `random`, `numpy.random` or "
+                "`torch`, or from a generator that the data set or the collate function keeps"
+            )
+
+    def reject_impure_epochs(self) -> None:
+        """A replica that starts later makes other calls of `set_epoch`, so only the last call may have an effect."""
+
+        def read_epoch(epoch: int) -> list[Batch]:
+            self._select_examples(epoch * self.epoch_microbatches)
+            return self._read_probes() if epoch == 0 else []
+
+        if self._train.epoch_receivers:
+            first, _, second = map(read_epoch, (0, 1, 0))
+            if name := _find_difference(first, second):
+                raise ConfigError(
+                    f"the {name} after set_epoch(0) depend on the earlier calls of set_epoch, so a microbatch could "
+                    "not be repeated after a failure. Derive the state from the epoch alone: do not shuffle in place"
+                )
+
+    @property
+    def epoch_microbatches(self) -> int:
+        return self._schedule.epoch_microbatches
+
+    @property
+    def dropped_keys(self) -> set[str]:
+        """The keys of the training batches read so far whose values are not arrays with a row for each example."""
+        return self._train.dropped_keys
 
     def _read_examples(self, reader: SplitReader, indices: list[int], *key: int | str) -> Batch:
-        batch, is_transcription = reader.read_batch(indices, *key), self._is_transcription
+        needs_label_lengths, batch = self._has_label_time, reader.read_batch(indices, *key)
         with report_errors(f"reading {reader.describe_examples(indices)}"):
-            batch = complete_batch(batch, is_transcription=is_transcription)
+            batch = complete_batch(batch, needs_label_lengths=needs_label_lengths)
         names = reader.name_rows(indices, len(batch.labels))
         for name, array in (("features", batch.features), ("labels", batch.labels)):
             if array.dtype.kind == "f" and (position := find_non_finite(array)) is not None:
                 raise NonFiniteError(f"{names[position[0]]} has a NaN or infinity in its {name}")
         if batch.labels.dtype.kind == "i":
-            is_invalid = (batch.labels < 0) | (batch.labels >= self.class_count)
-            if batch.label_lengths is not None:
+            is_invalid, minimum = (batch.labels < 0) | (batch.labels >= self.class_count), 0
+            if batch.label_lengths is None or DECODER_INPUT_KEY in batch.extras:
+                is_invalid &= batch.labels != IGNORED_LABEL
+            else:
+                minimum = 1  # id 0 is the CTC blank
                 is_invalid |= (batch.labels == 0) & (np.arange(batch.labels.shape[1]) < batch.label_lengths[:, None])
             if is_invalid.any():
                 raise DataError(
                     f"{names[np.argwhere(is_invalid)[0, 0]]} has the label {batch.labels[is_invalid][0]}; expected "
-                    f"{int(is_transcription)} to {self.class_count - 1} (class_count is {self.class_count})"
+                    f"{minimum} to {self.class_count - 1} (class_count is {self.class_count})"
                 )
         return replace(batch, names=names)
 
-    def read_microbatches(self, ids: range) -> Batch:
-        if self._settings.fingerprint and self._settings.fingerprint != self.fingerprint:
+    def _select_examples(self, microbatch_id: int) -> list[int]:
+        """Enter the microbatch's epoch, and return the indices of its examples."""
+        fingerprint, _ = self.fingerprint, self.class_count  # both describe the corpus as the factory returned it
+        if self._settings.fingerprint not in (None, fingerprint):
             raise ConfigError(
                 f"data.factory {self._settings.factory!r} returned other examples or tokens in this process than when "
                 "the job started; sort file lists and sets, and seed every shuffle"
             )
-        indices = ((index, self._schedule.map_ids(range(index, index + 1)).tolist()) for index in ids)
-        return join_batches([self._read_examples(self._train, items, self._seed, index) for index, items in indices])
+        epoch = microbatch_id // self.epoch_microbatches
+        indices = self._schedule.map_ids(range(microbatch_id, microbatch_id + 1)).tolist()
+        self._train.set_epoch(epoch, self._seed)
+        with report_errors(f"reading epoch {epoch} of Corpus.train"):
+            return self._train.source.select_epoch(indices, epoch, self._seed)
+
+    def read_microbatches(self, ids: range) -> Batch:
+        return join_batches(
+            [self._read_examples(self._train, self._select_examples(index), self._seed, index) for index in ids]
+        )
 
     @cached_property
     def _validation_lengths(self) -> Indices | None:
@@ -240,4 +316,6 @@ class FactoryDataset:
         sample = select_validation_sample(count, sample_count)
         batch_examples = convert_frames(self._settings.microbatch_frames, *train_size)
         for indices in batch_validation(sample, self._validation_lengths, batch_examples):
+            if self._epochs_by_id:  # the splits may share a data set
+                self._validation.set_epoch(0, self._seed)
             yield self._read_examples(self._validation, indices.tolist(), "validation", int(indices[0]))

@@ -10,7 +10,6 @@ import numpy as np
 
 from kinetic.data.factory.reader import SplitReader
 from kinetic.data.shuffle import Indices
-from kinetic.interfaces import Batch
 
 FORMAT_VERSION = 1
 SAMPLES_PER_FRAME = 160  # of a waveform: 10 ms at 16 kHz
@@ -25,7 +24,7 @@ def measure_examples(reader: SplitReader, cache_key: str) -> Indices:
         if cached.shape == (example_count, 2):
             return cached
     print(f"Measuring the {example_count:,} examples of Corpus.{reader.source.name} once.", file=sys.stderr)
-    rows = [_measure_batch(reader.read_batch([index], "measure", index)) for index in range(example_count)]
+    rows = [_measure_example(reader, index) for index in range(example_count)]
     measurements = np.array(rows, np.int64)
     with suppress(OSError):  # without a writable cache, each process measures
         cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -35,9 +34,12 @@ def measure_examples(reader: SplitReader, cache_key: str) -> Indices:
     return measurements
 
 
-def _measure_batch(batch: Batch) -> tuple[int, int]:
-    features = batch.features
-    length = features.shape[1] if batch.lengths is None else int(batch.lengths.max())
-    is_waveform = features.ndim == 2 and features.dtype.kind == "f"
+def _measure_example(reader: SplitReader, index: int) -> tuple[int, int]:
+    """Without a collate function, the padding that an example already has counts, because a pass computes on it."""
+    batch = reader.read_batch([index], "measure", index)
+    features, length = batch.features, batch.features.shape[batch.time_axis]
+    is_waveform = features.dtype.kind == "f" and features.shape[1:] in ((length,), (1, length))
+    if batch.lengths is not None and reader.has_collate:
+        length = int(batch.lengths.max())
     largest_label = int(batch.labels.max(initial=0)) if batch.labels.dtype.kind == "i" else 0
     return max(1, length // SAMPLES_PER_FRAME if is_waveform else length), largest_label

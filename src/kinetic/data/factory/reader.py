@@ -1,13 +1,15 @@
-"""Read a batch from one split of a `Corpus`, as a pure function of the example indices and a seed."""
+"""Read a batch from one split of a `Corpus`, as a pure function of the example indices, the epoch and a seed."""
 
+import sys
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from kinetic.data.factory.collation import convert_collated
-from kinetic.data.factory.seeding import find_generators, seed_generators
-from kinetic.data.factory.sources import create_source
+from kinetic.data.factory.cuts import LhotseSource
+from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
+from kinetic.data.factory.sources import HuggingFaceSource, Source
 from kinetic.data.factory.tokenizers import Tokenizer
 from kinetic.errors import DataError, KineticError
 from kinetic.interfaces import Batch
@@ -27,25 +29,62 @@ def report_errors(description: str) -> Iterator[None]:
         raise DataError(f"{description} raised {type(error).__name__}: {error}\n{lines}") from error
 
 
+def _create_source(examples: Any, name: str) -> Source:
+    """Neither library is imported here: an object of its type exists only if the user's code has imported it."""
+    for module, class_name, source_type in (
+        ("lhotse", "CutSet", LhotseSource),
+        ("datasets", "Dataset", HuggingFaceSource),
+    ):
+        if isinstance(examples, getattr(sys.modules.get(module), class_name, ())):
+            return source_type(examples, name)
+    return Source(examples, name)
+
+
 class SplitReader:
-    def __init__(self, name: str, examples: Any, collate: Any, tokenizer: Tokenizer | None) -> None:
-        self.source, self._tokenizer = create_source(examples, name), tokenizer
-        self._keeps_order = collate is None
-        collate = self.source.get_default_collate() if collate is None else collate
-        self._collate = collate if callable(collate) else collate.__getitem__  # Lhotse's data sets are indexed by cuts
+    def __init__(
+        self, name: str, examples: Any, collate: Any, tokenizer: Tokenizer | None, epochs_by_id: dict[int, int]
+    ) -> None:
+        """`epochs_by_id` holds the last argument of each object's `set_epoch`. The splits may share such objects."""
+        self.source, self._tokenizer, self._epochs_by_id = _create_source(examples, name), tokenizer, epochs_by_id
+        # Lhotse's data sets are indexed by cuts.
+        self._collate = collate if collate is None or callable(collate) else collate.__getitem__
+        self._roots = {"collate": self._collate, "examples": self.source.examples}
+        self.epoch_receivers = [value for _, value in iterate_objects(self._roots) if hasattr(type(value), "set_epoch")]
+        self.has_collate, self.is_time_last = collate is not None, False
+        self.dropped_keys: set[str] = set()
         self._generators: dict[str, Any] = {}
         self.read_batch([0], "first use")  # Lhotse's transforms create their generators on first use
-        self._generators = find_generators({"collate": self._collate, "examples": self.source.examples})
+        self._generators = find_generators(self._roots)
+
+    def set_epoch(self, epoch: int, seed: int) -> None:
+        """Call `set_epoch` of the data set, of those that it wraps, and of the collate function."""
+        for receiver in self.epoch_receivers:
+            if self._epochs_by_id.get(id(receiver)) == epoch:
+                continue
+            with report_errors(f"{type(receiver).__name__}.set_epoch({epoch})"):
+                with seed_generators(self._generators, "epoch", seed, epoch):
+                    receiver.set_epoch(epoch)
+                if (count := len(self._roots["examples"])) != self.source.example_count:
+                    raise DataError(f"the number of examples changed from {self.source.example_count} to {count}")
+            self._epochs_by_id[id(receiver)] = epoch
+            self._generators = find_generators(self._roots)  # `set_epoch` may have replaced one
 
     def read_batch(self, indices: list[int], *key: int | str) -> Batch:
         with report_errors(f"reading {self.describe_examples(indices)}"), seed_generators(self._generators, *key):
-            return convert_collated(self._collate(self.source.fetch_examples(indices)), self._tokenizer)
+            examples = self.source.fetch_examples(indices)
+            if self._collate is None:
+                result = self.source.collate_examples(examples, is_time_last=self.is_time_last)
+            else:
+                result = self._collate(examples)
+            batch, dropped_keys = convert_collated(result, self._tokenizer, is_time_last=self.is_time_last)
+        self.dropped_keys |= dropped_keys
+        return batch
 
     def describe_examples(self, indices: list[int]) -> str:
         names = ", ".join(map(self.source.get_example_name, indices[:_NAMED_EXAMPLES_MAX]))
         return names + (f" and {len(indices) - _NAMED_EXAMPLES_MAX} more" if len(indices) > _NAMED_EXAMPLES_MAX else "")
 
     def name_rows(self, indices: list[int], row_count: int) -> list[str]:
-        if self._keeps_order or len(indices) == row_count == 1:
+        if self._collate is None or len(indices) == row_count == 1:
             return list(map(self.source.get_example_name, indices))
         return [f"one of ({self.describe_examples(indices)})"] * row_count  # a collate function may sort its examples

@@ -18,27 +18,46 @@ from kinetic.data.shuffle import generate_integers
 _OBJECT_COUNT_MAX = 5000
 _CONTAINER_ITEMS_MAX = 256
 _DATA_METHODS = ("__call__", "__getitem__", "__getitems__", "forward")
+_LIBRARY_NAMES = {
+    "kinetic",
+    "numpy",
+    "torch",
+    "torchaudio",
+    "lhotse",
+    "datasets",
+    "transformers",
+    *sys.stdlib_module_names,
+}
 
 
 def find_generators(roots: Mapping[str, Any]) -> dict[str, Any]:
     """Return the generators that `roots` refer to, by a path that is the same in every process."""
     torch = sys.modules.get("torch")
     generator_types = (random.Random, np.random.Generator, np.random.RandomState, *([torch.Generator] if torch else []))
-    generators, queue = {}, deque(roots.items())
+    return {path: value for path, value in iterate_objects(roots) if isinstance(value, generator_types)}
+
+
+def iterate_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """Yield the objects that `roots` refer to, with their paths. Classes and modules are searched last."""
+    queue, namespaces = deque(roots.items()), deque[tuple[str, Any]]()
     visited: dict[int, Any] = {}  # holds the objects, so that their ids stay unique
-    while queue and len(visited) < _OBJECT_COUNT_MAX:
-        path, value = queue.popleft()
-        if id(value) in visited or isinstance(value, str | bytes | int | float | type | ModuleType):
+    while (queue or namespaces) and len(visited) < _OBJECT_COUNT_MAX:
+        path, value = (queue or namespaces).popleft()
+        if id(value) in visited or isinstance(value, str | bytes | int | float):
             continue
         visited[id(value)] = value
-        if isinstance(value, generator_types):
-            generators[path] = value
-        else:
-            queue.extend((f"{path}.{name}", item) for name, item in _list_references(value))
-    return generators
+        yield path, value
+        for name, item in _list_references(value):
+            (namespaces if isinstance(item, type | ModuleType) else queue).append((f"{path}.{name}", item))
 
 
 def _list_references(value: Any) -> list[tuple[Any, Any]]:
+    if isinstance(value, type | ModuleType):
+        module_name = value.__module__ if isinstance(value, type) else value.__name__
+        if str(module_name).partition(".")[0] in _LIBRARY_NAMES:
+            return []
+        attributes = [(name, item) for name, item in vars(value).items() if not name.startswith("__")]
+        return [*attributes, *enumerate(value.__bases__ if isinstance(value, type) else ())]
     if isinstance(value, dict | list | tuple):
         items = value.items() if isinstance(value, dict) else enumerate(value)
         is_small = len(value) <= _CONTAINER_ITEMS_MAX
@@ -52,7 +71,7 @@ def _list_references(value: Any) -> list[tuple[Any, Any]]:
         names = [name for name in _list_global_names(value.__code__) if name in value.__globals__]
         return [*enumerate([*cells, value.__defaults__]), *((name, value.__globals__[name]) for name in names)]
     methods = [(name, getattr(type(value), name)) for name in _DATA_METHODS if hasattr(type(value), name)]
-    return [*getattr(value, "__dict__", {}).items(), *methods]
+    return [*getattr(value, "__dict__", {}).items(), *methods, ("__class__", type(value))]
 
 
 def _list_global_names(code: Any) -> Iterator[str]:

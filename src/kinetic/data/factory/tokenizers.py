@@ -1,6 +1,7 @@
 """One interface for the tokenizers of SentencePiece, `tokenizers` and `transformers`."""
 
 import inspect
+from contextlib import suppress
 from typing import Any
 
 from kinetic.errors import ConfigError, DataError
@@ -32,3 +33,14 @@ class Tokenizer:
                     return [token[2:] if token.startswith("##") else f" {token}" for token in tokens]
                 return [token.replace("\u0120", " ").replace("</w>", " ") for token in tokens]  # byte-level, and BPE
         return None
+
+    def find_space_id(self) -> int | None:
+        """Return the id of a token that stands for a space under another name, such as `|`."""
+        try:
+            space_ids = self.encode_text(" ")
+        except Exception:  # the user's tokenizer may raise anything for text outside its vocabulary
+            return None
+        with suppress(Exception):
+            if space_ids == self.encode_text("\U0010fffd"):  # both are the unknown token
+                return None
+        return space_ids[0] if len(space_ids) == 1 else None

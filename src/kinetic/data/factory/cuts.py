@@ -1,0 +1,158 @@
+"""Random access to a Lhotse `CutSet`. Lhotse is not imported here: the user's code has imported it."""
+
+import importlib
+import json
+import sys
+import tarfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache, cached_property, lru_cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinetic.data.factory.collation import pad_examples
+from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
+from kinetic.data.factory.sources import Source
+from kinetic.errors import DataError
+
+# The attributes in which Lhotse's lazy iterators count their passes, and from which they derive their seeds.
+_PASS_COUNTERS = ("epoch", "num_iters", "num_times_iterated")
+# The lazy iterators that can give other cuts in each pass, as opposed to another order.
+_VARYING_ITERATORS = ("LazyCutMixer", "LazyMapper", "LazyFilter", "LazyIteratorMultiplexer")
+
+
+class LhotseSource(Source):
+    """Holds the cuts' manifests in a list, because indexing a lazy `CutSet` reads it from its start."""
+
+    def __init__(self, cuts: Any, name: str) -> None:
+        self._cuts = cuts
+        objects = [value for _, value in iterate_objects({"cuts": cuts})] if cuts.is_lazy else []
+        self._iterators = [value for value in objects if type(value).__name__.startswith("Lazy")]
+        self._is_varying = any(
+            type(value).__name__ in _VARYING_ITERATORS or getattr(value, "slice_length", None)
+            for value in self._iterators
+        )
+        with seed_generators({}, "cuts"):
+            self._first_cuts = self._list_cuts()
+        self._get_sorted_cuts = lru_cache(2)(self._list_sorted_cuts)  # the steps in flight can span two epochs
+        super().__init__(self._first_cuts, name)
+
+    def _list_cuts(self) -> list[Any]:
+        with _use_shar_pointers(self._iterators):
+            return [_remove_commands(cut) for cut in self._cuts]
+
+    def _list_sorted_cuts(self, epoch: int, seed: int) -> list[Any]:
+        for iterator in self._iterators:
+            for name in vars(iterator).keys() & _PASS_COUNTERS:
+                setattr(iterator, name, epoch)
+        with seed_generators(self._generators, "cuts", seed, epoch):
+            cuts = sorted(self._list_cuts(), key=lambda cut: cut.duration)
+        if not cuts:
+            raise DataError(f"Corpus.{self.name} has no cuts in epoch {epoch}")
+        return cuts
+
+    @cached_property
+    def _generators(self) -> dict[str, Any]:
+        return find_generators({"cuts": self._cuts})
+
+    @cached_property
+    def _duration_ranks(self) -> NDArray[Any]:
+        return self.read_durations().argsort(kind="stable").argsort()
+
+    def select_epoch(self, indices: list[int], epoch: int, seed: int) -> list[int]:
+        """A later pass may differ in order, durations and count. Matching cuts by rank keeps the buckets' lengths."""
+        if not (epoch and self._is_varying):
+            self.examples = self._first_cuts
+            return indices
+        self.examples = self._get_sorted_cuts(epoch, seed)
+        bounds = (self._duration_ranks[indices, None] + [0, 1]) * len(self.examples) // self.example_count
+        return [index for start, stop in bounds.tolist() for index in range(start, stop)] or [int(bounds[0, 0])]
+
+    def fetch_examples(self, indices: list[int]) -> Any:
+        return type(self._cuts).from_cuts(super().fetch_examples(indices))
+
+    def collate_examples(self, examples: Any, *, is_time_last: bool) -> dict[str, Any]:
+        return _pad_cuts(examples)
+
+    def get_example_name(self, index: int) -> str:
+        return f"cut {self.examples[index].id}"
+
+    def read_durations(self) -> NDArray[Any]:
+        return np.array([cut.duration for cut in self._first_cuts])
+
+
+@contextmanager
+def _use_shar_pointers(iterators: list[Any]) -> Iterator[None]:
+    """Make the Shar readers attach the position of each cut's audio and arrays in their tar file, not the bytes."""
+    for iterator in iterators:
+        if type(iterator).__name__ == "LazyIndexedSharIterator":
+            iterator._lazy = True  # `CutSet.from_shar` does not pass this option on
+    reader: Any = importlib.import_module("lhotse.shar.readers.lazy")
+    fill_pointer = getattr(importlib.import_module("lhotse.shar.utils"), "fill_shar_placeholder_lazy", None)
+    iterate_payloads, deserialize_item = reader.TarIterator, sys.modules["lhotse.serialization"].deserialize_item
+
+    def iterate_pointers(source: str | Path) -> Iterator[tuple[Any, Path]]:
+        path = Path(source).absolute()
+        if fill_pointer is None or path.suffix != ".tar" or not path.is_file():  # a stream has no random access
+            yield from iterate_payloads(source)
+            return
+        with tarfile.open(path, "r:") as archive:
+            members = archive.getmembers()
+            for payload, description in zip(members[::2], members[1::2], strict=True):
+                manifest = None
+                if description.size and (file := archive.extractfile(description)):
+                    manifest = deserialize_item(json.load(file))
+                    fill_pointer(manifest, tar_path=path, offset=payload.offset, end_offset=description.offset)
+                yield manifest, Path(payload.name)
+
+    reader.TarIterator = iterate_pointers
+    try:
+        yield
+    finally:
+        reader.TarIterator = iterate_payloads
+
+
+def _list_audio_sources(cut: Any) -> Iterator[Any]:
+    if hasattr(cut, "tracks"):
+        for track in cut.tracks:
+            yield from _list_audio_sources(track.cut)
+    else:
+        yield from getattr(getattr(cut, "recording", None), "sources", ())
+
+
+def _remove_commands(cut: Any) -> Any:
+    """Lhotse would run a `command` source in a shell."""
+    if all(source.type != "command" for source in _list_audio_sources(cut)):
+        return cut
+    if cut.has_features:
+        return cut.drop_recording()
+    raise DataError(
+        f"the audio of cut {cut.id} is a command, which is never run; "
+        "store its features or audio with Lhotse, or pass the manifest to `kinetic prepare`"
+    )
+
+
+@cache
+def _create_extractor(sample_rate: int) -> Any:
+    lhotse = sys.modules["lhotse"]
+    return lhotse.Fbank(lhotse.FbankConfig(sampling_rate=sample_rate))
+
+
+def _pad_cuts(cuts: Any) -> dict[str, Any]:
+    """Use a cut's stored features, or else Lhotse's default filter bank, and the text of its supervisions."""
+    examples = []
+    for cut in cuts:
+        supervisions = sorted(cut.supervisions, key=lambda supervision: supervision.start)
+        if not supervisions or any(item.text is None for item in supervisions):
+            raise DataError(f"cut {cut.id} has no transcript; set Corpus.collate for other labels")
+        if any(item.start < -0.01 or item.end > cut.duration + 0.01 for item in supervisions):
+            raise DataError(f"a supervision extends beyond cut {cut.id}, so its text does not fit the audio")
+        if cut.has_features:
+            features = cut.load_features()
+        else:
+            features = _create_extractor(cut.sampling_rate).extract(cut.load_audio().mean(axis=0), cut.sampling_rate)
+        examples.append((features, " ".join(item.text for item in supervisions)))
+    return pad_examples(examples)
