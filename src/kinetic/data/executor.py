@@ -20,6 +20,7 @@ from threadpoolctl import threadpool_limits
 from kinetic.data.clips import Clip, InvalidClipError
 from kinetic.data.invalid_clips import InvalidClips
 from kinetic.errors import KineticError
+from kinetic.resources import count_cores
 
 CLIPS_PER_PROCESS_MIN = 200  # by default; a process takes about as long to start as this many short clips
 TASK_CLIPS_MAX = 64
@@ -69,8 +70,7 @@ def open_executor(
 ) -> Iterator[ClipExecutor]:
     """Threads would be slower than one process on short clips, whose work mostly holds the interpreter lock."""
     if process_count is None:
-        core_count = len(os.sched_getaffinity(0))
-        process_count = max(1, min(core_count, clip_count // CLIPS_PER_PROCESS_MIN))
+        process_count = max(1, min(count_cores(), clip_count // CLIPS_PER_PROCESS_MIN))
     executor: Executor = (
         ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), _initialize_process)
         if process_count > 1

@@ -18,8 +18,9 @@ from kinetic.interfaces import Dataset, Model, ModelProfile, TermReducer
 from kinetic.learning.reduction import FlatReducer
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY, READABLE_FORMAT_VERSIONS
+from kinetic.resources import count_cores
 from kinetic.runtime.network.credentials import compute_authority_digest
-from kinetic.runtime.planning import count_cores, create_plan, size_buffer
+from kinetic.runtime.planning import create_plan, size_buffer
 from kinetic.runtime.storage.store import Store
 
 _SNAPSHOT_BYTES_PER_SECOND, _COMMIT_BYTES_PER_SECOND = 250e6, 20e6  # low estimates, which only bound a worker's exit

@@ -1,22 +1,15 @@
 """Resolves a job's automatic limits, sizes and timeouts."""
 
-import os
-
-import psutil
-
 from kinetic.config import JobConfig, parse_size
 from kinetic.errors import ConfigError
 from kinetic.protocol.plan import Plan
+from kinetic.resources import count_cores, read_memory_limit
 
 _BATCH_FRAMES_MAX = 1024
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
 _TREE_REPLICAS_MIN = 8
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def _select_batch_microbatches(config: JobConfig) -> int:
@@ -34,10 +27,9 @@ def _select_batch_microbatches(config: JobConfig) -> int:
 def size_buffer(config: JobConfig, parameter_count: int) -> tuple[int, int | None]:
     """Return the buffer's limit, and the bytes above which it spills, for a largest stage of `parameter_count`."""
     limits, stage_count = config.limits, config.model.stages or 0
-    memory_bytes, parameter_bytes = _BUFFER_MEMORY_BYTES, 4 * parameter_count
-    if config.cluster.store is None:
-        worker_count = stage_count * config.cluster.replicas
-        memory_bytes = min(memory_bytes, int(psutil.virtual_memory().total / (2 * worker_count * _scale_time(config))))
+    local_worker_count = stage_count * config.cluster.replicas if config.cluster.store is None else 1
+    memory_bytes = min(_BUFFER_MEMORY_BYTES, int(read_memory_limit() / (2 * local_worker_count * _scale_time(config))))
+    parameter_bytes = 4 * parameter_count
     if 32 * parameter_bytes > memory_bytes:  # the optimizer's state needs the memory more
         memory_bytes = max(memory_bytes // 4, 4 * parameter_bytes)
     # Each step in flight holds a version, and a round trip takes up to two steps a stage, plus a commit.
