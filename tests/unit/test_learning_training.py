@@ -6,7 +6,7 @@ from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Arrival, Batch
+from kinetic.interfaces import IGNORED_LABEL, Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.terms import encode_terms
@@ -207,6 +207,23 @@ def test_clips_train_and_evaluate_like_their_valid_frames(is_regression):
     datasets = Frames(is_regression), Clips(is_regression)
     expected, actual = (evaluate_chain(train_chain(build_model(3, item), 40, 5), item) for item in datasets)
     assert actual == pytest.approx(expected)
+
+
+def test_frames_with_the_ignored_label_are_dropped_even_if_a_batch_has_no_others():
+    class LabelledFrames(ToyDataset):
+        def read_microbatches(self, ids):
+            batch, row_count = super().read_microbatches(ids), ids.start % 3 * 10
+            return Batch(batch.features[:row_count], batch.labels[:row_count])
+
+    class AllFrames(ToyDataset):
+        def read_microbatches(self, ids):
+            batch = super().read_microbatches(ids)
+            batch.labels[ids.start % 3 * 10 :] = IGNORED_LABEL
+            return batch
+
+    datasets = LabelledFrames(), AllFrames()
+    expected, actual = (evaluate_chain(train_chain(build_model(3, item), 40, 5), item) for item in datasets)
+    assert actual == expected
 
 
 @pytest.mark.parametrize("is_backlogged", [False, True])

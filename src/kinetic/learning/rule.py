@@ -169,7 +169,8 @@ class SyntheticRule:
         return state | self._first.dump_state() | self._second.dump_state()
 
     def load_state(self, state: Tensors) -> None:
-        arrays = {name: self.dump_state()[name] for name in (_SCALARS_NAME, _ARRIVALS_NAME)}
+        # Version 5 lacks the last scalar.
+        arrays = {_SCALARS_NAME: np.empty(len(state.get(_SCALARS_NAME, ()))), _ARRIVALS_NAME: self._arrival_sum}
         copy_tensors(state, arrays)
         scalars = arrays[_SCALARS_NAME].tolist()
         self.first_agreement, self.true_agreement = Agreement(*scalars[:4]), Agreement(*scalars[4:8])

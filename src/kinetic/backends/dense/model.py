@@ -74,6 +74,8 @@ class DenseModel:
             weights |= layout.split_buffer(layout.join_tensors(parameters))
         row_count, totals = 0, {"loss": 0.0}
         for batch in map(select_frames, batches):
+            if not len(batch.labels):
+                continue
             x_WR = project_features(weights["input"], batch.features)
             for stage in range(self.stage_count):
                 branch = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR, "block")

@@ -22,7 +22,7 @@ from kinetic.backends.dense.layers import (
 )
 from kinetic.backends.dense.losses import compute_loss
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Batch, Dataset
+from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
 from kinetic.learning.accumulator import Estimate, TermAccumulator, Weights
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.wire import check_finite, decode_matrix, encode_floats, encode_items, read_items, view_items
@@ -30,6 +30,7 @@ from kinetic.learning.workspace import allocate_floats
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
 _GRADIENT_HEADER = struct.Struct("<ff")  # the last stage's mean loss; for a head's gradient, 0 and the trust in it
+_EMPTY_MESSAGE = _PAYLOAD_HEADER.pack(0, 0)  # the payload and the gradient of a batch without a labelled frame
 
 
 def create_layout(stage: int, stage_count: int, width: int, feature_count: int, class_count: int) -> Layout:
@@ -46,13 +47,15 @@ def create_layout(stage: int, stage_count: int, width: int, feature_count: int, 
 
 
 def select_frames(batch: Batch) -> Batch:
-    """Return the frames of `batch` as rows, without the padding of clips."""
+    """Return the frames of `batch` as rows, without the padding of clips and the frames of `IGNORED_LABEL`."""
     if batch.label_lengths is not None:
         raise DataError("The built-in dense model needs frame labels, but the data has transcripts; set model.factory.")
-    if batch.lengths is None:
-        return batch
-    is_valid = np.arange(batch.features.shape[1]) < batch.lengths[:, None]
-    return Batch(batch.features[is_valid], batch.labels[is_valid])
+    if batch.lengths is not None:
+        is_valid = np.arange(batch.features.shape[1]) < batch.lengths[:, None]
+        batch = Batch(batch.features[is_valid], batch.labels[is_valid])
+    if batch.labels.dtype.kind != "f" and not (is_labelled := batch.labels != IGNORED_LABEL).all():
+        batch = Batch(batch.features[is_labelled], batch.labels[is_labelled])
+    return batch
 
 
 def project_features(input_WF: Array, features_RF: Array) -> Array:
@@ -138,9 +141,13 @@ class DenseStage:
         views, stash, features = self._forward_weights.load_weights(weights), DenseStash(weights, ids, payload), None
         if self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(ids))
+            if not len(batch.labels):
+                return b"" if self._is_last else _EMPTY_MESSAGE, stash
             features, payload = batch.features, self._encode_projection(views.stage[2], batch)
             if not (is_backlogged or self._is_last):
                 stash.projection, stash.features = payload, encode_items(features, self._wire_dtype)
+        elif len(payload) == len(_EMPTY_MESSAGE):
+            return _EMPTY_MESSAGE, stash
         x_WR, labels = self._decode_payload(payload)
         branch = Branch(views.stage[0], views.stage[1], x_WR, "block")
         output_WR = branch.compute_output("output", x_WR)
@@ -170,6 +177,8 @@ class DenseStage:
 
     @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
+        if len(gradient) == len(_EMPTY_MESSAGE):
+            return _EMPTY_MESSAGE if self._dataset is None else b""
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
         if self._dataset is None or accumulate:
             items = view_items(gradient, _GRADIENT_HEADER.size, self._wire_dtype)
