@@ -4,16 +4,21 @@ They judge the fake model's states and references, the links, the disks and the 
 step records are only ever compared against those.
 """
 
-import statistics
 from collections import Counter
+from itertools import accumulate, chain
 
+from msgspec.structs import replace
+
+from kinetic.interfaces import Arrival
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Contribution, Forward, Weights
-from kinetic.protocol.records import TAG
+from kinetic.protocol.records import TAG, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_block, decode_version
 from tests.simulation.model import STASH_BYTES, Violation, create_mask, list_batches
+from tests.simulation.window import WindowChecker
 
-_SINGLE_LINK_BATCHES = 32
+_LINK_BATCHES_MIN = 32  # replays of earlier steps may exceed a link's credit
+_CUT_REPLAY_STEPS_MAX = 50
 _OVERHEAD_BYTES = 1024  # what the protocol may count for each batch and message, besides its tensors
 
 
@@ -25,10 +30,12 @@ def decode_mask(data):
 class History:
     """The saved states of one stage: the ancestors of the state that its head names."""
 
-    def __init__(self):
+    def __init__(self, restored_state):
         self.newest = None
         self.states = set()
-        self.applied = self.fed_back = 0
+        self.applied = 0
+        self.fed_back, self.feedback_step = decode_mask(restored_state.fed_back), restored_state.feedback_step
+        self.provisional = {}  # by batch, the term of the true gradient that was counted last
 
 
 class DurabilityChecker:
@@ -71,7 +78,7 @@ class DurabilityChecker:
             raise Violation("P1", f"stage {stage} saved {commit.id}, which is fsynced only on {sorted(hosts)}")
 
     def check_commit(self, stage, parent, commit):
-        """Add the commit's new states to the history. Return them, and the step records with the states of each."""
+        """Add the commit's new states to the history. Return the step records, with the states of each."""
         self.check_copies(stage, commit)
         data, block, _ = self._writes[stage, commit.id]
         protocol_state, tensors = decode_version(data)
@@ -89,10 +96,17 @@ class DurabilityChecker:
             if state.updates or not groups or groups[-1][0].updates:
                 groups.append([])
             groups[-1].append(state)
-        expected = [(group[0].step, [term.batch for term in group[0].updates]) for group in groups]
+        for index, record in enumerate(block.records):
+            if not (record.applied or record.interim or record.provisional):  # confirmations change no tensor
+                groups.insert(index, [])
+        steps = accumulate((bool(group and group[0].updates) for group in groups), initial=block.before.step)
+        batches = [[term.batch for state in group for term in state.updates] for group in groups]
+        expected = list(zip(list(steps)[1:], batches, strict=True))
+        if expected and expected[-1][0] != newest.step:
+            raise Violation("P1", f"the step records of stage {stage} in {commit.id} end at another step")
         if block.parent != (parent and parent.id) or [(r.step, r.applied) for r in block.records] != expected:
             raise Violation("P1", f"the step records of stage {stage} in {commit.id} differ from its steps")
-        return states, list(zip(block.records, groups, strict=True))
+        return list(zip(block.records, groups, strict=True))
 
     def check_complete(self, complete):
         for stage, history in enumerate(self._histories):
@@ -109,6 +123,7 @@ class DurabilityChecker:
         states.reverse()
         for state in states:
             history.states.add(state)
+            state.is_saved = True
             applied = state.parent.applied if state.parent else 0
             for term in state.updates:
                 if applied >> term.batch & 1:
@@ -116,52 +131,80 @@ class DurabilityChecker:
                 if term.state.get_weights_state() not in history.states:
                     raise Violation("P1", f"stage {state.stage} applied batch {term.batch} from rolled-back weights")
                 applied |= 1 << term.batch
-        history.newest, history.applied, history.fed_back = newest, newest.applied, newest.fed_back
+        history.newest, history.applied = newest, newest.applied
         return states
 
 
 class FeedbackChecker:
-    """P2: each true gradient trains its predictor once, and its tags name the saved weights that produced it.
+    """P2: each batch is confirmed once, with the tags of the true gradient that was counted last, which name saved
+    weights. No gradient is counted after that, and the optimizer is told what each gradient replaces.
 
-    An interim gradient is counted at most once, and never after the true one.
+    An interim gradient is counted at most once, and never after a true one.
     """
 
     def __init__(self, cluster, histories):
-        self._plan, self._histories = cluster.plan, histories
+        self._cluster, self._plan, self._histories = cluster, cluster.plan, histories
 
-    def check_commit(self, stage, commit, states, records):
-        for state in states:
-            self._check_corrections(state)
+    def check_commit(self, stage, commit, records):
+        history = self._histories[stage]
         for record, group in records:
             feedback = [term for state in group for term in state.feedback]
             expected = [term.batch for term in feedback], [term.batch for state in group for term in state.interim]
-            if (record.fed_back, record.interim) != expected:
-                raise Violation("P2", f"stage {stage} recorded {record.fed_back} and {record.interim}, not {expected}")
-            for term, tags in zip(feedback, record.tags, strict=True):
+            if (recorded := (record.provisional, record.interim)) != expected:
+                raise Violation("P2", f"stage {stage} recorded {recorded}, not {expected}")
+            for state in group:
+                self._check_corrections(state, history.fed_back)
+            history.provisional |= {term.batch: term for term in feedback}
+            for batch, tags in zip(record.fed_back, record.tags, strict=True):
+                if not (term := history.provisional.pop(batch, None)):
+                    raise Violation("P2", f"stage {stage} confirmed batch {batch} twice, or without its gradient")
                 self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
-            if record.applied and record.used_feedback_step != group[0].feedback_step:
-                raise Violation("P3", f"step {record.step} of stage {stage} recorded a wrong used_feedback_step")
-        newest, saved = self._histories[stage].newest, commit.state
-        expected = newest.fed_back, newest.had_interim & ~newest.fed_back, newest.feedback_step
-        if (decode_mask(saved.fed_back), decode_mask(saved.interim), saved.feedback_step) != expected:
+                history.fed_back |= 1 << batch
+                history.feedback_step = max(history.feedback_step, term.state.step)
+            if record.applied:
+                if record.used_feedback_step != history.feedback_step:
+                    raise Violation("P3", f"step {record.step} of stage {stage} recorded a wrong used_feedback_step")
+                check_staleness(self._plan, group[0], [(history.feedback_step, history.fed_back.bit_length() - 1)])
+        newest, saved = history.newest, commit.state
+        expected = history.fed_back, newest.had_feedback & ~history.fed_back, newest.had_interim & ~history.fed_back
+        ledgers = tuple(map(decode_mask, (saved.fed_back, saved.provisional, saved.interim)))
+        if ledgers != expected or saved.feedback_step != history.feedback_step:
             raise Violation("P2", f"the ledgers of stage {stage} differ from the corrections in its predictor")
+
+    def check_arrival(self, state, terms, arrival):
+        """Compare `arrival` with what the optimizer's `state` holds for the batches of `terms`."""
+        plan, batches = self._plan, create_mask(term.batch for term in terms)
+        awaiting = state.had_interim & ~state.had_feedback
+        own_step = sum(term.batch // plan.batches_per_step for term in terms) / len(terms)
+        expected = Arrival(
+            batch_count=len(terms),
+            delay_steps=state.step - sum(term.state.step for term in terms) / len(terms),
+            estimate_age_steps=find_open_step(plan, state.applied) - own_step,
+            interim_count=(batches & awaiting).bit_count(),
+            repeated_count=len(terms) - (batches & ~state.had_feedback).bit_count(),
+            awaiting_count=awaiting.bit_count(),
+        )
+        # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
+        open_steps = expected.estimate_age_steps - arrival.estimate_age_steps
+        if self._cluster.checkpoint_request and open_steps > 0 and (self._cluster.is_resumed or round(open_steps) == 1):
+            expected = replace(expected, estimate_age_steps=arrival.estimate_age_steps)
+        if arrival != expected:
+            raise Violation("P2", f"stage {state.stage} passed {arrival}, expected {expected}")
 
     def check_complete(self, complete):
         for stage, history in enumerate(self._histories[:-1]):
             if self._plan.rule == "synthetic" and (lost := complete & ~history.fed_back):
                 raise Violation("P2", f"batches {list_batches(lost)} are complete without feedback at stage {stage}")
 
-    def _check_corrections(self, state):
-        if not (parent := state.parent):
-            return
-        counted = parent.fed_back | (parent.had_interim if state.interim else 0)
+    def _check_corrections(self, state, fed_back):
+        counted = fed_back | (state.parent.had_interim | state.parent.had_feedback if state.interim else 0)
         for term in state.feedback or state.interim:
             if counted >> term.batch & 1:
                 verb = "counted an interim gradient of" if state.interim else "trained its predictor on"
                 raise Violation("P2", f"stage {state.stage} {verb} batch {term.batch} twice")
             if term.state.get_weights_state() not in self._histories[state.stage].states:
                 raise Violation("P2", f"stage {state.stage} corrected batch {term.batch} with rolled-back weights")
-            counted |= 1 << term.batch
+            counted |= term.is_interim << term.batch
 
     def _check_tags(self, stage, term, tags):
         expected = [(state.weights_term, state.step) for state in term.lineage]
@@ -174,77 +217,92 @@ class FeedbackChecker:
                 raise Violation("P2", f"a tag of batch {term.batch} names unsaved step {state.step} of {state.stage}")
 
 
-def check_staleness(plan, state):
-    """P3: no step, saved or not, uses a predictor whose newest true gradient, or a term, is more than K steps old."""
-    if plan.rule == "synthetic" and state.stage < plan.stage_count - 1:
-        staleness_steps = state.step - min(state.feedback_step, *(term.state.step for term in state.updates))
-        if staleness_steps > plan.max_staleness_steps:
-            raise Violation("P3", f"step {state.step} of stage {state.stage} has staleness {staleness_steps}")
-        lead_steps = min(term.batch for term in state.updates) // plan.batches_per_step - get_fed_back_step(plan, state)
-        if lead_steps >= plan.max_staleness_steps:
-            raise Violation("P3", f"stage {state.stage} applied a batch {lead_steps} steps past its newest feedback")
+def check_staleness(plan, state, feedback):
+    """P3: no step uses a predictor whose newest true gradient, or a term, is more than K steps old.
+
+    `feedback` yields the forward step and the batch of each true gradient that counts.
+    """
+    if not plan.has_predictor(state.stage):
+        return
+    oldest_step = min(term.state.step for term in state.updates)
+    own_step = min(term.batch for term in state.updates) // plan.batches_per_step
+    feedback_step = fed_back_step = 0
+    for step, batch in chain([(0, 0)], feedback):
+        feedback_step, fed_back_step = max(feedback_step, step), max(fed_back_step, batch // plan.batches_per_step)
+        staleness_steps, lead_steps = state.step - min(feedback_step, oldest_step), own_step - fed_back_step
+        if staleness_steps <= plan.max_staleness_steps and lead_steps < plan.max_staleness_steps:
+            return
+    if staleness_steps > plan.max_staleness_steps:
+        raise Violation("P3", f"step {state.step} of stage {state.stage} has staleness {staleness_steps}")
+    raise Violation("P3", f"stage {state.stage} applied a batch {lead_steps} steps past its newest feedback")
 
 
-def get_fed_back_step(plan, state):
-    """Return the step to which the last batch in the feedback ledger belongs."""
-    return max(state.fed_back.bit_length() - 1, 0) // plan.batches_per_step
+def iterate_durable_feedback(state):
+    """Yield the forward step and the batch of each true gradient in `state` that no other stage can roll back."""
+    while state.parent:
+        for term in state.feedback:
+            if all(version.get_weights_state().is_saved for version in term.lineage[1:]):
+                yield term.state.step, term.batch
+        state = state.parent
+    yield state.feedback_step, state.fed_back.bit_length() - 1
+
+
+def has_overlap(plan):
+    return plan.rule == "synthetic" and plan.replica_count > 1
+
+
+def get_quorum(plan):
+    count = plan.batches_per_step
+    if plan.rule == "backprop" or plan.replica_count == 1:
+        return count
+    return max(1, min(count + count // -plan.replica_count, count - round(0.15 * count)))
+
+
+def find_open_step(plan, applied):
+    """Return the first step t for which `applied` has fewer than t steps' batches and a quorum."""
+    return min((applied.bit_count() - get_quorum(plan)) // plan.batches_per_step + 1, plan.step_count - 1)
 
 
 class AlignmentChecker:
-    """No forward pass precedes its step's version, and a step holds its own batches and earlier stragglers."""
+    """A forward pass uses its step's version or, with several replicas, the one before. No step lacks a quorum."""
 
     def __init__(self, cluster):
         self._cluster, self._plan = cluster, cluster.plan
-        self.is_exact = False  # no replica fails or straggles
+        self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
 
     def check_forward(self, batch, state):
-        plan = self._plan
+        plan, step = self._plan, batch // self._plan.batches_per_step
         is_delayed = plan.rule == "delayed" and state.stage < plan.stage_count - 1
-        closed_step = batch // plan.batches_per_step - (plan.max_staleness_steps if is_delayed else 1)
+        closed_step = step - (plan.max_staleness_steps if is_delayed else 1 + has_overlap(plan))
         # At K, a step of 0.2.0 whose batches are all fed back needs a later step's feedback before it can close.
-        is_stale = plan.has_predictor(state.stage) and state.step - state.feedback_step >= plan.max_staleness_steps
-        while is_stale and closed_step >= 0 and self._is_fed_back(state, closed_step):
+        while closed_step >= 0 and self._cluster.is_resumed and self._has_feedback(state, closed_step):
             closed_step -= 1
-        if closed_step >= 0 and self._count_batches(state.applied, closed_step) < self._get_quorum():
+        if closed_step >= find_open_step(plan, state.applied):
             raise Violation("alignment", f"stage {state.stage} ran batch {batch} before step {closed_step} had closed")
-        if self.is_exact and not is_delayed and state.step != batch // plan.batches_per_step:
+        if self.is_exact and not is_delayed and state.step != step:
             raise Violation("alignment", f"stage {state.stage} ran batch {batch} with the weights of step {state.step}")
 
     def check_step(self, state):
         plan, batches = self._plan, sorted(term.batch for term in state.updates)
-        step, quorum = self.find_open_step(state.parent.applied), self._get_quorum()
+        step = find_open_step(plan, state.parent.applied)
         expected = list(range(step * plan.batches_per_step, min((step + 1) * plan.batches_per_step, plan.batch_count)))
         # Under `delayed` or after 0.2.0, a checkpoint's step can have its quorum early. Its stragglers then step.
         prefix = (1 << (batches[0] // plan.batches_per_step + 1) * plan.batches_per_step) - 1
         completes_cut = self._cluster.checkpoint_request and batches[0] < expected[0] and not prefix & ~state.applied
-        if self._count_batches(state.applied, step) < min(quorum, len(expected)) and not completes_cut:
+        if state.applied.bit_count() < expected[0] + min(get_quorum(plan), len(expected)) and not completes_cut:
             raise Violation("alignment", f"stage {state.stage} closed step {step} without a quorum: {batches}")
         if self.is_exact and (batches, step + 1) != (expected, state.step):
             raise Violation("alignment", f"step {state.step} of stage {state.stage} applied {batches}, not {expected}")
         if plan.rule == "backprop":
             self._check_backprop_step(state, batches, expected)
 
-    def check_delay(self, state, terms, delay_steps):
-        """A correction is as old as its forward version or, if it was replayed with newer weights, as its own step."""
-        version_age = state.step - statistics.fmean(term.state.step for term in terms)
-        own_step = statistics.fmean(term.batch // self._plan.batches_per_step for term in terms)
-        expected = max(version_age, self.find_open_step(state.applied) - own_step)
-        # After 0.2.0, a checkpoint's step can stay open although it has its quorum.
-        lowest = version_age if self._cluster.is_resumed and self._cluster.checkpoint_request else expected
-        if not max(0, lowest) - 1e-6 < delay_steps < expected + 1e-6:
-            raise Violation("P2", f"stage {state.stage} passed delay_steps={delay_steps}, expected {expected}")
-
     def can_step(self, applied, available):
         """Return whether the batches that are available to a stage suffice for its next step."""
-        plan, step = self._plan, self.find_open_step(applied)
+        plan, step = self._plan, find_open_step(self._plan, applied)
         if step == plan.step_count - 1:
             return applied != applied | available == (1 << plan.batch_count) - 1
-        return self._count_batches(applied | available, step) >= self._get_quorum()
-
-    def find_open_step(self, applied):
-        steps = range(self._plan.step_count - 1)
-        return next((step for step in steps if self._count_batches(applied, step) < self._get_quorum()), len(steps))
+        return find_open_step(plan, applied | available & (1 << plan.get_step_end(step)) - 1) > step
 
     def _check_backprop_step(self, state, batches, expected):
         """No gradient comes from older weights. Only a replay after a failure or handover can use newer ones."""
@@ -257,18 +315,9 @@ class AlignmentChecker:
             if prefix & ~version.applied or (is_exact and version.applied != prefix):
                 raise Violation("alignment", f"backprop step {state.step} used gradients of step {version.step}")
 
-    def _is_fed_back(self, state, step):
-        return self._count_batches(state.fed_back, step) == self._plan.batches_per_step
-
-    def _get_quorum(self):
-        plan, count = self._plan, self._plan.batches_per_step
-        if plan.rule == "backprop" or plan.replica_count == 1:
-            return count
-        return max(1, min(count + count // -plan.replica_count, count - round(0.15 * count)))
-
-    def _count_batches(self, mask, step):
+    def _has_feedback(self, state, step):
         count = self._plan.batches_per_step
-        return (mask >> step * count & (1 << count) - 1).bit_count()
+        return not ~(state.fed_back | state.had_feedback) >> step * count & (1 << count) - 1
 
 
 class PushbackChecker:
@@ -278,7 +327,7 @@ class PushbackChecker:
         self._cluster, self._histories = cluster, histories
         self._scenario, self._plan = scenario, plan = cluster.scenario, cluster.plan
         self._output_count = 2 if plan.interim_backlog_steps is None else 3  # an output and its gradients
-        self._link_batches = max(_SINGLE_LINK_BATCHES, 2 * plan.batches_per_step) + 1  # its credit, and one pull
+        self._link_batches = max(_LINK_BATCHES_MIN, plan.window_steps * plan.batches_per_step) + 1
         self._link_messages = plan.window_bytes // scenario.weights_bytes + 2  # one crosses the window, one is urgent
 
     def check_replica(self, host):
@@ -286,9 +335,7 @@ class PushbackChecker:
         payload_count = usage["stashes"] if host.stage else 0
         byte_count = (payload_count + usage["outputs"] + usage["gradients"]) * scenario.activation_bytes
         byte_count += usage["stashes"] * STASH_BYTES + version_count * scenario.weights_bytes
-        # The constant above buffer_bytes is the batch that crosses the limit, and its version.
-        limit = self._plan.buffer_bytes + self._get_batch_bytes(host.stage) + scenario.weights_bytes
-        if byte_count > limit:
+        if byte_count > (limit := self._plan.buffer_bytes) and max(usage["stashes"], usage["outputs"]) > 1:
             raise Violation("P4", f"{host.address} holds {byte_count} bytes in {dict(usage)}, above {limit}")
         if usage["versions"] > version_count + 2:  # the newest, and that of a running pass
             raise Violation("P4", f"{host.address} holds {usage['versions']} versions for {version_count} in use")
@@ -305,33 +352,41 @@ class PushbackChecker:
             raise Violation("P4", f"the link from {end.process.address} to {end.remote_address} queues {names}")
 
     def check_upstream_at_limit(self, cut_off_stage):
-        """Call this once the stages before `cut_off_stage` have stopped making progress."""
-        plan, available, is_limited = self._plan, (1 << self._plan.batch_count) - 1, False
+        """Call this once the stages before `cut_off_stage` have stopped making progress.
+
+        The window is a limit only in front of a stage that has itself stopped at a limit.
+        """
+        available, is_limited = (1 << self._plan.batch_count) - 1, False
+        limits = list(map(self._list_reached_limits, range(cut_off_stage)))
         for stage, history in enumerate(self._histories[:cut_off_stage]):
-            state, head = history.newest, self._cluster.heads[stage]
-            is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
-            lead_steps = self._cluster.checkers.alignment.find_open_step(history.applied) - get_fed_back_step(
-                plan, state
-            )
-            is_stale = max(state.step - state.feedback_step, lead_steps) >= plan.max_staleness_steps
             if self._cluster.checkers.alignment.can_step(history.applied, available):
-                if not is_full and not is_stale:
-                    raise Violation("P4", f"stage {stage} stopped at step {state.step} before any limit")
-                reasons = {report.pause for report in head.replicas}
-                if not reasons & {name for name, binds in (("buffer", is_full), ("staleness", is_stale)) if binds}:
-                    raise Violation("P3" if is_stale else "P4", f"stage {stage} is paused and reports {reasons}")
-            available, is_limited = history.applied, is_limited or is_full
+                if not any(limits[stage:]):
+                    raise Violation("P4", f"stage {stage} stopped at step {history.newest.step} before any limit")
+                reasons = {report.pause for report in self._cluster.heads[stage].replicas}
+                if not (reasons & limits[stage] or ("window" in reasons and any(limits[stage + 1 :]))):
+                    promise = "P3" if "staleness" in limits[stage] else "P4"
+                    raise Violation(promise, f"stage {stage} is paused and reports {reasons}")
+            available, is_limited = history.applied, is_limited or "buffer" in limits[stage]
             if is_limited:  # a full buffer may have given up a batch that it had applied, and lack space to rerun it
                 hosts = self._cluster.get_hosts(stage)
                 available &= create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
+
+    def _list_reached_limits(self, stage):
+        plan, history = self._plan, self._histories[stage]
+        fed_back_step = max(history.fed_back.bit_length() - 1, 0) // plan.batches_per_step
+        lead_steps = find_open_step(plan, history.applied) - fed_back_step
+        is_stale = max(history.newest.step - history.feedback_step, lead_steps) >= plan.max_staleness_steps
+        is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
+        return {name for name, is_reached in (("buffer", is_full), ("staleness", is_stale)) if is_reached}
 
     def _get_batch_bytes(self, stage):
         return STASH_BYTES + (bool(stage) + self._output_count) * self._scenario.activation_bytes
 
     def _is_buffer_full(self, host):
-        byte_count = host.model.usage["stashes"] * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
-        byte_count += len(host.model.stashed_versions) * self._scenario.weights_bytes
-        return byte_count >= self._plan.buffer_bytes
+        """Return whether the buffer lacks space for one more batch and its version."""
+        byte_count = (host.model.usage["stashes"] + 1) * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
+        byte_count += (len(host.model.stashed_versions) + 1) * self._scenario.weights_bytes
+        return host.model.usage["stashes"] and byte_count > self._plan.buffer_bytes
 
 
 class ConsistencyChecker:
@@ -351,6 +406,18 @@ class ConsistencyChecker:
             if pin != head.commit or applied != (1 << cut) - 1:
                 raise Violation("P5", f"stage {stage} pinned cut {cut} with batches {list_batches(applied)}")
 
+    def check_fit(self, checkpoint):
+        """No stage made its pinned step from a replay, whose input came from weights long after the cut."""
+        plan = self._cluster.plan
+        for state in checkpoint.model_states if plan.rule == "synthetic" else ():
+            for source in (term.source for term in state.get_weights_state().updates):
+                while source:
+                    lead_steps = (source.state.applied.bit_count() - checkpoint.cut) // plan.batches_per_step
+                    if lead_steps > _CUT_REPLAY_STEPS_MAX:
+                        replay = f"stage {source.stage} replayed batch {source.batch} {lead_steps} steps after it"
+                        raise Violation("P5", f"cut {checkpoint.cut} is inside a replayed range: {replay}")
+                    source = source.source
+
     def read_pin(self, stage, pin):
         for worker_id in pin.locations:
             data = self._cluster.disks[worker_id].files.get((stage, pin.id))
@@ -362,25 +429,29 @@ class ConsistencyChecker:
 class Checkers:
     def __init__(self, cluster):
         self._cluster, self._plan = cluster, cluster.plan
-        self.histories = [History() for _ in range(cluster.plan.stage_count)]
+        states = cluster.checkpoint.states if cluster.checkpoint else [StageState()] * cluster.plan.stage_count
+        self.histories = list(map(History, states))
         self.durability = DurabilityChecker(cluster, self.histories)
         self.feedback = FeedbackChecker(cluster, self.histories)
         self.alignment = AlignmentChecker(cluster)
         self.pushback = PushbackChecker(cluster, self.histories)
         self.consistency = ConsistencyChecker(cluster, self.histories)
-        self.forward_counts = Counter()  # by stage
+        self.window = WindowChecker(cluster)
+        self.forward_counts, self.shed_counts = Counter(), Counter()  # by stage
         self.progressed_at = self.completed_at = 0.0
         self.complete = 0
         self.issued_count = 0  # one more than the highest batch of any forward pass
 
-    def check_forward(self, host, batch, state):
+    def check_forward(self, host, batch, state, is_shedding):
+        self.shed_counts[host.stage] += is_shedding
         self.forward_counts[host.stage] += 1
         self.issued_count = max(self.issued_count, batch + 1)
         self._cluster.print_trace(host.address, f"forward pass of batch {batch} at step {state.step}")
         self.alignment.check_forward(batch, state)
+        self.window.check_forward(host.stage, batch)
 
     def check_step(self, state):
-        check_staleness(self._plan, state)
+        check_staleness(self._plan, state, iterate_durable_feedback(state))
         self.durability.check_step(state)
         self.alignment.check_step(state)
 
@@ -391,9 +462,9 @@ class Checkers:
         if not previous_head:  # a first claim, or a head that an earlier release has left
             return
         if head.commit != parent:
-            states, records = self.durability.check_commit(stage, parent, head.commit)
-            self.feedback.check_commit(stage, head.commit, states, records)
-            if any(state.updates or state.feedback for state in states):
+            records = self.durability.check_commit(stage, parent, head.commit)
+            self.feedback.check_commit(stage, head.commit, records)
+            if any(record.applied or record.fed_back for record, _ in records):
                 self.progressed_at = self._cluster.scheduler.now
             if stage == 0:
                 self._check_complete(decode_mask(head.commit.state.complete))

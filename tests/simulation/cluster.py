@@ -7,7 +7,7 @@ import msgspec
 
 from kinetic.protocol import restore
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Backward, Contribution, Forward, Sync
+from kinetic.protocol.messages import Backward, Contribution, Forward, Report, Sync
 from kinetic.protocol.records import CONTROL_KEY, HEAD_PREFIX, WORKER_PREFIX, Control, Head, WorkerRecord
 from kinetic.protocol.version_format import decode_version
 from tests.simulation.checkers import Checkers
@@ -99,6 +99,10 @@ class Cluster:
         address = self.heads[stage].leader.address if stage in self.heads else None
         return next((machine for machine in self.get_machines(stage) if machine.address == address), None)
 
+    def find_machine(self, stage, *, is_leader):
+        leader = self.get_leader(stage)
+        return next(machine for machine in self.get_machines(stage) if (machine is leader) == is_leader)
+
     def start_process(self, machine):
         if machine.process or machine not in self.machines:
             return
@@ -144,6 +148,8 @@ class Cluster:
         process.sent_bytes += byte_count
         if type(message) is Sync:
             self.checkers.durability.check_sync(end.stage, message)
+        elif type(message) is Report:
+            self.checkers.window.check_report(end.stage, message.replica)
         if len(end.queue) > 1:
             self.checkers.pushback.check_link(end)
         if self.is_tracing:
@@ -179,6 +185,7 @@ class Cluster:
             model_states = list(map(self.registry.load_state, tensors))
             states = restore.create_restored_states(self.plan, states)
             self.checkpoints.append(Checkpoint(cut, states, model_states, self.registry))
+            self.checkers.consistency.check_fit(self.checkpoints[-1])
             self.served_request = self.checkpoint_request
         elif any(
             stage not in pins and (history.applied >> cut or history.applied.bit_count() == cut)

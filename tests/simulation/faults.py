@@ -57,7 +57,9 @@ class Faults:
         due_batch = cluster.checkers.histories[stage].applied.bit_count() + self._random.randrange(8)
 
         def select_delay(sender, receiver, message):
-            is_selected = type(message) is messages.Forward and (message.is_cut or message.batch == due_batch)
+            is_selected = type(message) is messages.Forward and (
+                max(message.cuts, default=0) > message.batch or message.batch == due_batch
+            )
             return RESET if is_selected and receiver in receivers else None
 
         self._add_temporarily(cluster.network.filters, select_delay, seconds)

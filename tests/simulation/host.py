@@ -10,6 +10,8 @@ from tests.simulation.model import Blob, FakeOptimizer, FakeReducer, FakeStageMo
 
 
 class NodeHost:
+    overhead_seconds = 0.0  # handling an event takes no time
+
     def __init__(self, cluster, process, stage, member):
         self._cluster, self.process, self.stage, self.address = cluster, process, stage, member.address
         self._claimed_term = 0

@@ -62,6 +62,7 @@ class Term:
     state: "State"  # the version that made the forward pass
     lineage: tuple = ()  # for a gradient: the versions that it passed through, from this stage on
     is_interim: bool = False
+    source: "Activation | None" = None  # for an update of a forward pass: its input
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -70,17 +71,20 @@ class State:
     parent: "State | None" = None
     step: int = 0
     weights_term: int = 0
-    feedback_step: int = 0
+    feedback_step: int = 0  # with `fed_back`, what a run of release 0.2.0 has left
     applied: int = 0
     fed_back: int = 0
+    had_feedback: int = 0  # the batches with a true gradient in the predictor since then, confirmed or not
     had_interim: int = 0
+    awaiting_count: int = 0  # interim gradients that no true one has replaced, by the counts of the arrivals
+    is_saved: bool = False
     # What distinguishes it from its parent.
     updates: tuple = ()
     feedback: tuple = ()
     interim: tuple = ()
 
     def create_child(self, **changes):
-        return replace(self, **{"parent": self, "updates": (), "feedback": (), "interim": (), **changes})
+        return replace(self, **{"updates": (), "feedback": (), "interim": (), **changes}, parent=self, is_saved=False)
 
     def get_weights_state(self):
         """Return the ancestor that made these weights. Corrections leave the stage's weights unchanged."""
@@ -109,6 +113,7 @@ class Activation:
     stage: int
     batch: int
     source: "Activation | None"
+    state: State
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -157,7 +162,7 @@ class FakeStageModel:
     def load_weights(self, data):
         return Blob(data.value, len(data)).count_in(self.usage, "versions")
 
-    def forward(self, weights, ids, payload, *, accumulate, is_backlogged, needs_interim, is_shedding=False):
+    def forward(self, weights, ids, payload, *, accumulate, is_backlogged, needs_interim, is_shedding):
         stage, batch, state = self._stage, get_batch(self._plan, ids), weights.value
         source = payload.value if payload else None
         if ((source.stage, source.batch) if source else (-1, batch)) != (stage - 1, batch) or state.stage != stage:
@@ -165,13 +170,13 @@ class FakeStageModel:
         if accumulate:
             if not (self._is_synthetic or self._is_last):
                 raise Violation("P1", f"stage {stage} has no gradient to accumulate in the forward pass")
-            self._updates.append(Term(batch, state))
-        self._on_work(1)
-        self._on_forward(batch, state)
+            self._updates.append(Term(batch, state, source=source))
+        self._on_work(0.5 if is_shedding else 1)
+        self._on_forward(batch, state, is_shedding)
         byte_count = self._scenario.activation_bytes
         if self._is_last:
             return Blob(Gradient(source, (state,), False), byte_count).count_in(self.usage, "outputs"), None
-        activation = Activation(stage, batch, source)
+        activation = Activation(stage, batch, source, state)
         interim = Blob(Gradient(source, (state,), True), byte_count) if needs_interim else None
         if needs_interim and (batch + stage) % 3 == 0:  # a head without trust has none to give
             interim = b""
@@ -180,8 +185,7 @@ class FakeStageModel:
 
     def backward(self, stash, gradient, *, accumulate, is_interim):
         gradient, batch, state = gradient.value, stash.output.batch, stash.weights.value
-        is_early = is_interim and self._plan.sends_early_gradients and self._stage == self._plan.stage_count - 2
-        if gradient.of is not stash.output or (gradient.is_interim != is_interim and not is_early) or stash.is_consumed:
+        if gradient.of is not stash.output or gradient.is_interim != is_interim or stash.is_consumed:
             raise Violation("P2", f"stage {self._stage} ran batch {batch} backward on the wrong gradient, or twice")
         stash.is_consumed, lineage = not is_interim, (state, *gradient.lineage)
         if accumulate:
@@ -230,13 +234,12 @@ class FakeOptimizer:
     def add_interim(self, terms, arrival):
         mask = self._read_corrections(terms, arrival, is_interim=True)
         self._state = self._state.create_child(interim=terms.value, had_interim=self._state.had_interim | mask)
+        self._state.awaiting_count += arrival.batch_count
 
     def add_feedback(self, terms, arrival):
-        mask, state = self._read_corrections(terms, arrival, is_interim=False), self._state
-        feedback_step = max(state.feedback_step, *(term.state.step for term in terms.value))
-        self._state = state.create_child(
-            feedback=terms.value, fed_back=state.fed_back | mask, feedback_step=feedback_step
-        )
+        mask = self._read_corrections(terms, arrival, is_interim=False)
+        self._state = self._state.create_child(feedback=terms.value, had_feedback=self._state.had_feedback | mask)
+        self._state.awaiting_count -= arrival.interim_count
 
     def apply_terms(self, step, progress):
         parent, updates, self._updates = self._state, tuple(self._updates), []
@@ -255,7 +258,7 @@ class FakeOptimizer:
         return self._cluster.registry.dump_state(self._state)
 
     def get_metrics(self):
-        return {}
+        return {"trust": self._cluster.scenario.trust}
 
     def get_notice(self):
         return None
@@ -264,6 +267,6 @@ class FakeOptimizer:
         state, terms = self._state, terms.value
         if not terms or any(term.is_interim != is_interim or not term.lineage for term in terms):
             raise Violation("P2", f"stage {state.stage} added terms of another kind, with is_interim={is_interim}")
-        self._cluster.checkers.alignment.check_delay(state, terms, max(arrival.delay_steps, arrival.estimate_age_steps))
+        self._cluster.checkers.feedback.check_arrival(state, terms, arrival)
         self._on_work(0.05)
         return create_mask(term.batch for term in terms)

@@ -8,6 +8,7 @@ from kinetic.monitor.audit.auditor import audit_records
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
+from tests.simulation.checkers import has_overlap
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.legacy import install_legacy_heads
@@ -25,6 +26,8 @@ REPLICA_FAULT_NAMES = [
     "cannot hear the next stage",
     "cannot reach the previous stage",
     "cannot reach its own stage",
+    "cannot reach its own stage or the previous stage",
+    "hung pass",
 ]
 
 
@@ -104,10 +107,12 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     if has_slow_replica:
         slow_machine.slowdown, slow_machine.is_contended = 10, random.random() < 0.5
     alignment.is_failure_free = True
-    alignment.is_exact = plan.quorum == plan.batches_per_step and not slow_machine.is_contended
+    alignment.is_exact = plan.quorum == plan.batches_per_step and not (slow_machine.is_contended or has_overlap(plan))
     alignment.is_exact &= get_max_forward_ratio(cluster) == 1
     if plan.rule == "delayed":  # terms of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
+    if not slow_machine.is_contended:  # else its stage lags during a handover
+        cluster.checkers.window.end_lag()
     if random.random() < 0.5:
         cluster.scheduler.run_for(2 * random.random())
         cluster.request_checkpoint()
@@ -132,6 +137,7 @@ def run_with_cutoff(cluster, stage):
         return (sender in inside) != (receiver in inside)
 
     cluster.network.add_partition(is_blocked)
+    checkers.window.start_cutoff(stage)
     cut_off_at, quiet_seconds = scheduler.now, 4 * cluster.plan.failure_timeout_seconds
     quiet_seconds += 3 * stage * cluster.plan.replica_count * scenario.estimate_step_seconds()
     quiet_seconds += 10 * scenario.estimate_commit_seconds()
@@ -139,6 +145,7 @@ def run_with_cutoff(cluster, stage):
         scheduler.run_for(0.5)
     checkers.pushback.check_upstream_at_limit(stage)
     cluster.network.remove_partition(is_blocked)
+    checkers.window.end_lag()
     finish_job(cluster)
 
 
@@ -150,20 +157,21 @@ def measure_upstream_seconds(cluster, stage):
 
 
 def run_with_slow_stage(baseline, cluster, stage):
-    """P4: while no limit binds, a stage that stays slow does not slow the stages before it."""
-    is_contended = cluster.random.random() < 0.5
-    start_seconds = []
+    """P4: while no limit binds, a stage that is slowed for the last third of the job does not slow those before it."""
+    is_contended, start_seconds = cluster.random.random() < 0.5, []
+    for run in (baseline, cluster):
+        run_until(run, lambda run=run: 3 * run.checkers.forward_counts[stage] >= 2 * run.plan.batch_count)
+        start_seconds.append(run.scheduler.now)
     for machine in cluster.get_machines(stage):
         machine.slowdown, machine.is_contended = 5, is_contended
-    for run in (baseline, cluster):  # a new chain starts from its end, so the loading time is left out
-        run_until(run, lambda run=run: run.checkers.forward_counts[0])
-        start_seconds.append(run.scheduler.now)
+    detection_seconds = cluster.checkers.window.start_slowdown(stage)
     expected = measure_upstream_seconds(baseline, stage) - start_seconds[0]
     seconds = measure_upstream_seconds(cluster, stage) - start_seconds[1]
     # Interim gradients add a third pass to the two of each batch. The last commit may just have been missed.
     ratio = 1.25 if cluster.plan.interim_backlog_steps is None else 1.75
     scenario = cluster.scenario
-    if seconds > ratio * expected + 1 + stage * (scenario.estimate_step_seconds() + scenario.estimate_commit_seconds()):
+    fill_seconds = stage * (scenario.estimate_step_seconds() + scenario.estimate_commit_seconds())
+    if seconds > ratio * expected + max(1, detection_seconds) + fill_seconds:
         raise Violation("P4", f"the stages before slow stage {stage} took {seconds:.1f} s, not {expected:.1f} s")
     for machine in cluster.machines:
         machine.slowdown = 1
@@ -172,8 +180,7 @@ def run_with_slow_stage(baseline, cluster, stage):
 
 def run_with_broken_replica(cluster, stage, fault_name, *, is_leader=True):
     """Break one replica of `stage` until the job has finished, which the other replicas must achieve without it."""
-    leader = start_training(cluster).get_leader(stage)
-    machine = next(other for other in cluster.get_machines(stage) if (other is leader) == is_leader)
+    machine = start_training(cluster).find_machine(stage, is_leader=is_leader)
     cluster.print_trace("fault", f"{machine.address}: {fault_name}")
     stages = {other.address: other.stage for other in cluster.machines}
     unreachable = {
@@ -254,6 +261,7 @@ def start_run(scenario, random, is_tracing):
         return cluster, "runs with one long cutoff"
     if 0.2 <= draw < 0.24 and has_boundary:
         limits = {"buffer_bytes": UNLIMITED_BYTES, "max_staleness_steps": 1000, "max_unsaved_steps": 1000}
+        limits["microbatch_count"] = 3 * plan.microbatch_count
         baseline, cluster = create_cluster(**limits), create_cluster(**limits)
         run_with_slow_stage(baseline, cluster, random.randrange(1, plan.stage_count))
         return cluster, "runs with a slow stage"

@@ -46,6 +46,7 @@ class Scenario:
     clock_drift: float = 0.0
     event_delay_seconds: float = 0.0  # the longest time for which the control thread collects events
     spill_threshold_bytes: int | None = None
+    trust: float = 1.0  # of every predictor
     passes_hold_lock: bool = False  # no other thread runs during a pass, although the links stay open
 
     @property
@@ -133,6 +134,7 @@ def draw_scenario(random):
         interim_backlog_steps=random.choice([None, 0, 1, 3, 10]),
         window_bytes=random.choice([1, 10_000, 1 << 20, 1 << 20]),
         host_count=host_count,
+        trust=random.choice([1.0, 1.0, 1.0, 0.0]),
         spill_threshold_bytes=random.choice([None] * 5 + [batch_bytes * random.choice([0, 3])]),
         **costs,
     )
@@ -144,7 +146,4 @@ def draw_scenario(random):
     step_count = _PROCESS_SECONDS_MAX / worker_count / seconds / (stage_count if is_tight else 1)
     batch_count = min(batch_count, max(3, round(step_count)) * batches_per_step - random.randrange(batches_per_step))
     count = scenario.plan.first_microbatch + batch_count * batch_microbatches - random.randrange(batch_microbatches)
-    if scenario.plan.rule == "synthetic" and random.random() < 0.5:  # early gradients are a kind of interim ones
-        backlog_steps = scenario.plan.interim_backlog_steps or 10
-        scenario = change_scenario(scenario, sends_early_gradients=True, interim_backlog_steps=backlog_steps)
     return change_scenario(scenario, microbatch_count=count)

@@ -13,14 +13,15 @@ from kinetic.protocol.messages import Contribution, Forward, Kind, Refusal
 from kinetic.protocol.node import Node
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import TAG
-from kinetic.protocol.replica import outbox
 from kinetic.protocol.replica.buffer import Buffer
 from kinetic.protocol.replica.contributor import Contributor
 from kinetic.protocol.replica.outbox import Outbox
 from kinetic.protocol.replica.replica import Replica
 from kinetic.protocol.stage.allocator import Allocator
+from kinetic.protocol.stage.election import Election
 from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.stage.leader import Leader
+from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
 from kinetic.protocol.subscription import Subscription, count_bytes
 from tests.simulation import environment
@@ -43,6 +44,8 @@ from tests.simulation.test_scripted import (
     restore_without_a_first_commit,
     run_slow_handover,
 )
+from tests.simulation.test_stalls import partition_a_leader_partially
+from tests.simulation.test_window import fill_buffers_after_failed_spills, run_outage_after_a_slowdown, run_uneven_chain
 from tests.simulation.transfers import FileService
 
 SEED_COUNT = 100
@@ -137,13 +140,52 @@ def ignore_the_unsaved_step_limit(monkeypatch):
     monkeypatch.setattr(Leader, "_is_paused", lambda leader, stepper: False)
 
 
-def return_gradients_of_unsaved_weights(monkeypatch):
-    def queue_return(original, replica, attempt):
+def confirm_gradients_of_unsaved_weights(monkeypatch):
+    def confirm_attempt(original, replica, attempt):
         saved_step, replica._saved_step = replica._saved_step, attempt.weights_step
         original(replica, attempt)
         replica._saved_step = saved_step
 
-    wrap_method(monkeypatch, Replica, "_queue_return", queue_return)
+    wrap_method(monkeypatch, Replica, "_confirm_attempt", confirm_attempt)
+
+
+def confirm_without_comparing_tags(monkeypatch):
+    def confirm_feedback(original, stepper, message):
+        pairs = zip(message.batches, message.tags, strict=True)
+        stepper._provisional_tags |= {batch: tags for batch, tags in pairs if batch in stepper._provisional}
+        return original(stepper, message)
+
+    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
+
+
+def confirm_twice(monkeypatch):
+    def confirm_feedback(original, stepper, message):
+        tags = stepper._provisional_tags.copy()
+        original(stepper, message)
+        stepper._provisional_tags = tags
+        return original(stepper, message)
+
+    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
+
+
+def count_provisional_gradients_against_staleness(monkeypatch):
+    def get_staleness_steps(stepper):
+        counted = stepper._provisional | stepper.accepted[Kind.FEEDBACK]
+        return stepper.step - (counted.max() // stepper._plan.batches_per_step if counted else 0)
+
+    monkeypatch.setattr(Stepper, "staleness_steps", property(get_staleness_steps))
+
+
+def falsify_arrivals(monkeypatch, **changes):
+    wrap_method(monkeypatch, Stepper, "_count_arrival", lambda original, *values: replace(original(*values), **changes))
+
+
+def hide_repeated_gradients(monkeypatch):
+    falsify_arrivals(monkeypatch, repeated_count=0)
+
+
+def hide_interim_estimates(monkeypatch):
+    falsify_arrivals(monkeypatch, interim_count=0)
 
 
 def tag_with_the_current_step(monkeypatch):
@@ -206,7 +248,13 @@ def hide_the_pause_reason(monkeypatch):
 
 
 def ignore_the_buffer_limit(monkeypatch):
-    monkeypatch.setattr(Buffer, "is_full", False)
+    monkeypatch.setattr(Buffer, "has_space", lambda *_: True)
+    monkeypatch.setattr(Buffer, "is_overfull", False)
+
+
+def admit_the_batch_that_crosses_the_limit(monkeypatch):
+    monkeypatch.setattr(Buffer, "has_space", lambda buffer, *_: buffer.byte_count < buffer._limit_bytes)
+    monkeypatch.setattr(Buffer, "is_overfull", False)
 
 
 def keep_old_versions(monkeypatch):
@@ -228,9 +276,43 @@ def wait_for_a_silent_downstream_stage(monkeypatch):
 
 
 def pace_by_the_downstream_stage(monkeypatch):
-    wrap_method(
-        monkeypatch, Buffer, "get_step_limit", lambda original, self: original(self) * (len(self.attempts) < 20)
-    )
+    def has_space(original, buffer, *arguments):
+        return original(buffer, *arguments) and len(buffer.attempts) < 20
+
+    wrap_method(monkeypatch, Buffer, "has_space", has_space)
+
+
+def set_window(monkeypatch, should_open):
+    def update_lag(original, outbox):
+        was_open = outbox._is_window_open and outbox._accepted_step > 0
+        original(outbox)
+        outbox._is_window_open = should_open(was_open, outbox._is_window_open)
+
+    wrap_method(monkeypatch, Outbox, "_update_lag", update_lag)
+
+
+def never_open_the_window(monkeypatch):
+    set_window(monkeypatch, lambda was_open, is_lagging: False)
+
+
+def leave_the_window_open(monkeypatch):
+    set_window(monkeypatch, lambda was_open, is_lagging: was_open or is_lagging)
+
+
+def ignore_the_window(monkeypatch):
+    set_window(monkeypatch, lambda was_open, is_lagging: True)
+
+
+def ignore_failed_spills(monkeypatch):
+    monkeypatch.setattr(Buffer, "spill_bytes", lambda buffer, data: data)
+
+
+def ignore_overdue_replicas(monkeypatch):
+    monkeypatch.setattr(Router, "_list_overdue", lambda router, followers: [])
+
+
+def keep_an_isolated_leader(monkeypatch):
+    monkeypatch.setattr(Election, "_is_isolated", lambda election, head: False)
 
 
 def ignore_the_credit_of_subscriptions(monkeypatch):
@@ -239,7 +321,12 @@ def ignore_the_credit_of_subscriptions(monkeypatch):
 
 
 def ignore_the_credit_of_hops(monkeypatch):
-    monkeypatch.setattr(outbox, "_PREFETCH_STEPS", 1000)
+    def dispatch_attempts(original, outbox):
+        for receiver in outbox._receivers.values():
+            receiver.unaccepted.clear()
+        original(outbox)
+
+    wrap_method(monkeypatch, Outbox, "_dispatch_attempts", dispatch_attempts)
 
 
 def pin_before_the_prefix_is_applied(monkeypatch):
@@ -276,8 +363,8 @@ def never_resend(monkeypatch):
 
 
 def keep_batches_without_a_next_stage(monkeypatch):
-    def handle_tick(original, replica, *, is_leader_lost, is_downstream_reachable):
-        original(replica, is_leader_lost=is_leader_lost, is_downstream_reachable=False)
+    def handle_tick(original, replica, **verdicts):
+        original(replica, **verdicts | {"is_downstream_reachable": False})
 
     wrap_method(monkeypatch, Replica, "handle_tick", handle_tick)
 
@@ -332,6 +419,20 @@ def run_cutoff_with_a_small_buffer(seed):
     run_with_cutoff(create_cluster(seed, buffer_bytes=4 * Scenario().batch_bytes), 2)
 
 
+def run_cutoff_with_an_odd_buffer(seed):
+    run_with_cutoff(create_cluster(seed, buffer_bytes=round(4.5 * Scenario().batch_bytes)), 2)
+
+
+def run_store_outage(seed):
+    cluster = start_training(create_cluster(seed, max_staleness_steps=20, microbatch_count=400))
+    cluster.store.outages.append(lambda address: True)
+    cluster.scheduler.run_for(3)
+
+
+def run_hung_pass(seed):
+    run_with_broken_replica(create_cluster(seed), 1, "hung pass", is_leader=False)
+
+
 def run_cutoff_with_a_large_buffer(seed):
     run_with_cutoff(create_cluster(seed, buffer_bytes=200 * Scenario().batch_bytes, microbatch_count=1000), 2)
 
@@ -341,7 +442,7 @@ def run_cutoff_without_limits(seed):
 
 
 def run_slow_stage(seed):
-    run_with_slow_stage(*(create_cluster(seed, microbatch_count=600) for _ in range(2)), 1)
+    run_with_slow_stage(*(create_cluster(seed, microbatch_count=1800) for _ in range(2)), 1)
 
 
 def run_long_backlog(seed):
@@ -428,9 +529,14 @@ def run_long_passes(seed):
         (skip_feedback_ledger_check, run_faults, "P2: .* trained its predictor on batch .* twice"),
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_terms_as_feedback, run_faults, "P2: .* terms of another kind"),
-        (return_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
+        (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
+        (confirm_without_comparing_tags, run_faults, "P2: .* has tags"),
+        (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
+        (hide_repeated_gradients, run_faults, "P2: .* passed Arrival"),
+        (hide_interim_estimates, run_faults, "P2: .* passed Arrival"),
+        (count_provisional_gradients_against_staleness, run_store_outage, "P3: .* has staleness"),
         (tag_with_the_current_step, run_faults, "P2: .* has tags"),
-        (age_replays_by_their_weights, run_faults, "P2: .* passed delay_steps"),
+        (age_replays_by_their_weights, run_faults, "P2: .* passed Arrival"),
         (restore_the_completions_of_the_first_stage, run_restore, "P2: .* complete without feedback"),
         (exceed_the_staleness_limit_by_one, run_cutoff, "P3: .* has staleness"),
         (age_feedback_by_its_tag_alone, restart_the_first_stage_at_its_limit, "P3: .* past its newest feedback"),
@@ -438,6 +544,12 @@ def run_long_passes(seed):
         (hide_the_pause_reason, run_cutoff, "P3: .* is paused and reports"),
         (hide_the_pause_reason, run_cutoff_with_a_small_buffer, "P4: .* is paused and reports"),
         (ignore_the_buffer_limit, run_cutoff_with_a_small_buffer, "P4: .* holds .* bytes"),
+        (admit_the_batch_that_crosses_the_limit, run_cutoff_with_an_odd_buffer, "P4: .* holds .* bytes"),
+        (ignore_failed_spills, fill_buffers_after_failed_spills, "P4: .* in memory"),
+        (never_open_the_window, run_cutoff_without_limits, "P4: the window .* binds"),
+        (never_open_the_window, run_slow_stage, "P4: the window .* binds"),
+        (ignore_the_window, run_uneven_chain, "window: "),
+        (leave_the_window_open, run_outage_after_a_slowdown, "window: "),
         (keep_old_versions, run_fault_free, "P4: .* holds .* versions"),
         (wait_for_a_silent_downstream_stage, run_cutoff_without_limits, "P4: .* before any limit"),
         (wait_for_a_silent_downstream_stage, run_cutoff_with_a_large_buffer, "P4: stage 1 .* before any limit"),
@@ -452,6 +564,8 @@ def run_long_passes(seed):
         (run_one_step_ahead, run_fault_free, "alignment: .* before step .* had closed"),
         (run_one_step_ahead, run_backprop, "alignment: .* before step .* had closed"),
         (close_steps_without_a_quorum, run_slow_replica, "alignment: .* without a quorum"),
+        (ignore_overdue_replicas, run_hung_pass, "progress: "),
+        (keep_an_isolated_leader, partition_a_leader_partially, "progress: "),
         (never_resend, run_faults, "progress: "),
         (keep_batches_without_a_next_stage, run_stranded_replica, "progress: "),
         (keep_released_stashes, run_fault_free, "leak: "),

@@ -96,13 +96,7 @@ def test_stage_keeps_most_of_its_rate_without_a_failed_relay(fault):
     assert count_applied_after_fault(fault, "tree") > 0.7 * count_applied_after_fault(fault, "leader")
 
 
-KNOWN_MISS = pytest.mark.xfail(raises=AssertionError, strict=True, reason="55 to 68%; see journal/simulator.md")
-
-
-@pytest.mark.parametrize(
-    "fault",
-    [*(pytest.param(name, marks=KNOWN_MISS) for name in ("kill", "power loss", "slow")), "no link to other followers"],
-)
+@pytest.mark.parametrize("fault", ["kill", "power loss", "slow", "no link to other followers"])
 def test_stage_keeps_70_percent_of_its_healthy_rate_without_a_failed_relay(fault):
     cluster, leader, sent = start_training(replica_count=6, batches_per_step=12)
     healthy_count = count_applied(cluster, 2)

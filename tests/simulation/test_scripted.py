@@ -20,6 +20,7 @@ from tests.simulation.runs import (
     start_training,
 )
 from tests.simulation.scenario import Scenario, change_scenario, create_cluster
+from tests.simulation.test_stalls import measure_longest_gap
 from tests.simulation.throughput import measure_goodput
 
 BATCH_BYTES = Scenario().batch_bytes
@@ -56,7 +57,7 @@ def test_replay_below_the_cut_passes_a_buffer_that_is_full_of_later_batches(seed
     holders = []
 
     def break_links_of_the_cut(sender, receiver, message):
-        if type(message) is Forward and message.is_cut:
+        if type(message) is Forward and any(cut > message.batch for cut in message.cuts):
             holders.append(sender)
             return RESET
         return None
@@ -120,7 +121,8 @@ def test_unsaved_steps_are_bounded_before_the_first_commit_of_a_restore():
 def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_copies):
     cluster = create_cluster(durable_copies=durable_copies)
     run_with_broken_replica(cluster, stage, fault_name)
-    keeps_leader = fault_name == "full disk" or fault_name.endswith(" stage")
+    keeps_leader = fault_name in ("full disk", "hung pass") or fault_name.endswith(" stage")
+    keeps_leader &= not (stage and " or " in fault_name)
     assert cluster.heads[stage].term == 2 - keeps_leader
 
 
@@ -208,17 +210,8 @@ def measure_saved_progress_gap(seed, stage, batches_per_step, *, is_leader, is_p
         failure_timeout_seconds=1.5,
     )
     start_training(cluster).scheduler.run_for(1 + cluster.random.random())
-    leader = cluster.get_leader(stage)
-    machine = next(other for other in cluster.get_machines(stage) if (other is leader) == is_leader)
-    history, gap_seconds, saved_at = cluster.checkers.histories[stage], 0, cluster.scheduler.now
-    cluster.stop_process(machine, is_power_loss=is_power_loss)
-    for _ in range(600):
-        applied = history.applied
-        cluster.scheduler.run_for(0.01)
-        gap_seconds = max(gap_seconds, cluster.scheduler.now - saved_at)
-        if history.applied != applied:
-            saved_at = cluster.scheduler.now
-    return gap_seconds
+    cluster.stop_process(cluster.find_machine(stage, is_leader=is_leader), is_power_loss=is_power_loss)
+    return measure_longest_gap(cluster, stage, 6)
 
 
 @pytest.mark.parametrize("is_power_loss", [False, True])

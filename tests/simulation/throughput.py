@@ -30,8 +30,7 @@ def measure_goodput(impairment, stage, **changes):
     cluster = create_cluster(**settings | changes)
     histories, scheduler = cluster.checkers.histories, cluster.scheduler
     run_until(cluster, lambda: all(history.applied for history in histories))
-    leader = cluster.get_leader(stage)
-    machine = next(other for other in cluster.get_machines(stage) if (other is leader) == ("leader" in impairment))
+    machine = cluster.find_machine(stage, is_leader="leader" in impairment)
     if impairment.startswith("slow"):
         machine.slowdown, machine.is_contended = 1 / IMPAIRMENTS[impairment], True
     elif impairment == "killed":

@@ -1,0 +1,93 @@
+"""Faults that close no link, and recovery from long outages, scripted on the simulator. All times are simulated."""
+
+import pytest
+
+from tests.simulation.faults import Faults
+from tests.simulation.model import Violation
+from tests.simulation.progress import run_for
+from tests.simulation.runs import finish_job, start_training
+from tests.simulation.scenario import create_cluster
+
+
+def measure_longest_gap(cluster, stage, seconds):
+    """Return the longest time within the next `seconds` in which `stage` saves no update."""
+    history, gap_seconds, saved_at = cluster.checkers.histories[stage], 0, cluster.scheduler.now
+    for _ in range(100 * seconds):
+        applied = history.applied
+        cluster.scheduler.run_for(0.01)
+        gap_seconds = max(gap_seconds, cluster.scheduler.now - saved_at)
+        if history.applied != applied:
+            saved_at = cluster.scheduler.now
+    return gap_seconds
+
+
+@pytest.mark.parametrize("start_seconds", [0.3, 2], ids=["first pass", "later pass"])
+@pytest.mark.parametrize("is_leader", [False, True])
+@pytest.mark.parametrize("stage", range(3))
+def test_two_replicas_take_the_batches_of_one_whose_pass_never_returns(stage, is_leader, start_seconds):
+    cluster = create_cluster(replica_count=3, batches_per_step=6, microbatch_count=10**5)
+    cluster.scheduler.run_for(start_seconds)
+    cluster.find_machine(stage, is_leader=is_leader).process.passes.start_hang()
+    run_for(cluster, 3)
+    issued_count = cluster.checkers.issued_count
+    assert measure_longest_gap(cluster, stage, 4) < 0.5
+    assert issued_count and not ~cluster.checkers.complete & (1 << issued_count) - 1
+
+
+@pytest.mark.parametrize("stage", [0, 1])
+def test_leader_whose_device_hangs_is_replaced(stage):
+    cluster = start_training(create_cluster(replica_count=3, batches_per_step=3, microbatch_count=10**5))
+    process = cluster.get_leader(stage).process
+    process.passes.start_hang()
+    process.steps.start_hang()
+    run_for(cluster, 25)
+    assert cluster.heads[stage].term == 2 and measure_longest_gap(cluster, 2, 2) < 0.5
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize("pass_seconds", [2.5, 10])
+def test_passes_that_hold_the_interpreter_lock_run_once(pass_seconds, replica_count):
+    costs = {"pass_seconds": pass_seconds, "passes_hold_lock": True, "failure_timeout_seconds": 1.5}
+    cluster = create_cluster(replica_count=replica_count, microbatch_count=24, **costs)
+    finish_job(cluster)
+    cluster.checkers.check_repeated_work(1)
+
+
+def partition_a_leader_partially(seed):
+    """It reaches the store and the next stage, but not its followers or the previous stage."""
+    shape = {"replica_count": 5, "batches_per_step": 5, "durable_copies": 3, "microbatch_count": 200_000}
+    cluster = start_training(create_cluster(seed, **shape))
+    address = cluster.heads[1].leader.address
+    unreachable = {machine.address for stage in (0, 1) for machine in cluster.get_machines(stage)} - {address}
+    cluster.network.add_partition(lambda *pair: address in pair and not unreachable.isdisjoint(pair))
+    step = cluster.heads[1].step
+    cluster.scheduler.run_for(8)
+    if cluster.heads[1].commit.state.step < step + 30:
+        raise Violation("progress", "stage 1 has not resumed 8 s after the partition")
+    return cluster
+
+
+def test_partially_partitioned_leader_is_replaced_once():
+    cluster = partition_a_leader_partially(0)
+    assert measure_longest_gap(cluster, 1, 12) < 0.5 and cluster.heads[1].term == 2
+
+
+@pytest.mark.parametrize("reduction", ["leader", "tree"])
+def test_steps_resume_at_once_after_an_outage_of_90_seconds(reduction):
+    shape = {"stage_count": 2, "replica_count": 5, "batches_per_step": 5, "max_staleness_steps": 50}
+    cluster = start_training(create_cluster(reduction=reduction, microbatch_count=10**5, **shape))
+    Faults(cluster).inject_stage_cutoff(90, stage=0)
+    cluster.scheduler.run_for(90)
+    assert measure_longest_gap(cluster, 1, 8) < 2
+
+
+def test_no_interim_gradient_awaits_a_true_one_after_a_kill_behind_a_stopped_stage():
+    shape = {"stage_count": 4, "replica_count": 1, "interim_backlog_steps": 3, "microbatch_count": 800}
+    cluster = start_training(create_cluster(**shape))
+    faults, history = Faults(cluster), cluster.checkers.histories[1]
+    cluster.machines[3].process.pause_for(4)
+    cluster.scheduler.run_for(4)
+    assert history.newest.had_interim & ~history.newest.had_feedback
+    faults.restart_machine(cluster.machines[1], 0.1, is_power_loss=False)
+    finish_job(cluster, faults)
+    assert [history.newest.awaiting_count for history in cluster.checkers.histories] == [0] * 4

@@ -1,0 +1,94 @@
+"""The window and the buffers, scripted on the simulator. All times are simulated."""
+
+import pytest
+
+from tests.simulation.faults import Faults
+from tests.simulation.model import Violation
+from tests.simulation.progress import run_for
+from tests.simulation.runs import finish_job, start_training
+from tests.simulation.scenario import Scenario, create_cluster
+
+ENDLESS = {"microbatch_count": 10**6, "max_unsaved_steps": 10**6, "max_staleness_steps": 2000}
+
+
+def set_slowdown(cluster, stage, slowdown):
+    for machine in cluster.get_machines(stage):
+        machine.slowdown = slowdown
+
+
+def count_saved_steps(cluster, seconds, stage=0):
+    history = cluster.checkers.histories[stage]
+    step = history.newest.step
+    cluster.scheduler.run_for(seconds)
+    return history.newest.step - step
+
+
+def run_uneven_chain(seed, replica_count=2):
+    """The last stage is larger than the others, which is no lag."""
+    cluster = create_cluster(seed, stage_count=4, replica_count=replica_count, **ENDLESS)
+    set_slowdown(cluster, 3, 5)
+    cluster.checkers.window.end_lag()
+    run_for(cluster, 20)
+    return cluster
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_first_stage_stays_within_the_windows_of_a_slower_last_stage(replica_count):
+    cluster = run_uneven_chain(0, replica_count)
+    assert cluster.checkers.window.get_lead_steps() <= 3 * cluster.plan.window_steps
+    assert "window" in {report.pause for head in cluster.heads.values() for report in head.replicas}
+    assert not cluster.checkers.shed_counts.total()
+
+
+def run_outage_after_a_slowdown(seed, replica_count=2):
+    """Return the first stage's steps in 10 s each: healthy, before a slowed stage, and before a stopped one."""
+    cluster = start_training(create_cluster(seed, replica_count=replica_count, **ENDLESS))
+    window, healthy_count = cluster.checkers.window, count_saved_steps(cluster, 10)
+    set_slowdown(cluster, 2, 4)
+    window.start_slowdown(2)
+    slowed_count = count_saved_steps(cluster, 10)
+    set_slowdown(cluster, 2, 1)
+    window.end_lag()
+    run_for(cluster, 8)
+    if (lead_steps := window.get_lead_steps()) > 2 * cluster.plan.window_steps:
+        raise Violation("window", f"a backlog of {lead_steps} steps has not drained")
+    Faults(cluster).inject_stage_cutoff(10, stage=2)
+    window.start_cutoff(2)
+    return healthy_count, slowed_count, count_saved_steps(cluster, 10)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_backlog_of_a_slowdown_drains_and_leaves_headroom_for_an_outage(replica_count):
+    healthy_count, slowed_count, outage_count = run_outage_after_a_slowdown(0, replica_count)
+    assert min(slowed_count, outage_count) >= healthy_count > 100
+
+
+def test_slowed_stage_sheds_only_while_it_lags():
+    cluster = start_training(create_cluster(**ENDLESS))
+    shed_counts = []
+    for slowdown in (1, 4, 1, 1):
+        set_slowdown(cluster, 1, slowdown)
+        cluster.checkers.shed_counts.clear()
+        run_for(cluster, 5)
+        shed_counts.append(+cluster.checkers.shed_counts)
+    assert not shed_counts[0] and not shed_counts[3]
+    assert shed_counts[1].keys() == {1} and shed_counts[1][1] > 50
+
+
+def fill_buffers_after_failed_spills(seed):
+    threshold_count = 20
+    limits = {"spill_threshold_bytes": threshold_count * Scenario().batch_bytes, "microbatch_count": 600}
+    cluster = start_training(create_cluster(seed, stage_count=4, replica_count=1, **limits))
+    faults, (host,) = Faults(cluster), cluster.get_hosts(0)
+    host.process.disk.is_full = True
+    faults.inject_stage_cutoff(10, stage=3)
+    cluster.scheduler.run_for(9)
+    if (stash_count := host.model.usage["stashes"]) > threshold_count + 1:
+        raise Violation("P4", f"{host.address} holds {stash_count} batches in memory after a failed spill")
+    assert cluster.heads[0].replicas[0].pause == "buffer"
+    host.process.disk.is_full = False
+    finish_job(cluster, faults)
+
+
+def test_failed_spill_pushes_back():
+    fill_buffers_after_failed_spills(0)
