@@ -5,7 +5,7 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
-from torch.optim import lr_scheduler
+from torch.optim import lr_scheduler, swa_utils
 
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
@@ -18,9 +18,15 @@ class SometimesUnused(nn.Module):
     def __init__(self):
         super().__init__()
         self.used, self.skipped, self.unused = (nn.Linear(FEATURE_COUNT, CLASS_COUNT) for _ in range(3))
+        self.used.bias.own_rate = 0.5
 
     def forward(self, features):
         return self.used(features) + (self.skipped(features) if features.sum() > 0 else 0)
+
+
+class ScheduleFreeSgd(torch.optim.SGD):
+    def eval(self):
+        """Such an optimizer swaps in the weights for evaluation."""
 
 
 def create_adamw(parameters, learning_rate, **options):
@@ -45,19 +51,21 @@ def create_chain(states=None, **options):
     return Chain(lambda: Pipeline([SometimesUnused()], **options), **settings)
 
 
-def assert_matches_reference(chain, initial, create_optimizer, create_scheduler=None):
+def assert_matches_reference(chain, initial, create_optimizer, create_scheduler=None, average_decay=None):
     model = nn.Sequential(SometimesUnused())
     model.load_state_dict(convert_to_tensors(initial))
-    optimizer = create_optimizer(dict(model.named_parameters()), 0.01)
-    scheduler = create_scheduler and create_scheduler(optimizer, STEP_COUNT)
+    optimizers = create_optimizer(dict(model.named_parameters()), 0.01)
+    optimizers = optimizers if isinstance(optimizers, list) else [optimizers]
+    schedulers = [create_scheduler(optimizer, STEP_COUNT) for optimizer in optimizers if create_scheduler]
+    average = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(average_decay or 0.0))
     for step in range(10):
         batch = chain.dataset.read_microbatches(range(step, step + 1))
-        optimizer.zero_grad()
+        model.zero_grad()
         functional.cross_entropy(model(torch.tensor(batch.features)), torch.tensor(batch.labels).long()).backward()
-        optimizer.step()
-        if scheduler:
-            scheduler.step()
-    for name, expected in model.state_dict().items():
+        for item in optimizers + schedulers:
+            item.step()
+        average.update_parameters(model)
+    for name, expected in average.module.state_dict().items():
         np.testing.assert_allclose(chain.get_parameters()[name], expected, atol=1e-5, err_msg=name)
 
 
@@ -133,6 +141,8 @@ def test_state_that_an_optimizer_keeps_in_its_groups_survives_a_resume():
         ({"create_scheduler": lambda optimizer, _: None}, "LRScheduler, got NoneType"),
         ({"create_optimizer": lambda parameters, rate: torch.optim.SparseAdam(parameters.values())}, "SparseAdam"),
         ({"create_optimizer": lambda parameters, rate: torch.optim.LBFGS(parameters.values())}, "LBFGS"),
+        ({"create_optimizer": lambda parameters, rate: ScheduleFreeSgd(parameters.values())}, r"its eval\(\)"),
+        ({"average_decay": 1}, "average_decay must be between 0 and 1"),
     ],
 )
 def test_unsupported_optimizers_and_schedulers_are_refused_at_start(options, message):
@@ -147,3 +157,79 @@ def test_clip_norm_limits_the_mean_gradient():
     chain = Chain(lambda: Pipeline([SometimesUnused()], create_optimizer=create_sgd), rule="backprop", clip_norm=0.01)
     initial, final = chain.get_parameters(), chain.train_steps([0]).get_parameters()
     assert sum(np.square(final[name] - initial[name]).sum() for name in initial) == pytest.approx(1e-4, rel=1e-2)
+
+
+def create_muon_and_adamw(parameters, learning_rate):
+    matrices, others = ([item for item in parameters.values() if (item.ndim == 2) == flag] for flag in (True, False))
+    return [torch.optim.Muon(matrices, learning_rate), torch.optim.AdamW(others, learning_rate)]
+
+
+class AssigningSgd(torch.optim.SGD):
+    def step(self):
+        for group in self.param_groups:
+            for parameter in (item for item in group["params"] if item.grad is not None):
+                parameter.data = parameter.data - group["lr"] * parameter.grad
+
+
+def create_clamping_optimizer(parameters, learning_rate):
+    optimizer = create_adamw(parameters, learning_rate)
+    optimizer.register_step_post_hook(lambda *_: [item.data.clamp_(-0.2, 0.2) for item in parameters.values()])
+    return optimizer
+
+
+def create_from_attributes(parameters, learning_rate):
+    groups = [{"params": [item], "lr": getattr(item, "own_rate", learning_rate)} for item in parameters.values()]
+    return torch.optim.SGD(groups)
+
+
+@pytest.mark.parametrize(
+    "create_optimizer",
+    [
+        create_muon_and_adamw,
+        lambda parameters, learning_rate: AssigningSgd(parameters.values(), learning_rate),
+        create_clamping_optimizer,
+        create_from_attributes,
+    ],
+)
+def test_optimizers_match_pytorch_across_a_resume(create_optimizer):
+    options = {"create_optimizer": create_optimizer, "create_scheduler": SCHEDULERS["step"]}
+    chain = create_chain(**options)
+    initial = chain.get_parameters()
+    resumed = create_chain(chain.train_steps(range(5)).dump_states(), **options).train_steps(range(5, 10))
+    assert_matches_reference(resumed, initial, **options)
+
+
+def test_the_saved_model_is_the_moving_average_of_pytorch_and_training_continues_from_the_trained_weights():
+    options = {"create_optimizer": create_adamw, "average_decay": 0.8}
+    chain = create_chain(**options)
+    initial, states = chain.get_parameters(), chain.train_steps(range(5)).dump_states()
+    assert_matches_reference(create_chain(states, **options).train_steps(range(5, 10)), initial, **options)
+    unaveraged = create_chain(states, create_optimizer=create_adamw).train_steps(range(5, 10))
+    assert_matches_reference(unaveraged, initial, create_adamw)
+
+
+@pytest.mark.parametrize(
+    "use_model", [lambda model: model.used.weight.data.clamp_(-9, 9), lambda model: model.used.weight.grad]
+)
+def test_a_step_hook_that_uses_the_model_is_refused(use_model):
+    def build_pipeline():
+        model = SometimesUnused()
+
+        def create_optimizer(parameters, learning_rate):
+            optimizer = create_adamw(parameters, learning_rate)
+            optimizer.register_step_post_hook(lambda *_: use_model(model))
+            return optimizer
+
+        return Pipeline([model], create_optimizer=create_optimizer)
+
+    with pytest.raises(ConfigError, match=r"step hook uses '0\.used\.weight'.*average_decay"):
+        create_model(build_pipeline)
+
+
+def test_a_scheduler_continues_at_the_same_fraction_of_the_job_with_another_step_size():
+    def build_pipeline():
+        return Pipeline([SometimesUnused()], create_scheduler=lr_scheduler.CosineAnnealingLR)
+
+    states = Chain(build_pipeline, microbatches_per_step=2, step_count=500).train_steps([249]).dump_states()
+    restored = Chain(build_pipeline, states=states, microbatches_per_step=4, step_count=500).train_steps([250])
+    assert restored.leaders[0]._updater.optimizers[0].param_groups[0]["lr"] == pytest.approx(0.005)

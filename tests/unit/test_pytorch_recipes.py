@@ -172,6 +172,12 @@ def test_user_metrics_are_means_over_the_held_out_set():
     [
         (["<blank>", "a", "b", " "], None, 1 / 2),
         (["<pad>", "a", "b", "|"], None, 1 / 2),
+        (["<blank>", "a", "b", "<space>", "<unk>"], None, 1 / 2),
+        (["<blank>", "a", "b", "_", "[UNK]"], None, 1 / 2),
+        (["<blank>", "a", "b", "c", "<unk>"], None, 1.0),
+        (["<blank>", "a@@", "b", "c"], None, 1 / 3),
+        (["<blank>", "a", "b</w>", "c</w>"], None, 1 / 3),
+        (["<blank>", "one", "two", "three", "<|end|>"], None, 1 / 5),
         (["<blank>", "▁a", "b", "▁c"], None, 1 / 3),
         (["<blank>", "one", "two", "three"], None, 1 / 5),
         (["<blank>", "one", "##s", "two"], None, 1 / 3),
@@ -190,3 +196,66 @@ def test_word_error_rate(tokens, decode_tokens, expected, monkeypatch):
     batch = Batch(features, np.array([[1, 2, 3, 1, 2]], np.int32), np.array([8]), np.array([5]))
     result = chain.model.evaluate(chain.get_parameters(), [batch])
     assert (result["error_rate"], result.get("word_error_rate")) == (1 / 5, expected)
+
+
+def compute_ctc_with_last_blank(logits, labels, *lengths):
+    log_probabilities = logits.roll(-1, -1).log_softmax(-1).transpose(0, 1)
+    return nn.CTCLoss(blank=CLASS_COUNT - 1)(log_probabilities, labels - 1, *lengths)
+
+
+def compute_token_loss(logits, labels, *_):
+    return nn.functional.cross_entropy(logits[:, : labels.shape[1]].mT, labels, ignore_index=0)
+
+
+def test_error_rates_follow_the_blank_of_a_custom_ctc_loss_and_are_absent_without_ctc():
+    def evaluate_with(loss):
+        return Chain(lambda: Pipeline(build_stages(), loss=loss, pass_lengths=False), "transcripts").evaluate_model()
+
+    assert evaluate_with(compute_ctc_with_last_blank)["error_rate"] == evaluate_with(None)["error_rate"]
+    assert list(evaluate_with(compute_token_loss)) == ["loss"]
+
+
+class MergingAdapter(nn.Linear):
+    """Like loralib's layers, it adds its update to the frozen weight in `eval`, and subtracts it in `train`."""
+
+    def __init__(self):
+        super().__init__(FEATURE_COUNT, CLASS_COUNT, bias=False)
+        self.weight.requires_grad, self.update = False, nn.Parameter(torch.zeros_like(self.weight))
+
+    def train(self, mode=True):
+        self.weight.data += (self.training - mode) * self.update.data
+        return super().train(mode)
+
+    def forward(self, features):
+        return features @ (self.weight + self.training * self.update).T
+
+
+def test_each_evaluation_merges_the_adapter_of_its_own_parameters():
+    chain = Chain(lambda: [MergingAdapter()])
+    batch = chain.dataset.read_microbatches(range(4))
+    for step in range(3):
+        parameters = chain.train_steps([step]).get_parameters()
+        logits = torch.tensor(batch.features @ (parameters["0.weight"] + parameters["0.update"]).T)
+        expected = nn.functional.cross_entropy(logits, torch.tensor(batch.labels).long())
+        assert chain.model.evaluate(parameters, [batch])["loss"] == pytest.approx(expected.item())
+
+
+class NoisyLinear(nn.Linear):
+    class_generator = np.random.default_rng()
+
+    def __init__(self):
+        super().__init__(FEATURE_COUNT, 16)
+        self.generator = torch.Generator()
+
+    def forward(self, features):
+        return super().forward(features) * torch.rand(16, generator=self.generator) * self.class_generator.random()
+
+
+def test_a_recomputed_pass_draws_the_same_values_from_the_generators_of_a_module():
+    retained, recomputed = (
+        Chain(lambda: [NoisyLinear(), nn.Linear(16, CLASS_COUNT)], rule="delayed")
+        .train_steps(range(5), delay=2, is_backlogged=is_backlogged)
+        .get_parameters()
+        for is_backlogged in (False, True)
+    )
+    np.testing.assert_equal(retained, recomputed)

@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.frames import create_frame_mask
 from kinetic.backends.pytorch.profile import ChainProfile, Denominator
+from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
 EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
@@ -89,7 +90,14 @@ class ClassWeights:
         self._weights: dict[int, float] = {}
 
     def sum_weights(self, targets: Targets, device: torch.device) -> float:
-        return float(self.list_weights(list_labels(targets), device).sum())
+        if self._profile.has_clips and self._profile.frame_axes[-1] is None:
+            targets = Targets(targets.labels[:, 0], None, None, 0)
+        total = float(self.list_weights(list_labels(targets), device).sum())
+        if math.isnan(total):
+            raise ConfigError(
+                "Pipeline.loss is not a weighted mean for this batch's classes: set Pipeline.count_labels"
+            )
+        return total
 
     def list_weights(self, labels: Tensor, device: torch.device) -> Tensor:
         classes, indices = torch.unique(labels.cpu(), return_inverse=True)
@@ -97,8 +105,8 @@ class ClassWeights:
             outputs = torch.rand(2, *self._profile.output_shape, generator=torch.Generator().manual_seed(0))
             arguments = Arguments(outputs.to(device), torch.tensor([self._profile.reference_class, label]).to(device))
             with disable_training(self._module):
-                weight = measure_ratio(self._compute_mean, arguments, torch.tensor([0]), torch.tensor([1]))
-            self._weights[label] = float(f"{weight:.6g}") if weight > _WEIGHT_MIN else 0.0
+                weight = measure_ratio(self._compute_mean, arguments, *torch.tensor([[0, 0], [1, 1]]))
+            self._weights[label] = 0.0 if weight < _WEIGHT_MIN else float(f"{weight:.6g}")
         return torch.tensor([self._weights[label] for label in classes.tolist()], dtype=torch.float64)[indices]
 
 
@@ -119,17 +127,17 @@ def measure_ratio(compute_mean: MeanFunction, arguments: Arguments, rows: Tensor
     """Return N of `appended_rows` over N of `rows`, or NaN if the loss is no weighted mean over rows."""
     alone = compute_row_gradients(compute_mean, arguments.select_rows(rows))
     joined = compute_row_gradients(compute_mean, arguments.select_rows(torch.cat([rows, appended_rows])))[: len(rows)]
-    factor = (alone * joined).sum() / joined.square().sum()
-    return float(factor) - 1 if (alone - factor * joined).norm() <= 10 * _TOLERANCE * alone.norm() else math.nan
+    factor = float((alone * joined).sum(dtype=torch.float64) / joined.square().sum(dtype=torch.float64))
+    return factor - 1 if (alone - factor * joined).norm() <= 10 * _TOLERANCE * alone.norm() else math.nan
 
 
 def compute_row_gradients(compute_mean: MeanFunction, arguments: Arguments) -> Tensor:
-    """Return the gradient of the outputs as float64 (rows, values)."""
+    """Return the gradient of the outputs as (rows, values)."""
     outputs = arguments.outputs.detach().requires_grad_()
     with torch.enable_grad():
         copy = Arguments(outputs.clone(), arguments.labels, arguments.named, arguments.lengths)
         (gradient,) = torch.autograd.grad(compute_mean(copy), outputs)
-    return gradient.movedim(arguments.clip_axis or 0, 0).reshape(len(arguments.labels), -1).double()
+    return gradient.movedim(arguments.clip_axis or 0, 0).reshape(len(arguments.labels), -1)
 
 
 def list_candidates(arguments: Arguments, targets: Targets, *, is_pooled: bool) -> dict[Denominator, Tensor]:

@@ -41,8 +41,9 @@ def check_loss(
         profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
         if pipeline.count_labels is not None:
             return profile
-        with denominators.disable_training(loss.module):
-            return _measure_denominator(loss, profile, samples, is_accumulated)
+    description = "the loss, called on repeated rows to measure its denominator (Pipeline.count_labels omits that),"
+    with report_user_errors(description), denominators.disable_training(loss.module):
+        return _measure_denominator(loss, profile, samples, is_accumulated)
 
 
 def _check_outputs(arguments: Arguments, profile: ChainProfile, class_count: int) -> None:
