@@ -47,21 +47,3 @@ def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(creat
         job.wait_for_heads(lambda heads: interim <= decode_ids(heads[0].commit.state.fed_back))
     assert report["interim_batch_count"] > 200
     job.assert_audit_passes()
-
-
-def test_worker_moves_to_a_stage_that_stays_slow(create_job):
-    job = create_job({"model.stages": 2, "model.width": 64, "cluster.replicas": 3, "limits.max_staleness_steps": 100})
-    job.start_training()
-    with job.check_promises():
-        donors = {member.worker_id for member in job.wait_for_replicas()[0].get_members()}
-        with slow_processes(job.get_pids(1), 10):
-            heads = job.wait_for_heads(lambda heads: [len(heads[stage].replicas) for stage in (0, 1)] == [2, 4])
-            (moved_id,) = donors & {member.worker_id for member in heads[1].get_members()}
-            job.wait_for_heads(
-                lambda heads: any(
-                    item.member.worker_id == moved_id and item.forward_count for item in heads[1].replicas
-                )
-            )
-        job.wait_for_progress()
-        job.export_checkpoint("checkpoint")
-    job.assert_audit_passes()

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from kinetic import api
 from kinetic.errors import ConfigError
 from kinetic.runtime.network.credentials import compute_authority_digest
-from tests.cluster.support import MICROBATCH_FRAMES, THROTTLED, assert_refusal, read_manifest, run_command, wait_until
+from tests.cluster.support import (
+    MICROBATCH_FRAMES,
+    THROTTLED,
+    assert_refusal,
+    read_manifest,
+    run_command,
+    stop_processes,
+    wait_until,
+)
 from tests.etcd import EtcdCluster
 
 
@@ -99,6 +107,24 @@ def test_credentials_of_another_job_get_no_data_and_no_slot(job, create_job, tmp
     other_job.run.job = replace(other_job.run.job, authority_digest=digest)
     assert not list(other_job.run.fetch_segments(job.run.read_workers().values()))
     assert list(job.run.fetch_segments(job.run.read_workers().values()))
+    job.wait_for_progress()
+
+
+def test_copied_data_directory_is_refused_while_the_original_runs(job):
+    machines = start_machines(job)
+    workers = job.run.read_workers()
+    (job.directory / "clone" / "0").mkdir(parents=True)
+    shutil.copy(job.directory / "machine-0" / "0" / "identity.json", job.directory / "clone" / "0")
+    clone = job.start_worker("clone")
+    assert clone.wait_for_exit() == 1 and "one is a copy of the other" in clone.read_output()
+    assert job.run.read_workers() == workers
+    # A copy that cannot reach the original counts as its moved disk, and the original leaves when it returns.
+    with stop_processes([worker.pid for worker in workers.values() if worker.member.host == "machine-0"]):
+        clone = job.start_worker("clone")
+        job.wait_for_heads(lambda heads: any(m.host == "clone" for head in heads.values() for m in head.get_members()))
+        job.wait_for_progress()
+    assert machines["machine-0"].wait_for_exit() == 1
+    assert "one is a copy of the other" in machines["machine-0"].read_output()
     job.wait_for_progress()
 
 

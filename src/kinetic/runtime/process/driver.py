@@ -21,6 +21,7 @@ from kinetic.runtime.job import Job
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
+from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
@@ -36,8 +37,8 @@ logger = logging.getLogger(__name__)
 class Driver:
     """Serves the disk from the start, and drives a node once `start_node` is called. A spare has no node."""
 
-    def __init__(self, access: Access, job: Job, store: Store, disk: Disk) -> None:
-        self._plan, self._store = job.plan, store
+    def __init__(self, access: Access, job: Job, store: Store, disk: Disk, activity: Activity) -> None:
+        self._plan, self._store, self._activity = job.plan, store, activity
         self._loop = asyncio.get_running_loop()
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
         self.versions = VersionService(self.network, disk)
@@ -48,6 +49,7 @@ class Driver:
         self._stage = 0
         self._meter = LoadMeter()
         self._sampled_at = time.monotonic()
+        self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
         self._store_threads = ThreadPoolExecutor(3, "store")
         self._tasks: set[asyncio.Task[None]] = set()
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.
@@ -59,8 +61,9 @@ class Driver:
 
     def start_node(self, node: Node, stage: int, *, is_brief: bool) -> None:
         if not is_brief:
-            self._submit_pass = JobThread(self._meter, self._call_node, self._stop_node, runs_passes=True).submit_job
-            self._submit_step = JobThread(self._meter, self._call_node, self._stop_node, runs_passes=False).submit_job
+            self._submit_pass = self.pass_thread.submit_job
+            step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._call_node, self._stop_node)
+            self._submit_step = step_thread.submit_job
         self.node, self._stage = node, stage
         self._handle_tick()
 
@@ -193,6 +196,7 @@ class Driver:
         meter, process_seconds = self._meter, time.process_time()
         started_at = now = time.monotonic()
         has_time = True
+        self._activity.toggle_job(PASS_QUEUE)
         while self._steps or (self._passes and has_time):
             if not self._turn_seconds:
                 self.network.flush()
@@ -207,6 +211,7 @@ class Driver:
             on_result(result)
             # The next pass is chosen after the poll, which may bring new weights.
             node.advance(can_start_pass=self.can_start_pass and has_time)
+        self._activity.toggle_job(PASS_QUEUE)
         meter.busy_seconds += now - started_at
         meter.busy_process_seconds += time.process_time() - process_seconds
         if not has_time:

@@ -4,12 +4,16 @@ import asyncio
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, TypeVar
 
 from kinetic.runtime.process.load_meter import LoadMeter
+from kinetic.runtime.process.watchdog import PASS_QUEUE, Activity
 
 Job = tuple[Callable[[], Any], Callable[[Any], None]]  # a function, and the callback for its result
+T = TypeVar("T")
 
 
 class JobThread:
@@ -17,32 +21,51 @@ class JobThread:
 
     def __init__(
         self,
+        queue: int,
         meter: LoadMeter,
+        activity: Activity,
         call_node: Callable[[Callable[[Any], None], Any], None],
         on_error: Callable[[Exception], None],
-        *,
-        runs_passes: bool,
     ) -> None:
-        self._meter, self._call_node, self._on_error, self._runs_passes = meter, call_node, on_error, runs_passes
+        self._queue, self._meter, self._activity = queue, meter, activity
+        self._call_node, self._on_error = call_node, on_error
         self._loop = asyncio.get_running_loop()
-        self._jobs: SimpleQueue[Job] = SimpleQueue()
-        self.submit_job = self._jobs.put
-        threading.Thread(target=self._run_jobs, name="passes" if runs_passes else "steps", daemon=True).start()
+        self._calls: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        threading.Thread(target=self._run_calls, name="passes" if queue == PASS_QUEUE else "steps", daemon=True).start()
 
-    def _run_jobs(self) -> None:
+    def submit_job(self, job: Job) -> None:
+        self._calls.put(partial(self._run_job, *job))
+
+    async def run_setup(self, function: Callable[[], T]) -> T:
+        """Call `function` on this thread, so that its thread-local settings hold for the jobs. It has no timeout."""
+        future: Future[T] = Future()
+
+        def call_function() -> None:
+            try:
+                future.set_result(function())
+            except Exception as error:
+                future.set_exception(error)
+
+        future.set_running_or_notify_cancel()
+        self._calls.put(call_function)
+        return await asyncio.wrap_future(future)
+
+    def _run_calls(self) -> None:
         try:
             while True:
-                self._run_job(*self._jobs.get())  # a separate frame, so that an idle thread holds no payload
+                self._calls.get()()  # no variable, so that an idle thread holds no payload
         except Exception as error:
             self._loop.call_soon_threadsafe(self._on_error, error)
 
     def _run_job(self, function: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
         meter, started_at, process_seconds = self._meter, time.monotonic(), time.process_time()
-        if self._runs_passes:
+        if self._queue == PASS_QUEUE:
             meter.running_since = started_at
+        self._activity.toggle_job(self._queue)
         result = function()
+        self._activity.toggle_job(self._queue)
         seconds = time.monotonic() - started_at
-        if self._runs_passes:
+        if self._queue == PASS_QUEUE:
             meter.running_since = None
             meter.pass_seconds += seconds
             meter.busy_seconds += seconds

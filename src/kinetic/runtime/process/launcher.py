@@ -65,8 +65,10 @@ def launch_local_run(
         for number in range(job.plan.replica_count):
             for stage in range(job.plan.stage_count):
                 slots[run_directory / WORKERS_NAME / f"{stage:04d}-{number:02d}"] = Slot(stage, number)
+        indices = {slot: index for index, slot in enumerate(sorted(filter(None, slots.values())))}
         specs = [
-            WorkerSpec(str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST, slot=slot) for path, slot in slots.items()
+            WorkerSpec(indices[slot] if slot else 0, str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST, slot=slot)
+            for path, slot in slots.items()
         ]
         try:
             with Run(run_directory) as run, start_supervisor(access, job, specs) as supervisor:
@@ -113,7 +115,7 @@ def run_cluster_workers(
         bind_host = host if not advertised_host else "::" if ":" in host else "0.0.0.0"
         domain = failure_domain or f"{socket.gethostname()}/{host}"
         specs = [
-            WorkerSpec(str(path), domain, bind_host, host, port + index if port else 0, stage=stage)
+            WorkerSpec(index, str(path), domain, bind_host, host, port + index if port else 0, stage=stage)
             for index, path in enumerate(directories)
         ]
         with start_supervisor(access, job, specs) as supervisor:

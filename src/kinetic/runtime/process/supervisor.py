@@ -12,24 +12,24 @@ import resource
 import signal
 import subprocess
 import sys
-import time
 import traceback
-from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 
 import msgspec
+import psutil
 from msgspec import Struct
 
 from kinetic.errors import KineticError
 from kinetic.native.loader import load_kernels
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
+from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 
 _PR_SET_PDEATHSIG = 1
-_CRASH_COUNT_MAX = 5
-_CRASH_WINDOW_SECONDS = 60.0
+_CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
 _ALLOCATOR_SETTINGS = {
@@ -45,6 +45,14 @@ class Assignment(Struct, frozen=True):
     job: Job
     workers: list[WorkerSpec]
     launcher_pid: int
+
+
+@dataclass(frozen=True, slots=True)
+class _Child:
+    spec: WorkerSpec
+    crash_count: int
+    activity: Activity
+    watchdog: Watchdog
 
 
 @contextmanager
@@ -82,7 +90,7 @@ def _die_with_parent(parent_pid: int) -> None:
         os._exit(ExitCode.CRASHED)
 
 
-def _fork_worker(assignment: Assignment, spec: WorkerSpec) -> int:
+def _fork_worker(assignment: Assignment, spec: WorkerSpec, activity: Activity) -> int:
     parent_pid = os.getpid()
     if pid := os.fork():
         return pid
@@ -90,7 +98,7 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec) -> int:
     try:
         _die_with_parent(parent_pid)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        exit_code = run_worker(assignment.access, assignment.job, spec)
+        exit_code = run_worker(assignment.access, assignment.job, spec, activity)
     except KineticError as error:
         print(f"Error: {error}", file=sys.stderr)
         exit_code = ExitCode.FAILED
@@ -102,12 +110,27 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec) -> int:
         os._exit(exit_code)
 
 
+def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> None:
+    for pid, child in workers.items():
+        if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
+            child.watchdog.add_time(elapsed_seconds)
+        if child.watchdog.is_hung:
+            reason = f"a pass or step has not returned for {child.watchdog.timeout_seconds:g} s"
+            print(f"Warning: restarting the worker of {child.spec.data_directory}: {reason}", file=sys.stderr)
+            os.kill(pid, signal.SIGKILL)
+
+
 def _supervise_workers(assignment: Assignment) -> ExitCode:
-    signals = {signal.SIGTERM, signal.SIGCHLD}
+    plan, signals = assignment.job.plan, {signal.SIGTERM, signal.SIGCHLD, signal.SIGALRM}
     signal.pthread_sigmask(signal.SIG_BLOCK, signals)
-    workers = {_fork_worker(assignment, spec): spec for spec in assignment.workers}
-    crash_times = {spec: deque[float](maxlen=_CRASH_COUNT_MAX) for spec in assignment.workers}
+    signal.setitimer(signal.ITIMER_REAL, plan.failure_timeout_seconds, plan.failure_timeout_seconds)  # not inherited
+    workers: dict[int, _Child] = {}  # by process id
     result: ExitCode | None = None  # set once the workers have been told to stop
+
+    def start_worker(spec: WorkerSpec, crash_count: int) -> None:
+        activity = Activity()
+        child = _Child(spec, crash_count, activity, Watchdog(plan, activity, crash_count))
+        workers[_fork_worker(assignment, spec, activity)] = child
 
     def stop_workers(exit_code: ExitCode) -> ExitCode:
         for pid in workers:
@@ -115,24 +138,31 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             os.kill(pid, signal.SIGCONT)
         return exit_code
 
+    for spec in assignment.workers:
+        start_worker(spec, 0)
     while workers:
-        if signal.sigwait(signals) == signal.SIGTERM and result is None:
+        number = signal.sigwait(signals)
+        if number == signal.SIGTERM and result is None:
             result = stop_workers(ExitCode.STOPPED)
-        while workers and (child := os.waitpid(-1, os.WNOHANG))[0]:
-            spec, exit_code = workers.pop(child[0]), os.waitstatus_to_exitcode(child[1])
+        elif number == signal.SIGALRM:
+            _kill_hung_workers(workers, plan.failure_timeout_seconds)
+        while workers and (status := os.waitpid(-1, os.WNOHANG))[0]:
+            child, exit_code = workers.pop(status[0]), os.waitstatus_to_exitcode(status[1])
             if result is not None:
                 continue
             if exit_code == ExitCode.FAILED:
                 result = stop_workers(ExitCode.FAILED)
             elif exit_code != ExitCode.STOPPED or assignment.access.run_directory:
-                times = crash_times[spec]
-                if exit_code not in (-signal.SIGKILL, -signal.SIGTERM, ExitCode.STOPPED, ExitCode.EVICTED):
-                    times.append(time.monotonic())
-                if len(times) == _CRASH_COUNT_MAX and time.monotonic() - times[0] < _CRASH_WINDOW_SECONDS:
-                    print(f"Error: the worker of {spec.data_directory} keeps exiting with {exit_code}", file=sys.stderr)
-                    result = stop_workers(ExitCode.CRASHED)
-                else:
-                    workers[_fork_worker(assignment, spec)] = spec
+                crash_count = 0 if child.activity.has_progressed else child.crash_count
+                # SIGKILL counts, since the kernel sends it to a process that has run out of memory.
+                crash_count += exit_code not in (-signal.SIGTERM, ExitCode.STOPPED, ExitCode.EVICTED)
+                if crash_count < _CRASH_COUNT_MAX:
+                    start_worker(child.spec, crash_count)
+                    continue
+                cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
+                reason = f"has crashed {crash_count} times without training a batch (last: {cause})"
+                print(f"Error: the worker of {child.spec.data_directory} {reason}", file=sys.stderr)
+                result = stop_workers(ExitCode.CRASHED)
     return result or ExitCode.STOPPED
 
 

@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kinetic.config import parse_size
-from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
+from kinetic.errors import ConfigError, DataError, DeviceError, KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
@@ -27,14 +27,17 @@ from kinetic.protocol.replica.buffer import Spill
 from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.job import Job, create_job_model, create_job_reducer, open_job_dataset
 from kinetic.runtime.network.addresses import parse_address
-from kinetic.runtime.process.balancer import REPLICA_COUNT_MIN, Balancer
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.slots import Slot, SlotFinder
+from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.disk import Disk, load_identity, write_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory
 from kinetic.runtime.storage.spill import SpillFiles
+from kinetic.runtime.storage.transfer import fetch_worker_id
+
+_IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -48,6 +51,7 @@ class ExitCode(IntEnum):
 
 
 class WorkerSpec(Struct, frozen=True):
+    process_index: int  # among the workers of this machine; it selects the GPU
     data_directory: str
     host: str  # the failure domain
     bind_host: str
@@ -57,19 +61,30 @@ class WorkerSpec(Struct, frozen=True):
     stage: int | None = None  # restricts the slots that a cluster's worker may claim
 
 
-def run_worker(access: Access, job: Job, spec: WorkerSpec) -> ExitCode:
+def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> ExitCode:
     directory = Path(spec.data_directory)
     create_directory(directory)
     with lock_directory(directory, timeout_seconds=5):
         configure_logging(directory, uses_stderr=not access.run_directory)
         loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
-        return loop.run_until_complete(Worker(access, job, spec).run())
+        return loop.run_until_complete(Worker(access, _assign_gpu(job, spec.process_index), spec, activity).run())
+
+
+def _assign_gpu(job: Job, process_index: int) -> Job:
+    """Plain "cuda" gives the workers of a machine its visible GPUs in turn."""
+    config = job.config
+    if config.model.device != "cuda" or not config.model.factory:
+        return job
+    import torch  # PyTorch is optional
+
+    device = f"cuda:{process_index % max(1, torch.cuda.device_count())}"
+    return replace(job, config=replace(config, model=replace(config.model, device=device)))
 
 
 class Worker:
-    def __init__(self, access: Access, job: Job, spec: WorkerSpec) -> None:
+    def __init__(self, access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> None:
         self._access, self._job, self._spec, self._plan = access, job, spec, job.plan
-        self._directory = Path(spec.data_directory)
+        self._directory, self._activity = Path(spec.data_directory), activity
         self._identity = load_identity(self._directory, job.run_id)
         self._store = access.open_store()
         self._slot = spec.slot
@@ -78,7 +93,7 @@ class Worker:
     async def run(self) -> ExitCode:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
         disk = Disk(self._directory, self._identity.worker_id, self._spec.host, record_bytes)
-        driver = Driver(self._access, self._job, self._store, disk)
+        driver = Driver(self._access, self._job, self._store, disk, self._activity)
         await self._open_port(driver)
         training = asyncio.create_task(self._serve_slot(driver))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
@@ -106,52 +121,63 @@ class Worker:
                 logger.warning("%s", error)
                 await asyncio.sleep(self._plan.heartbeat_seconds)
 
-    def _register_worker(self, address: str) -> Member:
-        slot = self._slot
-        member = Member(self._identity.worker_id, address, self._spec.host, slot.number if slot else 0)
-        key = WORKER_PREFIX + member.worker_id
-        value = msgspec.msgpack.encode(
-            WorkerRecord(
-                member, slot.stage if slot else None, os.getpid(), str(self._directory), self._spec.stage is None
-            )
+    def _read_worker_record(self) -> tuple[WorkerRecord | None, int]:
+        """Return the record of this worker's id, and its revision."""
+        key = WORKER_PREFIX + self._identity.worker_id
+        record = self._store.get_records([key]).get(key)
+        return (msgspec.msgpack.decode(record.value, type=WorkerRecord), record.revision) if record else (None, 0)
+
+    async def _register_worker(self, driver: Driver) -> Member:
+        """Write this worker's record, unless it names another process that is running with the same worker id."""
+        slot, worker_id = self._slot, self._identity.worker_id
+        member = Member(worker_id, driver.network.address, self._spec.host, slot.number if slot else 0)
+        record = WorkerRecord(
+            member, slot.stage if slot else None, os.getpid(), str(self._directory), self._spec.stage is None
         )
         while True:
-            record = self._store.get_records([key]).get(key)
-            if self._store.swap_record(key, record.revision if record else 0, value):
+            previous, revision = await self._call_store(self._read_worker_record)
+            if (
+                previous
+                and previous.member.address != member.address
+                and await fetch_worker_id(driver.network, previous.member.address) == worker_id
+            ):
+                raise self._create_clone_error(previous)
+            swap = partial(self._store.swap_record, WORKER_PREFIX + worker_id, revision, msgspec.msgpack.encode(record))
+            if previous == record or await self._call_store(swap) is not None:
                 return member
 
+    def _create_clone_error(self, other: WorkerRecord) -> ConfigError:
+        return ConfigError(
+            f"{self._directory} has the same worker id as {other.data_dir} at {other.member.address}, so one is a copy "
+            "of the other; start this worker with an empty data directory"
+        )
+
     async def _serve_slot(self, driver: Driver) -> ExitCode:
-        register = partial(self._register_worker, driver.network.address)
-        is_registered = False
+        await self._register_worker(driver)
+        is_spare = False
         while not self._slot:
             if not self._access.run_directory:
                 self._slot = await self._call_store(self._slot_finder.claim_slot)
             if not self._slot:
-                if not is_registered:
-                    is_registered = bool(await self._call_store(register))
+                if not is_spare:
+                    is_spare = True
+                    self._activity.mark_progress()
                     logger.info("waiting as a spare")
                 control, _ = await self._call_store(partial(read_control, self._store))
                 if (exit_code := _get_exit_code(control)) is not None:
                     return exit_code
                 await asyncio.sleep(self._plan.failure_timeout_seconds)
-        home_slot = self._slot
-        for move in (await self._call_store(partial(read_control, self._store)))[0].moves:
-            if move.worker_id == self._identity.worker_id:
-                self._slot = Slot(move.stage, move.slot)
-        member = await self._call_store(register)
+        member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
         try:
             # A large model takes long to build, and this worker's disk must answer meanwhile.
-            node, is_brief = await asyncio.to_thread(self._create_node, self._slot.stage, member, driver)
+            node, is_brief = await driver.pass_thread.run_setup(
+                partial(self._create_node, self._slot.stage, member, driver)
+            )
         except Exception as error:
             return await self._report_failure(self._slot.stage, error)
         driver.start_node(node, self._slot.stage, is_brief=is_brief)
-        balancing = asyncio.create_task(self._balance_stages(node)) if self._slot.stage == 0 else None
-        try:
-            return await self._supervise_node(driver, node, self._slot.stage, home_slot)
-        finally:
-            if balancing:
-                balancing.cancel()
+        return await self._supervise_node(driver, node, self._slot)
 
     def _create_node(self, stage: int, member: Member, driver: Driver) -> tuple[Node, bool]:
         """Return the node, and whether its passes and steps are brief enough for the control thread."""
@@ -175,42 +201,34 @@ class Worker:
         node = Node(job.plan, stage, member, driver, stage_model, create_optimizer, read_initial_state, reducer, spill)
         return node, model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
 
-    async def _balance_stages(self, node: Node) -> None:
-        plan, balancer = self._plan, Balancer(self._store, self._plan)
-        while (
-            self._job.config.cluster.move_workers
-            and plan.rule == "synthetic"
-            and plan.replica_count > REPLICA_COUNT_MIN
-        ):
-            await asyncio.sleep(2 * plan.heartbeat_seconds)
-            if node.leader and (move := await self._call_store(balancer.move_worker)):
-                logger.info("moving worker %s to stage %d", move.worker_id, move.stage)
-
-    async def _supervise_node(self, driver: Driver, node: Node, stage: int, slot: Slot) -> ExitCode:
-        """`slot` is the one that this worker holds, which a move to another stage does not change."""
+    async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
+        verified_at = time.monotonic()
         while True:
             checked_at, term = time.monotonic(), node.replica.term
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
+            if node.replica.forward_count:
+                self._activity.mark_progress()
             if driver.error.done():
-                return await self._report_failure(stage, driver.error.result())
+                return await self._report_failure(slot.stage, driver.error.result())
             if (exit_code := _get_exit_code(node.get_control())) is not None:
                 return exit_code
-            if (move := node.get_move()) and move.worker_id == self._identity.worker_id and move.stage != stage:
-                logger.info("moving to stage %d", move.stage)
-                return ExitCode.EVICTED
             if self._access.run_directory:
                 continue
             # A spare can have taken the slot only if the leader was silent, or the term changed, since the last check.
             seen_at = min(checked_at, node.synced_at)
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
             was_absent |= term != node.replica.term
+            if was_absent or checked_at - verified_at > _IDENTITY_CHECK_TIMEOUTS * self._plan.failure_timeout_seconds:
+                verified_at, (record, _) = checked_at, await self._call_store(self._read_worker_record)
+                if record and record.member.address != driver.network.address:  # it could not reach this worker
+                    raise self._create_clone_error(record)
             if was_absent and not await self._call_store(partial(self._slot_finder.is_holder, slot)):
                 logger.warning("a spare has taken stage %d, slot %d", *slot)
                 return ExitCode.EVICTED
 
     async def _report_failure(self, stage: int, error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
-        if isinstance(error, MemoryError):  # it may be transient, so only this worker restarts
+        if isinstance(error, MemoryError | DeviceError):  # it may be transient, so only this worker restarts
             raise error
         detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
         failure = f"stage {stage}: {detail}"

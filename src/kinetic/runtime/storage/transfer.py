@@ -70,6 +70,14 @@ class SegmentRead(_Message):
     data: bytes
 
 
+class ReadIdentity(_Message):
+    pass
+
+
+class IdentityRead(_Message):
+    worker_id: str
+
+
 class TransferFailed(_Message):
     """Ends the exchange. Its receiver closes the link."""
 
@@ -85,6 +93,8 @@ TransferMessage = (
     | ChunkRead
     | ReadSegment
     | SegmentRead
+    | ReadIdentity
+    | IdentityRead
     | TransferFailed
 )
 
@@ -178,6 +188,16 @@ async def _pull_tensors(channel: Channel, stage: int, commit: Commit) -> Tensors
         offset += len(data)
     require_checksum(digest.hexdigest(), commit.sha256)
     return decode_version(buffer)[1]
+
+
+async def fetch_worker_id(network: Network, address: str) -> str | None:
+    """Return the id of the worker at `address`, or None if no worker of this run answers there."""
+    try:
+        with open_channel(network, address) as channel:
+            channel.send(ReadIdentity())
+            return (await channel.receive(IdentityRead)).worker_id
+    except TransferError:
+        return None
 
 
 async def fetch_segment(network: Network, address: str, after: str) -> tuple[str | None, bytes]:

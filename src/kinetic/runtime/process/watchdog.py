@@ -1,0 +1,66 @@
+"""Finds a worker whose pass or step hangs. The supervisor runs it, since the job may hold the interpreter lock."""
+
+import mmap
+from dataclasses import dataclass
+
+from kinetic.protocol.plan import Plan
+
+PASS_QUEUE, STEP_QUEUE = range(2)
+_PROGRESS_INDEX = 2
+_FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
+_LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
+_BACKOFF_FACTOR = 4  # for each restart without progress, so that a job that is merely long finishes in the end
+
+
+class Activity:
+    """Counters in shared memory, which a forked worker writes and its supervisor reads."""
+
+    def __init__(self) -> None:
+        self._counters = memoryview(mmap.mmap(-1, mmap.PAGESIZE)).cast("Q")
+
+    @property
+    def has_progressed(self) -> bool:
+        return bool(self._counters[_PROGRESS_INDEX])
+
+    def mark_progress(self) -> None:
+        self._counters[_PROGRESS_INDEX] = 1
+
+    def toggle_job(self, queue: int) -> None:
+        """Call it when a job starts, and again when it ends."""
+        self._counters[queue] += 1
+
+    def get_running_job(self, queue: int) -> int | None:
+        count = self._counters[queue]
+        return count if count % 2 else None
+
+
+@dataclass(slots=True)
+class _JobTimer:
+    job: int | None = None
+    seconds: float = 0.0
+
+
+class Watchdog:
+    def __init__(self, plan: Plan, activity: Activity, crash_count: int) -> None:
+        self._activity = activity
+        self._backoff_factor: int = _BACKOFF_FACTOR**crash_count
+        self._timeout_seconds = _FAILURE_TIMEOUT_COUNT * plan.failure_timeout_seconds
+        self._timers = {PASS_QUEUE: _JobTimer(), STEP_QUEUE: _JobTimer()}
+
+    @property
+    def timeout_seconds(self) -> float:
+        return self._backoff_factor * self._timeout_seconds
+
+    @property
+    def is_hung(self) -> bool:
+        return any(timer.seconds > self.timeout_seconds for timer in self._timers.values())
+
+    def add_time(self, seconds: float) -> None:
+        """Count `seconds` in which the worker was not stopped by a signal."""
+        for queue, timer in self._timers.items():
+            job = self._activity.get_running_job(queue)
+            if job != timer.job:
+                self._timeout_seconds = max(self._timeout_seconds, _LONGEST_JOB_FACTOR * timer.seconds)
+                timer.job, timer.seconds = job, 0.0
+            elif job:
+                timer.seconds += seconds

@@ -1,0 +1,83 @@
+"""The supervisor restarts a worker that crashes or hangs, and gives up on one that never trains."""
+
+import pytest
+
+MODEL_SOURCE = """
+import ctypes
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import torch
+from torch import nn
+
+LOG_PATH = Path(__file__).with_name("faults.txt")
+
+
+def raise_error(error):
+    raise error
+
+
+FAULTS = {
+    "out of memory": lambda: raise_error(torch.OutOfMemoryError("CUDA out of memory")),
+    "device error": lambda: raise_error(torch.AcceleratorError("CUDA error: uncorrectable ECC error encountered")),
+    "kill": lambda: os.kill(os.getpid(), signal.SIGKILL),
+    "hang": lambda: ctypes.PyDLL(None).sleep(10**6),  # holds the interpreter lock
+}
+
+
+class Layer(nn.Linear):
+    call_count = 0
+
+    def forward(self, values):
+        self.call_count += "supervisor" in sys.argv[0]
+        time.sleep(0.01)
+        index = len(LOG_PATH.read_text())
+        if self.call_count == self.faulty_call and index < len(self.faults):
+            LOG_PATH.write_text("x" * (index + 1))
+            FAULTS[self.faults[index]]()
+        return super().forward(values)
+
+
+def build_model(feature_count, class_count, faults, faulty_call):
+    layer = Layer(8, class_count)
+    layer.faults, layer.faulty_call = faults, faulty_call
+    return [nn.Linear(feature_count, 8), layer]
+"""
+
+
+@pytest.fixture
+def run_faulty_job(create_job):
+    def run_job(faults, faulty_call, microbatch_count):
+        """Each process of stage 1 has the next of `faults` in its forward pass number `faulty_call`."""
+        settings = {"model.factory": "faulty_model:build_model", "model.stages": 2, "cluster.replicas": 1}
+        settings |= {"model.arguments.faults": faults, "model.arguments.faulty_call": faulty_call}
+        job = create_job(
+            settings | {"cluster.failure_timeout_seconds": 0.3 if "hang" in faults else 1.5}, microbatch_count
+        )
+        (job.directory / "faulty_model.py").write_text(MODEL_SOURCE)
+        (job.directory / "faults.txt").touch()
+        return job, job.run_training(), len((job.directory / "faults.txt").read_text())
+
+    return run_job
+
+
+def test_job_fails_after_five_crashes_without_progress(run_faulty_job):
+    _, result, fault_count = run_faulty_job(["out of memory", "kill"] * 10, 1, 100)
+    assert (result.returncode, fault_count) == (1, 5)
+    assert "has crashed 5 times without training a batch" in result.stderr and "CUDA out of memory" in result.stderr
+
+
+def test_any_number_of_crashes_with_progress_between_them_is_survived(run_faulty_job):
+    job, result, fault_count = run_faulty_job(["out of memory"] * 6, 80, 600)
+    assert (result.returncode, fault_count) == (0, 6), result.stderr
+    job.assert_audit_passes()
+
+
+def test_only_replica_of_a_stage_is_restarted_when_its_pass_hangs(run_faulty_job):
+    job, result, fault_count = run_faulty_job(["hang"], 20, 100)
+    assert (result.returncode, fault_count) == (0, 1), result.stderr
+    assert "a pass or step has not returned" in result.stderr
+    job.assert_audit_passes()
