@@ -7,16 +7,12 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
-from kinetic.protocol.records import Member, ReplicaReport
+from kinetic.protocol.records import ReplicaReport
 
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
-
-
-def split_by_speed(reports: tuple[ReplicaReport, ...]) -> tuple[list[Member], list[Member]]:
-    return [report.member for report in reports], []
 
 
 @dataclass(slots=True, eq=False)

@@ -57,14 +57,14 @@ class Driver:
         self._steps: deque[job_thread.Job] = deque()
         self._submit_pass, self._submit_step = self._passes.append, self._steps.append
         self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" and job.plan.replica_count == 1 else 0.0
-        self._is_turn_scheduled = False
+        self._is_turn_scheduled = self._is_brief = False
 
     def start_node(self, node: Node, stage: int, *, is_brief: bool) -> None:
         if not is_brief:
             self._submit_pass = self.pass_thread.submit_job
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._call_node, self._stop_node)
             self._submit_step = step_thread.submit_job
-        self.node, self._stage = node, stage
+        self.node, self._stage, self._is_brief = node, stage, is_brief
         self._handle_tick()
 
     @property
@@ -74,6 +74,10 @@ class Driver:
     @property
     def load(self) -> ProcessLoad:
         return self._meter.load
+
+    @property
+    def overhead_seconds(self) -> float:
+        return self._meter.measure_overhead() if self._is_brief else 0.0
 
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
         logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
@@ -200,13 +204,14 @@ class Driver:
         while self._steps or (self._passes and has_time):
             if not self._turn_seconds:
                 self.network.flush()
-            is_step, job_started_at = bool(self._steps), time.monotonic()
+            is_step, job_started_at, thread_seconds = bool(self._steps), time.monotonic(), time.thread_time()
             function, on_result = (self._steps if is_step else self._passes).popleft()
             result, now = function(), time.monotonic()
             if is_step:
                 meter.step_seconds += now - job_started_at
             else:
                 meter.pass_seconds += now - job_started_at
+                meter.pass_thread_seconds += time.thread_time() - thread_seconds
                 has_time = now - started_at < self._turn_seconds
             on_result(result)
             # The next pass is chosen after the poll, which may bring new weights.

@@ -1,7 +1,8 @@
-"""Measures a worker process's speed and memory, for handovers, machine moves and status."""
+"""Measures a worker process's speed and memory, for routing and status."""
 
 import math
 import resource
+import threading
 import time
 from pathlib import Path
 
@@ -25,6 +26,17 @@ class LoadMeter:
         self._counted_seconds = 0.0  # of the running pass, in the previous sample's utilization
         self._sums = [0.0] * 4
         self._core_share = 1.0
+        self.pass_thread_seconds = 0.0  # the control thread's processor time in all its passes
+        self._clock_id = time.pthread_getcpuclockid(threading.get_ident())
+        self._other_thread_seconds: float | None = None
+        self._overhead_seconds = 0.0
+
+    def measure_overhead(self) -> float:
+        """Return the wall time that the control thread has worked outside passes since the first call."""
+        previous_seconds = self._other_thread_seconds
+        self._other_thread_seconds = seconds = time.clock_gettime(self._clock_id) - self.pass_thread_seconds
+        self._overhead_seconds += max(0.0, seconds - (previous_seconds or seconds)) * self.load.slowdown
+        return self._overhead_seconds
 
     def take_sample(self, forward_count: int, backward_count: int, messages_sent: int, bytes_sent: int) -> None:
         now, process_seconds = time.monotonic(), time.process_time()

@@ -196,7 +196,7 @@ class Worker:
                 raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
             return checkpoint.get_stage(stage)
 
-        stage_model = model.create_stage(stage, expects_repeats=job.plan.sends_early_gradients)
+        stage_model = model.create_stage(stage)
         create_optimizer, reducer = partial(model.create_optimizer, stage), create_job_reducer(job.config)
         node = Node(job.plan, stage, member, driver, stage_model, create_optimizer, read_initial_state, reducer, spill)
         return node, model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
