@@ -178,7 +178,9 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
         differences = [f"the data at {source} differs from the data that was trained on"]
     if differences:
         action = "restore the checkpoint" if is_restore else "resume the run"
-        raise ConfigError(f"cannot {action}: {'; '.join(differences)}. Nothing was changed.")
+        is_restorable = all(text.startswith(_RUN_SETTINGS) for text in differences)
+        remedy = " To continue with these settings, start a new run with --from CHECKPOINT." if is_restorable else ""
+        raise ConfigError(f"cannot {action}: {'; '.join(differences)}. Nothing was changed.{remedy}")
 
 
 def list_import_paths(job_file: Path | None) -> list[str]:

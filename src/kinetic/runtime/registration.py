@@ -1,5 +1,6 @@
 """Creates a run's job record, or checks a job against the record that is already in the store."""
 
+import logging
 from pathlib import Path
 
 import msgspec
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError
+from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import JOB_KEY
 from kinetic.runtime.access import update_control
 from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials
@@ -16,6 +18,8 @@ from kinetic.runtime.storage.store import Store
 
 # Settings that may differ between the machines of one job.
 _MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device")
+
+logger = logging.getLogger(__name__)
 
 
 def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
@@ -47,7 +51,23 @@ def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, 
             f"{checkpoint.directory} has trained on {manifest.microbatch_count} microbatches, and the job has only "
             f"{job.plan.microbatch_count}; raise training.total_frames or training.epochs"
         )
+    if job.plan.microbatch_count != manifest.job.plan.microbatch_count:
+        logger.warning("%s", _describe_new_schedule(manifest.job, job, manifest.microbatch_count))
     return replace(job, checkpoint_path=str(checkpoint.directory.absolute()), checkpoint_digest=checkpoint.digest)
+
+
+def _describe_new_schedule(previous: Job, job: Job, trained_microbatches: int) -> str:
+    old_count, new_count = previous.plan.microbatch_count, job.plan.microbatch_count
+    old_rate, new_rate = (
+        training.learning_rate * compute_decay_factor(training, trained_microbatches / count)
+        for training, count in ((previous.config.training, old_count), (job.config.training, new_count))
+    )
+    condition = "Unless the factory has its own scheduler, the" if job.config.model.factory else "The"
+    return (
+        f"The job's length changes from {old_count:,} to {new_count:,} microbatches, so the learning-rate schedule is "
+        f"recomputed for the new length and continues at {trained_microbatches / new_count:.0%} of it. {condition} "
+        f"rate, apart from any remaining warm-up, changes from {old_rate:.3g} to {new_rate:.3g}."
+    )
 
 
 def require_empty_disks(data_directories: list[Path]) -> None:
