@@ -1,40 +1,66 @@
-"""Times the audit on generated step records of the target run: `python -m benchmarks.audit_speed DIRECTORY`.
+"""Times the audit of a generated 48 x 20 run: `python -m benchmarks.audit_speed DIRECTORY`.
 
-The default is 48 stages and 8 million microbatches, in 20,000 steps of 100 batches. Each block is on three disks.
+Other processes serve the 960 disks over TLS, with each block on three of them. Together they send no more than
+`--link-megabytes` a second, which stands for the client's link.
 """
 
 import argparse
+import asyncio
 import multiprocessing
-import struct
+import resource
 import time
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
-import psutil
-from pyroaring import BitMap
+import uvloop
 
-from kinetic.monitor.audit.auditor import audit_records
-from kinetic.protocol.ledger import encode_ids
+from benchmarks.audit_records import create_forward_steps, write_segments
+from kinetic.config import ClusterSettings, JobConfig
+from kinetic.monitor.audit.auditor import audit_run
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import FORMAT_VERSION, Commit, CommitId, Head, Member, RecordBlock, StageState, StepRecord
-from kinetic.protocol.version_format import encode_block
+from kinetic.protocol.records import JOB_KEY, WORKER_PREFIX, Commit, Head, Member, WorkerRecord, get_head_key
+from kinetic.runtime.access import STORE_NAME, Access
+from kinetic.runtime.job import Job
+from kinetic.runtime.network.credentials import compute_authority_digest, create_credentials
+from kinetic.runtime.run import Run
+from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.runtime.storage.versions import VersionService
 
-_STAGE_COUNT, _BATCHES_PER_STEP, _COPY_COUNT = 48, 100, 3
-_STEPS_PER_BLOCK, _FEEDBACK_DELAY_STEPS, _REPLICA_COUNT = 3, 30, 20
-_LATE_SHARE = 0.03  # of the forward passes at each stage, which use the next step's weights
-_SEGMENT_BYTES = 4 << 20
+_STAGE_COUNT, _REPLICA_COUNT, _COPY_COUNT = 48, 20, 3
+_SERVER_COUNT = 4
 
 
-def create_plan(step_count: int) -> Plan:
-    return Plan(
+class PacedService(VersionService):
+    """Delays each answer until the shared link would have carried it."""
+
+    def __init__(self, network, disk, link_state, bytes_per_second):
+        super().__init__(network, disk)
+        self._link_state, self._bytes_per_second = link_state, bytes_per_second
+
+    async def _call_disk(self, function, *arguments):
+        result = await super()._call_disk(function, *arguments)
+        byte_count = len(msgspec.msgpack.encode(result))
+        with self._link_state.get_lock():
+            idle_at, sent_bytes = self._link_state
+            idle_at = max(idle_at, time.monotonic()) + byte_count / self._bytes_per_second
+            self._link_state[:] = idle_at, sent_bytes + byte_count
+        await asyncio.sleep(idle_at - time.monotonic())
+        return result
+
+
+def create_job(directory: Path, microbatch_count: int, step_count: int) -> Job:
+    create_credentials(directory / "credentials")
+    plan = Plan(
         stage_count=_STAGE_COUNT,
         replica_count=_REPLICA_COUNT,
         rule="synthetic",
         first_microbatch=0,
-        microbatch_count=4 * _BATCHES_PER_STEP * step_count,
+        microbatch_count=microbatch_count,
         batch_microbatches=4,
-        batches_per_step=_BATCHES_PER_STEP,
+        batches_per_step=microbatch_count // 4 // step_count,
         max_staleness_steps=2000,
         max_unsaved_steps=2000,
         buffer_bytes=1 << 30,
@@ -42,67 +68,68 @@ def create_plan(step_count: int) -> Plan:
         commit_seconds=0.25,
         failure_timeout_seconds=1.5,
     )
+    config = JobConfig(cluster=ClusterSettings(credentials=str(directory / "credentials")))
+    digest = compute_authority_digest(directory / "credentials")
+    return Job(run_id="run", config=config, plan=plan, data_fingerprint="", import_paths=[], authority_digest=digest)
 
 
-def create_tags(random: np.random.Generator, step: int, tag_count: int) -> list[bytes]:
-    tags = np.ones((_BATCHES_PER_STEP, tag_count, 2), "<u4")
-    tags[:, :, 1] = step + (random.random((_BATCHES_PER_STEP, tag_count)) < _LATE_SHARE)
-    tags[0, 0, 1] = step + 1
-    return [row.tobytes() for row in tags]
+def write_stage(directory: Path, plan: Plan, stage: int) -> None:
+    records_directory = directory / f"{stage}-0" / "records"
+    commit_id, state = write_segments(records_directory, plan, np.load(directory / "steps.npy", "r"), stage)
+    worker_ids = tuple(f"{stage}-{slot}" for slot in range(_COPY_COUNT))
+    for worker_id in worker_ids[1:]:
+        (directory / worker_id).symlink_to(worker_ids[0])
+    record = Head(commit_id.term, Member("", "", "", 0), Commit(commit_id, "", worker_ids, state))
+    open_embedded_store(directory / STORE_NAME).swap_record(get_head_key(stage), 0, msgspec.msgpack.encode(record))
 
 
-def write_stage(directory: Path, plan: Plan, stage: int) -> Commit:
-    """Write the stage's segments, and return its last commit."""
-    random, header = np.random.default_rng(stage), f"kinetic records {FORMAT_VERSION}\n".encode()
-    state, parent, segment = StageState(weights_term=1), None, bytearray(header)
-    sequence = feedback_step = 0
+def serve_disks(directory: Path, job: Job, stages: range, create_service, barrier) -> None:
+    async def run_services() -> None:
+        store = open_embedded_store(directory / STORE_NAME)
+        for stage in stages:
+            for slot in range(_REPLICA_COUNT):
+                worker_id = f"{stage}-{slot}"
+                network = Access(job.config.cluster).create_network(job, print, lambda: None, print)
+                create_service(network, Disk(directory / worker_id, worker_id, worker_id, 1 << 30))
+                member = Member(worker_id, await network.listen("127.0.0.1", 0, "127.0.0.1"), worker_id, slot)
+                record = WorkerRecord(member, stage, 0, "")
+                store.swap_record(WORKER_PREFIX + worker_id, 0, msgspec.msgpack.encode(record))
+        barrier.wait()
+        await asyncio.Event().wait()
 
-    def list_batches(step: int) -> list[int]:
-        return (step * _BATCHES_PER_STEP + random.permutation(_BATCHES_PER_STEP)).tolist()
-
-    end_step = plan.step_count + _FEEDBACK_DELAY_STEPS
-    for number, first_step in enumerate(range(0, end_step, _STEPS_PER_BLOCK), 1):
-        records, last_step = [], min(first_step + _STEPS_PER_BLOCK, end_step)
-        for step in range(first_step, last_step):
-            if (forward_step := step - _FEEDBACK_DELAY_STEPS) >= 0 and plan.has_predictor(stage):
-                tags, sequence = create_tags(random, forward_step, _STAGE_COUNT - stage), sequence + 1
-                records.append(
-                    StepRecord(min(step, plan.step_count), sequence, [], 0, list_batches(forward_step), tags, 0)
-                )
-                feedback_step = forward_step + 1
-            if step < plan.step_count:
-                sequence += 1
-                records.append(StepRecord(step + 1, sequence, list_batches(step), feedback_step, [], [], 1 << 20))
-        data = encode_block(RecordBlock(stage, CommitId(1, number), parent, state, records, 2000, 1 << 30))
-        segment += struct.pack("<I", len(data)) + data
-        if len(segment) >= _SEGMENT_BYTES or last_step == end_step:
-            (directory / f"{stage}-{number}.log").write_bytes(segment)
-            segment = bytearray(header)
-        parent, step_count = CommitId(1, number), min(last_step, plan.step_count)
-        applied, fed_back = (encode_ids(BitMap(range(n * _BATCHES_PER_STEP))) for n in (step_count, feedback_step))
-        state = StageState(1, step_count, sequence, feedback_step, applied, fed_back)
-    return Commit(CommitId(1, number), "", tuple(map(str, range(_COPY_COUNT))), state)
+    uvloop.run(run_services())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="a new directory for the generated records")
-    parser.add_argument("--steps", type=int, default=20_000)
+    parser.add_argument("directory", type=Path, help="a new directory for the generated run")
+    parser.add_argument("--microbatches", type=int, default=7_800_000)
+    parser.add_argument("--steps", type=int, default=50_000)
+    parser.add_argument("--link-megabytes", type=float, default=40)
     parser.add_argument("--processes", type=int, default=4, help="that generate the records")
     arguments = parser.parse_args()
-    plan, directory = create_plan(arguments.steps), arguments.directory
+    directory = arguments.directory.absolute()
     directory.mkdir(parents=True)
+    job = create_job(directory, arguments.microbatches, arguments.steps)
+    open_embedded_store(directory / STORE_NAME).swap_record(JOB_KEY, 0, msgspec.json.encode(job))
+    np.save(directory / "steps.npy", create_forward_steps(job.plan))
     with multiprocessing.Pool(arguments.processes) as pool:
-        commits = pool.map(partial(write_stage, directory, plan), range(_STAGE_COUNT), 1)
-    heads = {stage: Head(1, Member("", "", "", 0), commit) for stage, commit in enumerate(commits)}
-    paths = sorted(directory.iterdir()) * _COPY_COUNT
-    started_at, process_seconds = time.monotonic(), time.process_time()
-    report = audit_records("generated", plan, heads, {}, map(Path.read_bytes, paths), list)
+        pool.map(partial(write_stage, directory, job.plan), range(_STAGE_COUNT), 1)
+    link_state, barrier = multiprocessing.Array("d", 2), multiprocessing.Barrier(_SERVER_COUNT + 1, timeout=300)
+    create_service = partial(PacedService, link_state=link_state, bytes_per_second=1e6 * arguments.link_megabytes)
+    for index in range(_SERVER_COUNT):
+        server_arguments = directory, job, range(index, _STAGE_COUNT, _SERVER_COUNT), create_service, barrier
+        multiprocessing.Process(target=serve_disks, args=server_arguments, daemon=True).start()
+    barrier.wait()
+    with Run(directory) as run:
+        run.access, started_at = Access(job.config.cluster), time.monotonic()
+        report = audit_run(run)
     print(
         f"{sum(stage.record_count for stage in report.stages):,} records,"
-        f" {sum(path.stat().st_size for path in paths) / 1e9:.2f} GB read, verified: {report.is_verified},"
-        f" {time.monotonic() - started_at:.1f} s, {time.process_time() - process_seconds:.1f} s of processor time,"
-        f" RSS {psutil.Process().memory_info().rss >> 20} MiB"
+        f" {sum(path.stat().st_size for path in directory.glob('0-0/records/*')) >> 20} MiB on the fullest disk,"
+        f" {link_state[1] / 1e9:.2f} GB fetched, verified: {report.is_verified},"
+        f" peak RSS {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10} MiB,"
+        f" audit {time.monotonic() - started_at:.1f} s"
     )
 
 

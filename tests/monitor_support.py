@@ -56,7 +56,7 @@ def create_plan(**fields):
         "commit_seconds": 0.05,
         "failure_timeout_seconds": 1.5,
     }
-    return Plan(**dict.fromkeys(Plan.__struct_fields__, 1) | {"sends_early_gradients": False} | defaults | fields)
+    return Plan(**defaults | fields)
 
 
 def encode_segment(encoded_blocks, format_version=FORMAT_VERSION):
@@ -94,7 +94,7 @@ class History:
             tags = [TAG.pack(1 if index < 6 else 2, index - 2) * (self.plan.stage_count - stage) for _ in fed_back]
             records = []
             if applied or fed_back:
-                records = [StepRecord(step, index, applied, state.feedback_step, fed_back, tags, 1000)]
+                records = [StepRecord(step, index, applied, state.feedback_step, fed_back, tags, 1000, [], fed_back[:])]
             self.blocks[stage].append(RecordBlock(stage, commit_id, parent, state, records, 4, BUFFER_BYTES))
             state = StageState(
                 weights_term=commit_id.term,
@@ -151,7 +151,7 @@ class SyntheticRun:
             for member in members[:2]:
                 record = WorkerRecord(member, stage, 100 * stage + member.slot, f"/data/{member.worker_id}")
                 self.write_record(WORKER_PREFIX + member.worker_id, record)
-            fields = dict.fromkeys(ReplicaReport.__struct_fields__, 0)
+            fields = {field.name: 0 for field in msgspec.structs.fields(ReplicaReport) if field.required}
             fields |= {"pause": None, "round_trips": {}, "load": ProcessLoad()}
             reports = tuple(ReplicaReport(**fields | {"member": member}) for member in members)
             self._heads[stage] = Head(1, members[0], commit, replicas=reports)

@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.errors import DataError
+from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import UnverifiedRange
 from kinetic.monitor.outputs.terminal import describe_audit
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import TAG, CommitId
-from kinetic.protocol.version_format import encode_block
+from kinetic.protocol.version_format import decode_block, decode_stored_block, encode_block
 from tests.monitor_support import BUFFER_BYTES, History, encode_segment
 
 
@@ -59,7 +60,7 @@ def test_copies_with_the_same_damage_leave_a_range_unverified(history):
     history.extra_segments = [encode_segment([data[:-1] + bytes([data[-1] ^ 1])])] * 2
     report = history.run_audit()
     assert report.violations == [] and report.damaged_block_count == 1
-    assert report.unverified_ranges == [UnverifiedRange(0, 1, 2)]
+    assert report.unverified_ranges == [UnverifiedRange(0, 0, 2)]  # Only the damaged block names step 1 as a parent.
 
 
 def test_block_with_the_largest_commit_ids_is_indexed(history):
@@ -181,6 +182,41 @@ def test_true_gradient_in_a_missing_range_ends_an_interim_one(history):
     assert history.run_audit().violations == []
 
 
+def test_unconfirmed_gradient_may_be_replaced_but_not_lost(history):
+    history.get_record(0, 4).provisional.append(6)
+    assert_violation(history, "P2", 0, "counted provisionally earlier, but missing from the ledger of step 4")
+    history.blocks[0][5].before = replace(history.blocks[0][5].before, provisional=encode_ids(BitMap([6])))
+    assert history.run_audit().is_verified
+
+
+def test_gradient_counted_after_its_confirmation(history):
+    history.get_record(0, 5).provisional.append(1)
+    assert_violation(history, "P2", 0, "microbatch 10 to 19: counted again after its confirmation")
+
+
+def test_confirmation_of_a_gradient_that_an_earlier_leader_counted(history):
+    history.get_record(0, 3).provisional.append(history.get_record(0, 4).provisional.pop())
+    history.blocks[0][4].before = replace(history.blocks[0][4].before, provisional=encode_ids(BitMap([5])))
+    assert_violation(history, "P2", 0, "microbatch 50 to 59: confirmed, but not counted in that term")
+
+
+@pytest.mark.parametrize("steps", [(5, 6, 4), (0, 2000, 7), (2**32 - 1, 0, 2**31), (3,)])
+@pytest.mark.parametrize("second_term", [1, 2**32 - 1])
+def test_packed_tags_are_decoded_exactly(history, steps, second_term):
+    block = history.blocks[0][3]
+    block.records[0].tags = [b"".join(TAG.pack(term, step) for step in steps) for term in (1, second_term)]
+    assert decode_stored_block(encode_block(block)).packed_tags
+    assert decode_block(encode_block(block)) == block
+
+
+def test_replay_in_several_processes_gives_the_same_report(history, monkeypatch):
+    history.get_record(0, 6).tags[0] = TAG.pack(2, 4) * 2 + TAG.pack(1, 4)
+    history.get_record(2, 5).applied.append(0)
+    expected = history.run_audit()
+    monkeypatch.setattr(auditor, "_PROCESS_BYTES_MIN", 2000)
+    assert history.run_audit() == expected and expected.violation_count == 2
+
+
 def test_gradient_without_tags(history):
     history.get_record(0, 3).tags.pop()
     assert_violation(history, "P2", 0, "1 tag lists for 2 batches")
@@ -223,7 +259,15 @@ def test_saved_feedback_step_differs_from_the_tags(history):
     assert_violation(history, "P3", 1, "feedback_step=6, but the tags give 5")
 
 
-def test_buffer_may_exceed_its_limit_by_a_batch_and_its_weights(history):
+def test_only_a_single_batch_may_exceed_the_buffer_limit(history):
+    history.blocks[1][2].buffer_bytes = 100
+    assert history.run_audit().is_verified
+    history.get_record(1, 3).buffer_bytes = BUFFER_BYTES + 1
+    assert_violation(history, "P4", 1, f"held {BUFFER_BYTES + 1} bytes at step 3")
+
+
+def test_buffer_of_format_2_may_exceed_its_limit_by_a_batch_and_its_weights(history):
+    history.format_version = 2
     history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 1500
     assert history.run_audit().is_verified
     history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 2501
@@ -233,6 +277,7 @@ def test_buffer_may_exceed_its_limit_by_a_batch_and_its_weights(history):
 def test_only_earlier_releases_may_hold_the_rest_of_a_backprop_step(history):
     history.plan = replace(history.plan, rule="backprop")
     history.get_record(1, 2).buffer_bytes = BUFFER_BYTES + 4500
+    history.format_version = 2
     assert_violation(history, "P4", 1, "plus 2500")
     history.format_version = 1
     assert history.run_audit().is_verified
@@ -242,6 +287,7 @@ def test_only_earlier_releases_may_hold_a_step_of_batches_that_were_fed_back_bef
     record = history.get_record(1, 6)
     record.fed_back, record.tags = [*record.fed_back, 10], [*record.tags, record.tags[0]]
     record.buffer_bytes = BUFFER_BYTES + 3 * 2500
+    history.format_version = 2
     assert_violation(history, "P4", 1, "plus 2500")
     history.format_version = 1
     assert not [finding for finding in history.run_audit().violations if finding.promise == "P4"]

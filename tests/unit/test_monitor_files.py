@@ -1,11 +1,11 @@
 """The monitor's log, its TensorBoard events and the retention of periodic checkpoints."""
 
 import shutil
-import struct
 from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from kinetic.monitor.outputs import log
 from kinetic.monitor.outputs.dashboard import Curve
@@ -90,23 +90,16 @@ def test_curve_stays_bounded_and_evenly_spaced():
     assert counts == [*range(0, 10_002, 16), 10_002]
 
 
-def test_event_file_is_decoded_by_tensorboardx(tmp_path):
-    event_pb2 = pytest.importorskip("tensorboardX.proto.event_pb2")
-    compute_checksum = pytest.importorskip("tensorboardX.record_writer").masked_crc32c
+def test_event_file_is_read_by_tensorboard(tmp_path):
     file = EventFile(tmp_path / "events")
     file.write_scalars(1, {"training/loss": 2.5})
     file.write_scalars(31_250_000, {"training/loss": 0.5, "ü" * 100: -1, "overflow": 1e300})
-    (path,) = (tmp_path / "events").glob("events.out.tfevents.*")
-    data, events = path.read_bytes(), []
-    while data:
-        length, length_checksum = struct.unpack_from("<QI", data)
-        assert length_checksum == compute_checksum(data[:8])
-        assert struct.unpack_from("<I", data, 12 + length)[0] == compute_checksum(data[12 : 12 + length])
-        events.append(event_pb2.Event.FromString(data[12 : 12 + length]))
-        data = data[16 + length :]
-    assert events[0].file_version == "brain.Event:2"
-    scalars = [(event.step, value.tag, value.simple_value) for event in events for value in event.summary.value]
-    assert scalars == [(1, "training/loss", 2.5), (31_250_000, "training/loss", 0.5), (31_250_000, "ü" * 100, -1)]
+    events = EventAccumulator(str(tmp_path / "events")).Reload()
+    assert {tag: [(event.step, event.value) for event in events.Scalars(tag)] for tag in events.Tags()["scalars"]} == {
+        "training/loss": [(1, 2.5), (31_250_000, 0.5)],
+        "ü" * 100: [(31_250_000, -1)],
+        "overflow": [(31_250_000, float("inf"))],
+    }
 
 
 def test_retention_keeps_the_newest_checkpoints(tmp_path):

@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
+from kinetic.runtime.record_fetch import BlockFetcher
 from kinetic.runtime.storage import files, versions
 from kinetic.runtime.storage.disk import Disk, split_segment
-from kinetic.runtime.storage.transfer import CHUNK_BYTES, fetch_segment
+from kinetic.runtime.storage.transfer import CHUNK_BYTES
 from kinetic.runtime.storage.versions import VersionService
 from tests.network_support import Loopback
 
@@ -96,6 +97,7 @@ def test_each_disk_gets_the_file_and_the_block_and_keeps_one_superseded_version(
         path = disk.get_version_path(7, request.id)
         assert sorted(other.stem for other in path.parent.iterdir()) == ["1-2", "1-3", "1-4"]
         assert compute_checksum(path.read_bytes()) == request.sha256
+        fetch_segment = BlockFetcher().fetch_segment
         name, segment = cluster.loopback.run(fetch_segment(cluster.networks[0], cluster.addresses[index], ""))
         assert list(split_segment(segment)) == [b"block1", b"block2", b"block3", b"block4"]
         assert cluster.loopback.run(fetch_segment(cluster.networks[0], cluster.addresses[index], name)) == (None, b"")
@@ -247,3 +249,19 @@ def test_version_files_are_interchangeable_with_those_of_the_safetensors_library
         for name, tensor in decoded.items():
             assert tensor.flags.aligned and tensor.flags.writeable
             np.testing.assert_array_equal(tensor, tensors[name], strict=True)
+
+
+def test_each_record_block_is_fetched_from_one_disk_that_delivers_it(cluster, monkeypatch):
+    for indices in ([0, 1, 2], [2]):
+        request = cluster.publish_version(100)
+        for index in indices:
+            cluster.copy_version(index, request)
+
+    def fail_read(*_):
+        raise OSError(errno.EIO, "input/output error")
+
+    monkeypatch.setattr(cluster.disks[0], "read_blocks", fail_read)
+    fetcher = BlockFetcher()
+    replies = [cluster.loopback.run(fetcher.fetch_segment(cluster.networks[0], peer, "")) for peer in cluster.addresses]
+    assert [list(split_segment(segment)) for _, segment in replies] == [[], [b"block1"], [b"block2"]]
+    assert fetcher.failed_addresses == {cluster.addresses[0]}

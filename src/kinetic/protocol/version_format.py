@@ -3,12 +3,15 @@
 import hashlib
 import zlib
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict, replace
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.records import FORMAT_VERSION, CommitId, RecordBlock, StageState
+from kinetic.protocol.records import FORMAT_VERSION, TAG, CommitId, RecordBlock, StageState
+from kinetic.protocol.tag_format import PackedTags, pack_tags, parse_tags, serialize_tags, unpack_tags
 from kinetic.protocol.tensor_format import decode_tensors, encode_tensors
 
 _STATE_TENSOR = "state"
@@ -35,12 +38,36 @@ def compute_checksum(data: bytes | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
+class StoredBlock(RecordBlock):
+    # If it is present, it has the tags of every fed-back batch, and the records have none.
+    packed_tags: PackedTags | None = None
+
+
 def encode_block(block: RecordBlock) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(block), 1)
+    stored = StoredBlock(**asdict(block))
+    tags = [data for record in block.records for data in record.tags]
+    has_equal_sizes = len(set(map(len, tags))) == 1 and tags[0] and len(tags[0]) % TAG.size == 0
+    # Tags that do not form a matrix are stored as they are, and the audit reports them.
+    if has_equal_sizes and all(len(record.tags) == len(record.fed_back) for record in block.records):
+        stored.packed_tags = pack_tags(parse_tags(tags))
+        stored.records = [replace(record, tags=[]) for record in block.records]
+    return zlib.compress(msgspec.msgpack.encode(stored), 1)
+
+
+def decode_stored_block(data: bytes) -> StoredBlock:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=StoredBlock)
+
+
+def unpack_block(block: StoredBlock) -> RecordBlock:
+    fields = asdict(block)
+    if packed_tags := fields.pop("packed_tags"):
+        tags = iter(serialize_tags(unpack_tags(packed_tags)))
+        fields["records"] = [replace(record, tags=list(islice(tags, len(record.fed_back)))) for record in block.records]
+    return RecordBlock(**fields)
 
 
 def decode_block(data: bytes) -> RecordBlock:
-    return msgspec.msgpack.decode(zlib.decompress(data), type=RecordBlock)
+    return unpack_block(decode_stored_block(data))
 
 
 def select_obsolete_files(files: Iterable[CommitId], confirmed: CommitId, pins: Iterable[CommitId]) -> list[CommitId]:

@@ -21,8 +21,9 @@ from kinetic.runtime.access import STORE_NAME, WORKERS_NAME, Access, read_contro
 from kinetic.runtime.job import list_import_paths, read_job, require_same_credentials
 from kinetic.runtime.network.links import ignore_event
 from kinetic.runtime.network.network import Network
+from kinetic.runtime.record_fetch import BlockFetcher
 from kinetic.runtime.storage.disk import DiskReader
-from kinetic.runtime.storage.transfer import fetch_segment, fetch_version
+from kinetic.runtime.storage.transfer import fetch_version
 
 _CONCURRENT_REQUESTS_MAX = 24
 _SNAPSHOT_ATTEMPTS_MAX = 4
@@ -121,7 +122,16 @@ class Run:
         return {name: tensor for stage in sorted(parameters) for name, tensor in parameters[stage].items()}
 
     def fetch_segments(self, workers: Iterable[WorkerRecord]) -> Iterator[bytes]:
-        """Yield the step record segments of those of `workers` that answer."""
+        """Yield the step record segments of those of `workers` that answer. Repeated blocks may be left out."""
+        remaining, fetcher = list(workers), BlockFetcher()
+        while True:
+            yield from self._iterate_segments(remaining, fetcher)
+            healthy = [worker for worker in remaining if worker.member.address not in fetcher.failed_addresses]
+            if healthy == remaining:
+                return
+            remaining = healthy
+
+    def _iterate_segments(self, workers: Iterable[WorkerRecord], fetcher: BlockFetcher) -> Iterator[bytes]:
         remaining = list(workers)
         cursors: list[tuple[WorkerRecord, str]] = []
         while remaining or cursors:
@@ -131,10 +141,11 @@ class Run:
                 segments = [self._open_disk(worker).read_segment(after) for worker, after in cursors]
             else:
                 segments = self._run_requests(
-                    partial(fetch_segment, address=worker.member.address, after=after) for worker, after in cursors
+                    partial(fetcher.fetch_segment, address=worker.member.address, after=after)
+                    for worker, after in cursors
                 )
             cursors = [(worker, name) for (worker, _), (name, _) in zip(cursors, segments, strict=True) if name]
-            yield from (data for name, data in segments if name)
+            yield from (data for _, data in segments if data)
 
     def _open_disk(self, worker: WorkerRecord) -> DiskReader:
         return DiskReader(self.location / WORKERS_NAME / Path(worker.data_dir).name)

@@ -1,29 +1,31 @@
 """Checks P1 to P5 against a run's saved step records. It shares no decision logic with the protocol."""
 
-import gc
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import KineticError
-from kinetic.monitor.audit.block_index import BlockIndex
-from kinetic.monitor.audit.feedback import VersionTable
+from kinetic.monitor.audit.block_index import BlockIndex, Chain
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.audit.record_export import RecordWriter
 from kinetic.monitor.audit.report import AuditReport, Finding, Findings, StageAudit
-from kinetic.monitor.audit.stage import BufferExcess, StageAuditor, describe_batches
+from kinetic.monitor.audit.stage import BufferExcess, StageReplay, describe_batches, replay_stage
+from kinetic.monitor.audit.tags import SavedVersions, report_unsaved_tags
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, Head, RecordBlock
+from kinetic.protocol.version_format import unpack_block
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.run import Run
 
 # Batches of clips differ in size, and only the first one is measured.
 _BATCH_SIZE_TOLERANCE = 2
+_PROCESS_BYTES_MIN = 16 << 20  # replaying this many compressed bytes takes longer than starting a process
 
 
 def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
@@ -41,9 +43,9 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             heads,
             checkpoints,
             run.fetch_segments(run.read_workers().values()),
-            # One batch with the larger stash can take a small buffer from half full to beyond its limit.
+            # An empty buffer admits a batch with the larger stash.
             lambda: measure_footprints(run.job, run.import_paths, is_backlogged=False),
-            writer.write_block if writer else lambda _: None,
+            writer.write_block if writer else None,
         )
 
 
@@ -54,27 +56,33 @@ def audit_records(
     checkpoints: Mapping[str, Sequence[Commit]],
     segments: Iterable[bytes],
     get_footprints: Callable[[], Sequence[Footprint]],
-    on_block: Callable[[RecordBlock], None] = lambda _: None,
+    on_block: Callable[[RecordBlock], None] | None = None,
 ) -> AuditReport:
     """`get_footprints` is called only if a recorded buffer exceeds its limit."""
     findings = Findings()
     commits = {stage: head.commit for stage, head in heads.items() if head.commit}
-    versions = VersionTable(plan.stage_count, {stage: commit.state.step for stage, commit in commits.items()})
-    results = [StageAudit(stage=stage) for stage in range(plan.stage_count)]
-    buffer_excesses: list[BufferExcess] = []
-    with tempfile.TemporaryFile() as spool:
-        index = BlockIndex(spool, segments)
+    with tempfile.TemporaryDirectory() as directory:
+        index = BlockIndex(Path(directory, "blocks"), segments)
         for stage, commit_id in index.conflicts:
             findings.add_violation("P1", stage, f"the copies of commit {commit_id.term}-{commit_id.number} differ")
-        for stage in sorted(commits, reverse=True):
-            pins = [*heads[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
-            auditor = StageAuditor(plan, stage, versions, findings, pins)
-            with _suspend_collection():
-                for block, is_legacy in index.iterate_chain(stage, commits[stage].id):
-                    on_block(block)
-                    auditor.add_block(block, is_legacy=is_legacy)
-            results[stage] = auditor.finish_audit(commits[stage])
-            buffer_excesses += auditor.buffer_excesses.values()
+        chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
+        pins = {
+            stage: [*heads[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
+            for stage in chains
+        }
+        replays = _replay_stages(plan, chains, commits, pins, 1 + index.byte_count // _PROCESS_BYTES_MIN)
+        versions = defaultdict(SavedVersions, {stage: replay.versions for stage, replay in replays.items()})
+        for stage, chain in reversed(chains.items()):
+            findings.add_findings(replays[stage].findings)
+            if not replays[stage].tag_ranges.are_all_saved(stage, versions):
+                report_unsaved_tags(plan, (block for block, _ in chain.read_blocks()), versions, findings)
+            if on_block:
+                for block, _ in chain.read_blocks():
+                    on_block(unpack_block(block))
+    results = [
+        replays[stage].result if stage in replays else StageAudit(stage=stage) for stage in range(plan.stage_count)
+    ]
+    buffer_excesses = [excess for replay in replays.values() for excess in replay.buffer_excesses]
     complete = decode_ids(commits[0].state.complete) if 0 in commits else BitMap()
     # Upstream stages may train before this one has a version, but none can receive feedback.
     for stage in set(range(plan.stage_count)) - set(commits):
@@ -92,21 +100,22 @@ def audit_records(
         unverified_ranges=sorted(findings.unverified_ranges, key=lambda steps: steps.stage),
         unverified_checks=findings.unverified_checks,
         checkpoint_count=len(checkpoints),
-        damaged_block_count=index.damaged_count,
+        damaged_block_count=index.damaged_count + sum(replay.damaged_block_count for replay in replays.values()),
         stages=results,
     )
 
 
-@contextmanager
-def _suspend_collection() -> Iterator[None]:
-    """Records hold no reference cycles, and each full collection would traverse the whole block index."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
+def _replay_stages(
+    plan: Plan,
+    chains: Mapping[int, Chain],
+    commits: Mapping[int, Commit],
+    pins: Mapping[int, list[Commit]],
+    process_count_max: int,
+) -> dict[int, StageReplay]:
+    import joblib  # no other command needs it; unlike `multiprocessing`, it does not run the caller's script again
+
+    calls = (joblib.delayed(replay_stage)(plan, stage, chains[stage], commits[stage], pins[stage]) for stage in chains)
+    return dict(zip(chains, joblib.Parallel(min(process_count_max, joblib.cpu_count()))(calls), strict=True))
 
 
 def _check_heads(plan: Plan, commits: Mapping[int, Commit], complete: BitMap, findings: Findings) -> None:
@@ -131,10 +140,11 @@ def _check_buffers(
     get_footprints: Callable[[], Sequence[Footprint]],
     findings: Findings,
 ) -> None:
-    """A replica admits a batch while it is below the limit, so that one batch and its weights may cross it.
+    """A replica reserves a batch's space first, so only a buffer that holds a single batch may exceed the limit.
 
-    Up to release 0.2.0, it also admitted the rest of a step under `backprop`. Under `synthetic` it admitted up to one
-    step's batches that were fed back before their update, each with its own weights.
+    In records of format 2, the last batch and its weights may cross the limit. In those of format 1, a replica also
+    admitted the rest of a step under `backprop`. Under `synthetic` it admitted up to one step's batches that were fed
+    back before their update, each with its own weights.
     """
     if not excesses:
         return
@@ -146,15 +156,16 @@ def _check_buffers(
         return
     for excess in excesses:
         batch_bytes, weights_bytes = footprints[excess.stage]
-        batch_count = plan.batches_per_step if excess.is_legacy and plan.rule == "backprop" else 1
+        batch_count = plan.batches_per_step if excess.format_version == 1 and plan.rule == "backprop" else 1
         awaited_count = plan.batches_per_step if excess.has_awaited_batches else 0
         allowance = _BATCH_SIZE_TOLERANCE * (batch_count + awaited_count) * batch_bytes
         allowance += (1 + awaited_count) * weights_bytes
+        if excess.format_version > 2:
+            allowance = max(0, allowance - excess.limit)
         if excess.byte_count > allowance:
-            message = (
-                f"a buffer held {excess.limit + excess.byte_count} bytes at step {excess.step};"
-                f" buffer_bytes={excess.limit}, plus {allowance} for the last batches and their weights"
-            )
+            message = f"a buffer held {excess.limit + excess.byte_count} bytes at step {excess.step}"
+            message += f"; buffer_bytes={excess.limit}"
+            message += f", plus {allowance} for the last batches and their weights" if allowance else ""
             findings.add_violation("P4", excess.stage, message)
 
 

@@ -1,101 +1,105 @@
 """Collects one copy of each step record block from all disks, and selects the acknowledged ones."""
 
-import hashlib
 import os
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from typing import IO
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from kinetic.protocol.records import CommitId, RecordBlock
-from kinetic.protocol.version_format import decode_block
-from kinetic.runtime.storage.disk import split_segment
+from kinetic.protocol.records import CommitId
+from kinetic.protocol.version_format import StoredBlock, decode_stored_block
+from kinetic.runtime.storage.disk import hash_block, read_segment_version, split_segment
 
-_LEGACY_SEGMENT_HEADER = b"kinetic records 1\n"  # releases 0.1.0 and 0.2.0
-# A block is a MessagePack map. Its first three fields link the chain, and end within this many bytes.
-_HEADER_BYTES_MAX = 128
-_THREE_FIELD_MAP, _FOURTH_KEY = b"\x83", b"\xa6before"
+_PREFETCH_COUNT = 48  # two rounds of `Run.fetch_segments`
+_Location = tuple[int, int, int]  # a block's offset and size in the spool, and its segment's format version
 
 
-class _BlockHeader(Struct):
+class _BlockHeader(Struct, gc=False):
     stage: int
-    id: CommitId
-    parent: CommitId | None
+    id: tuple[int, int]
+    parent: tuple[int, int] | None
 
 
-@dataclass(slots=True)
-class _Entry:
-    offset: int
-    size: int
-    is_legacy: bool
-    copy_count: int = 1
-    parent: CommitId | None = None
+class Chain(NamedTuple):
+    """A stage's acknowledged blocks, oldest first. Any process of this machine can read them."""
 
+    spool_path: Path
+    locations: list[_Location]
 
-_HEADER_DECODER = msgspec.msgpack.Decoder(_BlockHeader)
+    def read_blocks(self) -> Iterator[tuple[StoredBlock, int]]:
+        """Yield each block that can be decoded, and its format version."""
+        with self.spool_path.open("rb") as spool:
+            for offset, size, format_version in self.locations:
+                try:
+                    block = decode_stored_block(os.pread(spool.fileno(), size, offset))
+                except msgspec.DecodeError:
+                    continue
+                yield block, format_version
 
 
 class BlockIndex:
-    """The compressed blocks stay in `spool`, a temporary file, since a long run's exceed the memory."""
+    """The compressed blocks go to the new file `spool_path`, since a long run's exceed the memory."""
 
-    def __init__(self, spool: IO[bytes], segments: Iterable[bytes]) -> None:
-        self._spool = spool
-        self._entries: defaultdict[int, dict[CommitId, _Entry]] = defaultdict(dict)  # by stage
+    def __init__(self, spool_path: Path, segments: Iterable[bytes]) -> None:
+        self._spool_path = spool_path
+        # By stage and commit id: the parent's id and the location.
+        self._entries: defaultdict[int, dict[tuple[int, int], tuple[tuple[int, int] | None, _Location]]]
+        self._entries = defaultdict(dict)
         self.conflicts: list[tuple[int, CommitId]] = []  # stages and ids whose copies differ
-        self.damaged_count = 0
-        for entry in self._spool_blocks(segments):
-            try:
-                header = self._read_header(entry)
-            except (zlib.error, msgspec.DecodeError):
-                self.damaged_count += 1
-                continue
-            entry.parent = header.parent
-            if self._entries[header.stage].setdefault(header.id, entry) is not entry:
-                self.conflicts.append((header.stage, header.id))
+        self.damaged_count = self.byte_count = 0
+        decoder = msgspec.msgpack.Decoder(_BlockHeader)
+        with spool_path.open("wb") as spool:
+            for data, format_version in _iterate_distinct_blocks(segments):
+                try:
+                    header = decoder.decode(zlib.decompress(data))
+                except (zlib.error, msgspec.DecodeError):
+                    self.damaged_count += 1
+                    continue
+                entry = header.parent, (self.byte_count, len(data), format_version)
+                if self._entries[header.stage].setdefault(header.id, entry) is entry:
+                    self.byte_count += spool.write(data)
+                else:
+                    self.conflicts.append((header.stage, CommitId(*header.id)))
 
-    def iterate_chain(self, stage: int, head_id: CommitId) -> Iterator[tuple[RecordBlock, bool]]:
-        """Yield the available ancestors of `head_id` and that block itself, oldest first, each with `is_legacy`.
+    def select_chain(self, stage: int, newest_id: CommitId) -> Chain:
+        """Return the block `newest_id` and its available ancestors.
 
         A leader names only a confirmed commit as a parent. So the walk continues behind a missing block at the newest
         earlier block that is the parent of any other.
         """
-        entries = self._entries.pop(stage, {})
-        parents = {entry.parent for entry in entries.values()}
-        chain: list[_Entry] = []
-        expected_id: CommitId | None = head_id
+        entries = self._entries[stage]
+        parents = {parent for parent, _ in entries.values()}
+        locations = []
+        expected_id: tuple[int, int] | None = newest_id
         for commit_id in sorted(entries, reverse=True):
             if expected_id and (commit_id == expected_id or (commit_id < expected_id and commit_id in parents)):
-                chain.append(entries[commit_id])
-                expected_id = entries[commit_id].parent
-        for entry in reversed(chain):
-            try:
-                yield decode_block(self._read_block(entry)), entry.is_legacy
-            except (zlib.error, msgspec.DecodeError):
-                self.damaged_count += 1
+                expected_id, location = entries[commit_id]
+                locations.append(location)
+        return Chain(self._spool_path, locations[::-1])
 
-    def _spool_blocks(self, segments: Iterable[bytes]) -> Iterable[_Entry]:
-        entries: dict[bytes, _Entry] = {}  # by digest
-        for segment in segments:
-            is_legacy = segment.startswith(_LEGACY_SEGMENT_HEADER)
+
+def _iterate_distinct_blocks(segments: Iterable[bytes]) -> Iterator[tuple[bytes, int]]:
+    digests: set[bytes] = set()
+    for segment in _prefetch_segments(iter(segments)):
+        if format_version := read_segment_version(segment):
             for data in split_segment(segment):
-                if entry := entries.get(digest := hashlib.sha256(data).digest()[:16]):
-                    entry.copy_count += 1
-                else:
-                    entries[digest] = _Entry(self._spool.tell(), len(data), is_legacy)
-                    self._spool.write(data)
-        self._spool.flush()
-        return entries.values()
+                if (digest := hash_block(data)) not in digests:
+                    digests.add(digest)
+                    yield data, format_version
 
-    def _read_block(self, entry: _Entry) -> bytes:
-        return os.pread(self._spool.fileno(), entry.size, entry.offset)
 
-    def _read_header(self, entry: _Entry) -> _BlockHeader:
-        """Copies that agree vouch for each other. Only a single one needs zlib's checksum, which covers all of it."""
-        data = self._read_block(entry)
-        is_single = entry.copy_count == 1
-        start = zlib.decompress(data) if is_single else zlib.decompressobj().decompress(data, _HEADER_BYTES_MAX)
-        return _HEADER_DECODER.decode(_THREE_FIELD_MAP + start[1 : start.find(_FOURTH_KEY)])
+def _prefetch_segments(segments: Iterator[bytes]) -> Iterator[bytes]:
+    """Keep the link busy while earlier segments are indexed."""
+    executor = ThreadPoolExecutor(1)
+    try:
+        futures = deque(executor.submit(next, segments, None) for _ in range(_PREFETCH_COUNT))
+        while (segment := futures.popleft().result()) is not None:
+            futures.append(executor.submit(next, segments, None))
+            yield segment
+    finally:
+        executor.shutdown(cancel_futures=True)

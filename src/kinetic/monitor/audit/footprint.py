@@ -20,7 +20,7 @@ def measure_footprints(job: Job, import_paths: list[str], *, is_backlogged: bool
     with threadpool_limits(1):
         for stage in range(plan.stage_count):
             stage_model, weights = (
-                model.create_stage(stage, expects_repeats=plan.sends_early_gradients),
+                model.create_stage(stage),
                 model.create_optimizer(stage, None).dump_weights(),
             )
             output, stash = stage_model.forward(

@@ -58,3 +58,9 @@ class Findings:
         self.violation_counts[promise, stage] += 1
         if self.violation_counts[promise, stage] <= _LISTED_VIOLATIONS_MAX:
             self.violations.append(Finding(promise, stage, message))
+
+    def add_findings(self, other: "Findings") -> None:
+        self.violations += other.violations
+        self.violation_counts += other.violation_counts
+        self.unverified_ranges += other.unverified_ranges
+        self.unverified_checks += other.unverified_checks

@@ -5,18 +5,21 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from kinetic.monitor.audit.feedback import FeedbackAuditor, VersionTable
+from kinetic.monitor.audit.block_index import Chain
+from kinetic.monitor.audit.feedback import FeedbackAuditor
 from kinetic.monitor.audit.report import Finding, Findings, Promise, StageAudit, UnverifiedRange
+from kinetic.monitor.audit.tags import SavedVersions, TagRanges, read_tags
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Commit, CommitId, RecordBlock, StageState
+from kinetic.protocol.records import Commit, CommitId, StageState
+from kinetic.protocol.version_format import StoredBlock
 
-# Tags are checked in chunks of this many batches, which amortizes the NumPy calls and fits the processor's cache.
-_CHUNK_BATCHES = 2048
 _NAMED_BATCHES_MAX = 3
+_PROVISIONAL_FORMAT_VERSION = 3  # earlier releases counted a true gradient only once its versions were saved
 
 
 def describe_batches(plan: Plan, batches: BitMap) -> str:
@@ -27,16 +30,20 @@ def describe_batches(plan: Plan, batches: BitMap) -> str:
     return plan.describe_batches(named) + (f" ({len(batches):,} batches in all)" if len(batches) > len(named) else "")
 
 
+def _create_bitmap(batches: list[int]) -> BitMap:
+    return BitMap(array("I", batches))
+
+
 @dataclass(slots=True)
 class BufferExcess:
     """The most by which a stage's recorded buffers exceeded their limit."""
 
     stage: int
-    is_legacy: bool  # in the records of releases up to 0.2.0, whose bound was wider
+    format_version: int  # of the records; earlier releases had wider bounds
     byte_count: int = 0
     limit: int = 0
     step: int = 0
-    has_awaited_batches: bool = False  # in those records, some batch was applied only after its feedback
+    has_awaited_batches: bool = False  # in records of format 1, some batch was applied only after its feedback
 
 
 class _Ledger:
@@ -49,10 +56,10 @@ class _Ledger:
     def add_batches(self, batches: list[int], commit_id: CommitId) -> None:
         if not batches:
             return
-        added = BitMap(array("I", batches))
+        added = _create_bitmap(batches)
         if len(added) != len(batches) or added.intersect(self._batches):
             repeated = (added & self._batches) | BitMap(batch for batch, n in Counter(batches).items() if n > 1)
-            self._report_batches(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
+            self.report_batches(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
         self._batches |= added
         self.recorded_count += count_microbatches(self._plan, added) - self._plan.first_microbatch
 
@@ -61,48 +68,71 @@ class _Ledger:
         saved = decode_ids(data)
         if saved != self._batches:
             if lost := self._batches - saved:
-                self._report_batches(lost, f"{self._verb} earlier, but missing from the ledger of step {step}")
+                self.report_batches(lost, f"{self._verb} earlier, but missing from the ledger of step {step}")
             if is_exact and (unrecorded := saved - self._batches):
-                self._report_batches(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
+                self.report_batches(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
         self._batches = saved
 
     def contains_any(self, batches: list[int]) -> bool:
         return self._batches.intersect(BitMap(batches))
 
+    def update_batches(self, added: BitMap, removed: BitMap) -> None:
+        """Unlike `add_batches`, allow repeats."""
+        self._batches = (self._batches | added) - removed
+
     def remove_batches(self, batches: Iterable[int]) -> None:
         if self._batches:
             self._batches -= BitMap(batches)
 
-    def _report_batches(self, batches: BitMap, text: str) -> None:
+    def report_batches(self, batches: BitMap, text: str) -> None:
         self._findings.add_violation(self._promise, self._stage, f"{describe_batches(self._plan, batches)}: {text}")
 
 
-class StageAuditor:
-    """The stages after this one must be in `versions` already. `pins` are the commits that checkpoints name."""
+class StageReplay(NamedTuple):
+    result: StageAudit
+    findings: Findings
+    versions: SavedVersions
+    tag_ranges: TagRanges
+    buffer_excesses: list[BufferExcess]
+    damaged_block_count: int
 
-    def __init__(
-        self, plan: Plan, stage: int, versions: VersionTable, findings: Findings, pins: Iterable[Commit]
-    ) -> None:
-        self._plan, self._stage, self._versions, self._findings = plan, stage, versions, findings
+
+def replay_stage(plan: Plan, stage: int, chain: Chain, newest: Commit, pins: Iterable[Commit]) -> StageReplay:
+    """`pins` are the commits that checkpoints name."""
+    auditor, damaged_count = _StageAuditor(plan, stage, newest.state.step, pins), len(chain.locations)
+    for block, format_version in chain.read_blocks():
+        auditor.add_block(block, format_version)
+        damaged_count -= 1
+    return auditor.finish_replay(newest, damaged_count)
+
+
+class _StageAuditor:
+    def __init__(self, plan: Plan, stage: int, saved_step: int, pins: Iterable[Commit]) -> None:
+        self._plan, self._stage, self._versions, self._tag_ranges = plan, stage, SavedVersions(saved_step), TagRanges()
+        self._findings = findings = Findings()
         self._unchecked_pins: dict[CommitId, set[StageState]] = {}
         for pin in pins:
             self._unchecked_pins.setdefault(pin.id, set()).add(pin.state)
         self._applied = _Ledger(plan, stage, findings, "P1", "applied")
         self._fed_back = _Ledger(plan, stage, findings, "P2", "fed back")
         self._interim = _Ledger(plan, stage, findings, "P2", "given an interim gradient")  # until it is fed back
+        self._provisional = _Ledger(plan, stage, findings, "P2", "counted provisionally")  # likewise
+        self._confirmable = BitMap()  # those provisional gradients that the current leader has counted
         self._feedback: FeedbackAuditor | None = None
-        self._chunk: list[RecordBlock] = []
-        self._chunk_size = 0
         self._last_id: CommitId | None = None
         self._step = self._sequence = self._weights_term = 0
         self._result = StageAudit(stage=stage)
-        self.buffer_excesses: dict[bool, BufferExcess] = {}  # by `is_legacy`
+        self._buffer_excesses: dict[tuple[int, int], BufferExcess] = {}  # by format version and limit
 
-    def add_block(self, block: RecordBlock, *, is_legacy: bool) -> None:
+    def add_block(self, block: StoredBlock, format_version: int) -> None:
         self._check_state(block.parent, block.before)
         applied: list[int] = []
         fed_back: list[int] = []
         interim: list[int] = []
+        provisional: list[int] = []
+        excess_key = format_version, block.buffer_bytes
+        if self._last_id and self._last_id.term != block.id.term:
+            self._confirmable.clear()
         for record in block.records:
             expected = self._step + bool(record.applied), self._sequence + 1
             self._step, self._sequence = record.step, record.sequence
@@ -111,58 +141,71 @@ class StageAuditor:
                 self._findings.add_violation("P1", self._stage, message)
             if record.applied:
                 self._weights_term = block.id.term
-                self._versions.set_term(self._stage, record.step, block.id.term)
+                self._versions.set_term(record.step, block.id.term)
                 applied += record.applied
             if record.interim:
-                self._check_interim_order(record.interim, fed_back)
+                self._check_order(record.interim, fed_back, "given an interim gradient after the true one")
                 interim += record.interim
+            if record.provisional:
+                self._check_order(record.provisional, fed_back, "counted again after its confirmation")
+                provisional += record.provisional
             fed_back += record.fed_back
             if record.buffer_bytes > self._result.peak_buffer_bytes:
                 self._result.peak_buffer_bytes = record.buffer_bytes
             if record.buffer_bytes > block.buffer_bytes:
-                excess = self.buffer_excesses.setdefault(is_legacy, BufferExcess(self._stage, is_legacy))
+                excess = self._buffer_excesses.setdefault(excess_key, BufferExcess(self._stage, format_version))
                 if (byte_count := record.buffer_bytes - block.buffer_bytes) > excess.byte_count:
                     excess.byte_count, excess.limit, excess.step = byte_count, block.buffer_bytes, record.step
             if (
-                is_legacy
-                and (legacy_excess := self.buffer_excesses.get(True))
+                format_version == 1
+                and (legacy_excess := self._buffer_excesses.get(excess_key))
                 and not legacy_excess.has_awaited_batches
             ):
                 legacy_excess.has_awaited_batches = self._is_any_fed_back(record.applied, fed_back)
+        if format_version >= _PROVISIONAL_FORMAT_VERSION:
+            self._check_confirmations(_create_bitmap(provisional), _create_bitmap(fed_back))
         self._interim.add_batches(interim, block.id)
         self._interim.remove_batches(fed_back)
         self._applied.add_batches(applied, block.id)
         self._fed_back.add_batches(fed_back, block.id)
         self._last_id = block.id
         self._result.record_count += len(block.records)
-        self._chunk.append(block)
-        self._chunk_size += 1 + max(len(applied), len(fed_back))
-        if self._chunk_size >= _CHUNK_BATCHES:
-            self._flush_chunk()
+        if feedback := self._feedback:
+            if tags := read_tags(self._plan, block, self._findings):
+                self._tag_ranges.add_tags(tags)
+            feedback.check_block(block, tags)
+            self._result.peak_staleness_steps = max(self._result.peak_staleness_steps, feedback.peak_staleness_steps)
 
-    def finish_audit(self, head: Commit) -> StageAudit:
-        self._check_state(head.id, head.state)
-        self._flush_chunk()
+    def finish_replay(self, newest: Commit, damaged_count: int) -> StageReplay:
+        self._check_state(newest.id, newest.state)
         if self._feedback:
-            self._feedback.check_state(head.state)
+            self._feedback.check_state(newest.state)
         for commit_id in self._unchecked_pins:
             message = f"a checkpoint names commit {commit_id.term}-{commit_id.number}, which was never acknowledged"
             self._findings.add_violation("P5", self._stage, message)
-        self._result.saved_step = head.state.step
+        self._result.saved_step = newest.state.step
         self._result.applied_microbatches = self._applied.recorded_count
         self._result.fed_back_microbatches = self._fed_back.recorded_count
         self._result.interim_microbatches = self._interim.recorded_count
-        return self._result
+        excesses = list(self._buffer_excesses.values())
+        return StageReplay(self._result, self._findings, self._versions, self._tag_ranges, excesses, damaged_count)
 
     def _is_any_fed_back(self, batches: list[int], fed_back_in_block: list[int]) -> bool:
         return not set(batches).isdisjoint(fed_back_in_block) or self._fed_back.contains_any(batches)
 
-    def _check_interim_order(self, batches: list[int], fed_back_in_block: list[int]) -> None:
-        """A record does not order its own corrections, so a batch can have both kinds in one."""
+    def _check_order(self, batches: list[int], fed_back_in_block: list[int], text: str) -> None:
+        """Report those of `batches` that an earlier record has fed back. A record does not order its own changes."""
         if self._is_any_fed_back(batches, fed_back_in_block):
             late = BitMap(batch for batch in batches if self._is_any_fed_back([batch], fed_back_in_block))
-            message = f"{describe_batches(self._plan, late)}: given an interim gradient after the true one"
-            self._findings.add_violation("P2", self._stage, message)
+            self._fed_back.report_batches(late, text)
+
+    def _check_confirmations(self, counted: BitMap, confirmed: BitMap) -> None:
+        """A replay's gradient replaces an unconfirmed one, and a leader confirms only what it has counted itself."""
+        self._provisional.update_batches(counted, confirmed)
+        self._confirmable |= counted
+        if uncounted := confirmed - self._confirmable:
+            self._fed_back.report_batches(uncounted, "confirmed, but not counted in that term")
+        self._confirmable -= confirmed
 
     def _check_state(self, commit_id: CommitId | None, state: StageState) -> None:
         """Check the saved state of `commit_id`, which is None for the state from which the run started."""
@@ -171,6 +214,9 @@ class StageAuditor:
         self._fed_back.check_saved(state.fed_back, state.step, is_exact=is_contiguous)
         if not is_contiguous:
             self._interim.remove_batches(decode_ids(state.fed_back))
+            self._provisional.remove_batches(decode_ids(state.fed_back))
+            self._confirmable = decode_ids(state.provisional)
+        self._provisional.check_saved(state.provisional, state.step, is_exact=is_contiguous)
         self._interim.check_saved(state.interim, state.step, is_exact=is_contiguous)
         if commit_id in self._unchecked_pins and self._unchecked_pins.pop(commit_id) != {state}:
             message = f"a checkpoint's state differs from the saved state of step {state.step}"
@@ -185,22 +231,13 @@ class StageAuditor:
         self._weights_term, self._step, self._sequence = saved
 
     def _restart_replay(self, commit_id: CommitId | None, state: StageState) -> None:
-        self._flush_chunk()
         if commit_id:
             self._findings.unverified_ranges.append(UnverifiedRange(self._stage, self._step, state.step))
-            self._versions.mark_unknown(self._stage, self._step + bool(self._last_id), state.step)
+            self._versions.mark_unknown(self._step + bool(self._last_id), state.step)
             for pin_id in [pin for pin in self._unchecked_pins if (self._last_id or (0, 0)) <= pin < commit_id]:
                 del self._unchecked_pins[pin_id]
                 message = f"the records of a checkpoint's commit {pin_id.term}-{pin_id.number} are missing"
                 self._findings.unverified_checks.append(Finding("P5", self._stage, message))
-        self._versions.set_term(self._stage, state.step, state.weights_term)
+        self._versions.set_term(state.step, state.weights_term)
         if self._plan.has_predictor(self._stage):
-            self._feedback = FeedbackAuditor(
-                self._plan, self._stage, self._versions, self._findings, state, is_root=commit_id is None
-            )
-
-    def _flush_chunk(self) -> None:
-        if feedback := self._feedback:
-            feedback.check_blocks(self._chunk)
-            self._result.peak_staleness_steps = max(self._result.peak_staleness_steps, feedback.peak_staleness_steps)
-        self._chunk, self._chunk_size = [], 0
+            self._feedback = FeedbackAuditor(self._stage, self._findings, state, is_root=commit_id is None)

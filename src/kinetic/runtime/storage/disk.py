@@ -5,11 +5,12 @@ versions/STAGE/TERM-NUMBER.safetensors
 records/SEGMENT.log              a header, then blocks, each preceded by its length
 """
 
+import hashlib
 import os
 import secrets
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -62,9 +63,17 @@ def write_identity(directory: Path, identity: Identity) -> None:
         write_file(directory / IDENTITY_NAME, msgspec.json.encode(identity))
 
 
+def hash_block(block: bytes) -> bytes:
+    return hashlib.sha256(block).digest()[:16]
+
+
+def read_segment_version(data: bytes) -> int | None:
+    return next((version for version, header in _SEGMENT_HEADERS.items() if data.startswith(header)), None)
+
+
 def split_segment(data: bytes) -> Iterator[bytes]:
     """Yield a segment's encoded blocks. A last block that a crash cut short was never acknowledged and is skipped."""
-    offset = next((len(header) for header in _SEGMENT_HEADERS.values() if data.startswith(header)), len(data))
+    offset = len(_SEGMENT_HEADERS[version] if (version := read_segment_version(data)) else data)
     while offset + _LENGTH.size <= len(data):
         start = offset + _LENGTH.size
         offset = start + _LENGTH.unpack_from(data, offset)[0]
@@ -87,6 +96,17 @@ class DiskReader:
                 with suppress(OSError):  # The writer may have deleted it in the meantime.
                     return path.name, path.read_bytes()
         return None, b""
+
+    def list_blocks(self, after: str) -> tuple[str | None, list[bytes]]:
+        """Like `read_segment`, with the digest of each block."""
+        name, data = self.read_segment(after)
+        return name, [hash_block(block) for block in split_segment(data)]
+
+    def read_blocks(self, after: str, indices: Iterable[int]) -> tuple[str | None, bytes]:
+        """Like `read_segment`, with a segment of only the blocks at `indices`."""
+        (name, data), selected = self.read_segment(after), set(indices)
+        blocks = (block for index, block in enumerate(split_segment(data)) if index in selected)
+        return name, data[: data.find(b"\n") + 1] + b"".join(_LENGTH.pack(len(block)) + block for block in blocks)
 
     def _list_segments(self) -> list[Path]:
         return sorted(self._record_directory.glob("*.log"))

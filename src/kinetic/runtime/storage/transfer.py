@@ -59,10 +59,20 @@ class ChunkRead(_Message):
     data: bytes
 
 
-class ReadSegment(_Message):
-    """Asks for the first step record segment whose name sorts after `after`."""
+class ListBlocks(_Message):
+    """Asks about the first step record segment whose name sorts after `after`."""
 
     after: str
+
+
+class BlocksListed(_Message):
+    name: str | None
+    digests: list[bytes]
+
+
+class ReadSegment(_Message):
+    after: str
+    block_indices: list[int]
 
 
 class SegmentRead(_Message):
@@ -91,6 +101,8 @@ TransferMessage = (
     | VersionOpened
     | ReadChunk
     | ChunkRead
+    | ListBlocks
+    | BlocksListed
     | ReadSegment
     | SegmentRead
     | ReadIdentity
@@ -198,14 +210,3 @@ async def fetch_worker_id(network: Network, address: str) -> str | None:
             return (await channel.receive(IdentityRead)).worker_id
     except TransferError:
         return None
-
-
-async def fetch_segment(network: Network, address: str, after: str) -> tuple[str | None, bytes]:
-    """Like `DiskReader.read_segment`. A disk that does not answer has no further segment."""
-    try:
-        with open_channel(network, address) as channel:
-            channel.send(ReadSegment(after))
-            reply = await channel.receive(SegmentRead)
-    except TransferError:
-        return None, b""
-    return reply.name, bytes(reply.data)

@@ -46,7 +46,7 @@ class VersionService:
         self._cached_path: Path | None = None  # the version file that was the previous snapshot
         self._idle_channels: dict[str, Channel] = {}  # by address, so that a commit needs no handshake
         self._tasks: set[asyncio.Task[None]] = set()
-        for request_type in (transfer.WriteVersion, transfer.OpenVersion, transfer.ReadSegment, transfer.ReadIdentity):
+        for request_type in (transfer.WriteVersion, transfer.OpenVersion, transfer.ListBlocks, transfer.ReadIdentity):
             network.services[request_type] = self._accept_link
 
     def create_snapshot(self, stage: int, commit_id: CommitId, state: StageState, tensors: Tensors) -> Snapshot:
@@ -215,8 +215,11 @@ class VersionService:
                 await self._serve_chunks(channel, source)
             finally:
                 self._threads.submit(source.close)
+        elif isinstance(message, transfer.ListBlocks):
+            channel.send(transfer.BlocksListed(*await self._call_disk(self._disk.list_blocks, message.after)))
         elif isinstance(message, transfer.ReadSegment):
-            channel.send(transfer.SegmentRead(*await self._call_disk(self._disk.read_segment, message.after)))
+            segment = await self._call_disk(self._disk.read_blocks, message.after, message.block_indices)
+            channel.send(transfer.SegmentRead(*segment))
         elif isinstance(message, transfer.ReadIdentity):
             channel.send(transfer.IdentityRead(self._disk.worker_id))
 
