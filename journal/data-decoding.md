@@ -62,3 +62,12 @@ not a line that is a row itself.
 
 About 400 variants of 13 sample files (CSV, TSV, JSON, JSON Lines, Lhotse, Kaldi, LJSpeech, fairseq) showed three misreads,
 all refused now: the sample index `4.000`, a null offset beside real ones, and `n/a` or `inf` among integer classes.
+
+## Seeking in ADPCM, and chains of resampling
+
+FFmpeg gives a WAV block's time as its byte position over the header's byte rate, which is rounded: 373 ms off after 57
+minutes. The test had allowed a shift of 16 samples in a 6 s file, and so took a drift for rounding. The time now comes from
+the block's index, and the segments at 60 to 3,400 s are exact.
+
+A clip kept only the last rate of a chain, so 16 to 8 to 16 kHz, which imitates a telephone, did nothing. It now keeps each
+step's rate with the speed until then, and is resampled through the narrowest. sox's `-r` applies after its effects.

@@ -62,3 +62,26 @@ pass of a first stage take 11 to 14 µs a frame with 79,000 parameters, and 188 
 1.6 million frames a second by that measure, against 256,000 for 4,000 microbatches of 64 frames. The 20 processes shared
 three cores, so the sum is computed from CPU time and not observed; their microbatches were identical to one process's.
 There is no prefetching, because a replica learns its ids only when it gets the work. On a GPU, loading adds to each pass.
+
+## Epochs
+
+`set_epoch` was never called, and a lazy `CutSet` was iterated once: 8 cuts gave the same mixtures in each of 5 epochs, and
+now give 40, as in Lhotse. A replica can start in any epoch, so an epoch must not depend on the earlier ones. Lhotse's pass
+counters are therefore set, and its generators seeded, before each pass; replaying all earlier passes would take time in
+proportion to the epoch. A later pass can have another order, other durations and another count. Matching cuts by id fails,
+because mixing makes new ids, so they are matched by the rank of their duration, which also keeps the buckets tight.
+
+Shar's reader attaches each cut's audio as bytes. Lhotse's own pointers into the tar file replace them: 5 MiB in memory for
+53 MiB of audio. `CutSet.from_shar` has no option for that, so the tar reader is substituted during the pass.
+
+## Changed data
+
+The fingerprint leaves out float values, which round differently on different processors, so rescaled features resumed. A
+hash of rounded values still flips at a rounding boundary. The job record now holds a norm and a random projection of each of
+the first microbatches, compared to 1%. It is apart from the fingerprint, so stored fingerprints keep their values.
+
+The first version refused any difference. That broke the tested way out of a bad row: repair it and resume. So one
+microbatch, or 5%, may differ. Hashing the whole corpus would have the same fault, and cost an epoch of loading at each start.
+
+Detecting a channel-first layout changes the lengths, and with them the order of examples. A job from before that keeps
+`data.time_axis = 1`.

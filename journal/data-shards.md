@@ -39,3 +39,24 @@ would change the rows of an id when a finished job is extended.
 A microbatch of clips has a fixed number of clips, `microbatch_frames` over the mean length. Packing to a frame budget
 would make the microbatch count depend on each epoch's permutation. Length buckets were not built: a batch joins several
 microbatches and is padded to its longest clip, so heavy-tailed lengths waste computation.
+
+## Thousands of shards
+
+`numpy.memmap` holds a file descriptor, so a worker cached 128 maps of a split. A shuffled read touches about as many shards
+as it has frames, so any larger split thrashed that cache. Below the limit, the loop over shards was the cost.
+
+- Raising the limit fails under `ulimit -n`, and keeps the loop. `mmap(trackfd=False)` needs Python 3.13, and keeps it too.
+- An `open` and a `pread` for each row would cost three system calls a frame. Not built.
+- **Chosen:** the C library maps all files side by side in one reserved range, and their descriptors are closed. One
+  `searchsorted` and one gather then serve any number of shards. The limit is now `vm.max_map_count`.
+
+Milliseconds of processor time to read 256 of 65,536 frames with 96 features; the range of three alternating runs on a busy
+machine, the new code under `ulimit -n 64`:
+
+| Shards | 1 | 128 | 256 | 4,096 |
+|---|---|---|---|---|
+| Before | 0.032–0.052 | 0.45–0.83 | 51–85 | 73–99 |
+| After | 0.038–0.071 | 0.055–0.103 | 0.057–0.107 | 0.070–0.115 |
+
+The first version cost 0.046 against 0.033 with one shard, which is what `prepare` writes. Skipping the search and using
+scalar offsets there recovered about half of that.

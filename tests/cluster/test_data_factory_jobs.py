@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.cluster.support import run_command
+from tests.cluster.support import assert_refusal, run_command
 
 pytest.importorskip("torch")
 
@@ -77,6 +77,13 @@ def test_factory_that_differs_between_processes_is_refused(create_recipe_job):
     result = create_recipe_job("build_unrepeatable", {"model.factory": "recipe:build_model"}).run_training()
     assert result.returncode != 0
     assert "returned other examples or tokens" in " ".join(result.stderr.split())
+
+
+def test_resume_with_other_feature_values_is_refused(create_recipe_job):
+    job = create_recipe_job("build_frames", {"training.epochs": 1, "cluster.replicas": 1})
+    assert job.run_training().returncode == 0
+    (job.directory / "recipe.py").write_text(RECIPE_SOURCE.replace("torch.randn(", "3 * torch.randn("))
+    assert_refusal(job.run_training(), "differs from the data that was trained on")
 
 
 def test_built_in_model_refuses_tokens(create_recipe_job):

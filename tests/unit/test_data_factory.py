@@ -252,6 +252,41 @@ def test_padding_of_an_example_is_not_scored(
     assert batch.label_lengths == expected_label_lengths
 
 
+@pytest.mark.parametrize(("mask", "labels", "expected_length"), [([1, 1], [1, 2], 3), ([0, 1, 1], 1, None)])
+def test_mask_that_gives_no_length_is_only_an_extra(open_corpus, mask, labels, expected_length):
+    examples = [{"features": np.ones((3, 4)), "attention_mask": mask, "labels": labels}]
+    batch = open_corpus(Corpus(examples, examples)).read_microbatches(range(1))
+    assert (batch.lengths, batch.extras["attention_mask"].tolist()) == (expected_length, [mask])
+
+
+class RandomTokens(Clips):
+    def __init__(self):
+        super().__init__(9)
+        self.generator, self.offset = random.Random(), 1
+
+    def set_epoch(self, epoch):
+        self.offset = epoch
+
+    def __getitem__(self, index):
+        return [self.generator.randrange(100), self.offset], 0
+
+
+@pytest.mark.parametrize(
+    ("examples", "expected"),
+    [
+        (
+            [{"features": np.ones((9, 2)), "labels": [1] * 9, "lengths": length} for length in (2, 7)],
+            "cafc7941d852d43d",
+        ),
+        ([(np.ones((3, time)), [1, 2]) for time in (8, 20)], "75b9ac8dcb6b4077"),
+        (RandomTokens(), "fca9e590884b2d2a"),
+    ],
+    ids=["padded", "channel-first", "set_epoch"],
+)
+def test_fingerprint_equals_that_stored_by_commit_480e38d(open_corpus, examples, expected):
+    assert open_corpus(Corpus(examples, examples), time_axis=1).fingerprint == expected
+
+
 def test_other_items_of_examples_are_padded_extras_or_are_reported(open_corpus, capsys):
     examples = [
         {"features": np.ones((time, 2)), "label": time, "speaker": time, "mask": np.ones(time, bool), "path": "a"}
@@ -308,14 +343,15 @@ def test_time_axis_setting_applies_to_features_of_one_shape(open_corpus):
     assert (batch.lengths.tolist(), batch.label_lengths) == ([5], None)
 
 
-def test_sample_detects_one_changed_example_but_not_rounding(open_corpus):
+def test_sample_detects_changed_values_but_not_rounding_or_one_repair(open_corpus):
     def sample_examples(features, labels):
         examples = torch.utils.data.TensorDataset(features, labels)
         return sample_dataset(open_corpus(Corpus(examples, examples, class_count=2), microbatch_frames=8))
 
     features, labels = torch.arange(800.0).reshape(200, 4).sin(), torch.zeros(200, dtype=int)
-    expected, is_changed = sample_examples(features, labels), torch.arange(200) == 101
+    expected, is_changed = sample_examples(features, labels), torch.arange(200) % 50 == 1
     assert expected.is_close(sample_examples(features + 1e-5, labels))
+    assert expected.is_close(sample_examples(features, labels + (torch.arange(200) == 1)))
     assert not expected.is_close(sample_examples(features, labels + is_changed))
     assert not expected.is_close(sample_examples(features + is_changed[:, None] * torch.eye(4)[0], labels))
 

@@ -11,7 +11,7 @@ import numpy as np
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
 from kinetic.data.metadata import METADATA_NAME, read_metadata
-from kinetic.data.sample import SAMPLE_MICROBATCHES_MAX, DataSample, summarize_batches
+from kinetic.data.sample import DataSample, sample_microbatches
 from kinetic.data.schedules import (
     BucketedSchedule,
     Schedule,
@@ -86,7 +86,7 @@ def pin_dataset(settings: DataSettings, dataset: Dataset, *, is_dense_model: boo
     dataset.reject_impure_epochs()
     batch = dataset.read_microbatches(range(1))
     if keys := ", ".join(sorted(map(repr, dataset.dropped_keys))):
-        print(f"No stage gets {keys} of a batch: only numeric arrays with a row an example travel.", file=sys.stderr)
+        print(f"No stage gets {keys} of a batch; expected numeric arrays with a row for each example.", file=sys.stderr)
     is_frames = batch.features.dtype.kind == "f" and batch.features.ndim == (2 if batch.lengths is None else 3)
     if is_dense_model and (
         not is_frames
@@ -105,8 +105,7 @@ def sample_dataset(dataset: Dataset) -> DataSample | None:
     """Return None for the generator, whose fingerprint determines its values."""
     if not isinstance(dataset, FactoryDataset | ShardDataset):
         return None
-    ids = range(min(dataset.epoch_microbatches, SAMPLE_MICROBATCHES_MAX))
-    return summarize_batches(dataset.read_microbatches(range(index, index + 1)) for index in ids)
+    return sample_microbatches(dataset, dataset.epoch_microbatches)
 
 
 class ShardDataset:

@@ -94,7 +94,9 @@ class MappedArrays:
         ]
 
     def read_windows(self, shard_indices: Indices, rows: Indices) -> NDArray[Any]:
-        starts = self._first_items.take(shard_indices) + rows * self._row_strides.take(shard_indices)
+        selection = 0 if len(self._first_items) == 1 else shard_indices  # scalars are faster
+        starts = rows * self._row_strides[selection]
+        starts += self._first_items[selection]
         if len(self._views) == 1:
             return self._gather_windows(0, shard_indices, starts).astype(self._dtype, copy=False)
         result = np.empty((len(rows), self._window_size), self._dtype)

@@ -1,46 +1,66 @@
 """A summary of the values in a job's first microbatches, which detects other training data when the job resumes.
 
-Unlike a fingerprint it is compared with a tolerance, because features round differently on different processors.
+Unlike a fingerprint it is compared with a tolerance: features round differently on different processors, and a user
+may repair the example on which a job has failed.
 """
 
-import hashlib
-from collections.abc import Iterable
+import zlib
 
 import numpy as np
 from msgspec import Struct
 
 from kinetic.data.shuffle import generate_integers
-from kinetic.interfaces import Batch
+from kinetic.errors import DataError, NonFiniteError
+from kinetic.interfaces import Batch, Dataset
 
-SAMPLE_MICROBATCHES_MAX = 256
-_VALUE_COUNT_MAX = 1 << 23
-_SIGN_COUNT = 4099  # a prime, so that the signs do not repeat with the period of a row
+_MICROBATCH_COUNT_MAX, _VALUE_COUNT_MAX = 128, 1 << 23
+_SIGNS = 1 - 2 * (generate_integers(4099, "sample") & 1)  # a prime count, so that rows get different signs
 _TOLERANCE = 0.01  # relative to an array's norm
+_REPAIRED_SHARE_MAX = 0.05
 
 
-class DataSample(Struct, frozen=True):
-    digest: str  # of the shapes and the integer values
+class _Summary(Struct, frozen=True, array_like=True):
+    checksum: int  # of the shapes and the integer values
     projections: list[tuple[float, float]]  # of each float array: its norm, and its sum with pseudorandom signs
 
-    def is_close(self, other: "DataSample") -> bool:
-        return self.digest == other.digest and all(
+    def is_close(self, other: "_Summary") -> bool:
+        return self.checksum == other.checksum and all(
             np.allclose(first, second, rtol=0, atol=_TOLERANCE * first[0])
             for first, second in zip(self.projections, other.projections, strict=True)
         )
 
 
-def summarize_batches(batches: Iterable[Batch]) -> DataSample:
-    digest, projections, value_count = hashlib.sha256(), [], 0
-    signs = 1 - 2 * (generate_integers(_SIGN_COUNT, "sample") & 1)
-    for batch in batches:
-        for array in (batch.features, batch.labels):
-            digest.update(repr((array.shape, array.dtype.kind)).encode())
-            if array.dtype.kind == "f":
-                values = array.ravel().astype(np.float64)
-                norm, total = np.linalg.norm(values), values @ np.resize(signs, len(values))
-                projections.append((float(f"{norm:.4g}"), float(f"{total:.4g}")))
-            else:
-                digest.update(array.astype("<i8").tobytes())
-        if (value_count := value_count + batch.features.size) >= _VALUE_COUNT_MAX:
-            break
-    return DataSample(digest.hexdigest()[:16], projections)
+class DataSample(Struct, frozen=True):
+    summaries: list[_Summary | None] = []  # by microbatch id; None if the microbatch has an invalid example
+
+    def is_close(self, other: "DataSample") -> bool:
+        pairs = zip(self.summaries, other.summaries, strict=False)
+        matches = [first.is_close(second) for first, second in pairs if first and second]
+        return matches.count(False) <= max(int(any(matches)), _REPAIRED_SHARE_MAX * len(matches))
+
+
+def _summarize_batch(batch: Batch) -> _Summary:
+    checksum, projections = 0, []
+    for array in (batch.features, batch.labels):
+        checksum = zlib.crc32(repr((array.shape, array.dtype.kind)).encode(), checksum)
+        if array.dtype.kind == "f":
+            values = array.ravel().astype(np.float64)
+            norm, total = np.linalg.norm(values), values @ np.resize(_SIGNS, len(values))
+            projections.append((float(f"{norm:.4g}"), float(f"{total:.4g}")))
+        else:
+            checksum = zlib.crc32(array.astype("<i8").tobytes(), checksum)
+    return _Summary(checksum, projections)
+
+
+def sample_microbatches(dataset: Dataset, epoch_microbatches: int) -> DataSample:
+    summaries: list[_Summary | None] = []
+    value_count = 0
+    while len(summaries) < min(epoch_microbatches, _MICROBATCH_COUNT_MAX) and value_count < _VALUE_COUNT_MAX:
+        try:
+            batch = dataset.read_microbatches(range(len(summaries), len(summaries) + 1))
+        except (DataError, NonFiniteError):  # the worker that trains on it reports it
+            summaries.append(None)
+        else:
+            summaries.append(_summarize_batch(batch))
+            value_count += batch.features.size
+    return DataSample(summaries)

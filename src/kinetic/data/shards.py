@@ -286,6 +286,8 @@ class Split:
 
 def _locate_rows(offsets: Indices, rows: Indices) -> tuple[Indices, Indices]:
     """Return the index of the shard that holds each of `rows`, and the row's index in that shard."""
+    if len(offsets) == 2:
+        return np.zeros(len(rows), np.int64), rows
     shard_indices = offsets[1:-1].searchsorted(rows, "right")
     return shard_indices, rows - offsets.take(shard_indices)
 

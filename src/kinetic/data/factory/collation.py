@@ -97,18 +97,24 @@ def pad_examples(examples: Sequence[Any], *, is_time_last: bool = False) -> dict
     fields, extras = zip(*(_select_fields(example, "an example") for example in examples), strict=True)
     features, labels = [_convert_array(item["features"]) for item in fields], [item["labels"] for item in fields]
     axis = -1 if is_time_last else 0
-    lengths = padded_lengths = [item.shape[axis] for item in features]
+    padded_lengths = [item.shape[axis] for item in features]
     result = _pad_extras(extras) | {"features": _stack_padded(features, axis)}
-    if "lengths" in fields[0]:
-        lengths = [_convert_array(item["lengths"]).item() for item in fields]
-    elif "attention_mask" in result:
-        lengths = _count_unmasked(result["attention_mask"]).tolist()
+
+    def read_lengths() -> Any:
+        if "lengths" in fields[0]:
+            return [_convert_array(item["lengths"]).item() for item in fields]
+        mask = result.get("attention_mask")  # one of another shape belongs to the labels or to an extra input
+        has_frame_mask = isinstance(mask, np.ndarray) and mask.shape == (len(features), max(padded_lengths))
+        return _count_unmasked(mask) if has_frame_mask else padded_lengths
+
     if isinstance(labels[0], str):
-        return result | {"labels": labels, "lengths": lengths}
+        return result | {"labels": labels, "lengths": read_lengths()}
     labels = [_convert_array(item) for item in labels]
     longest = max(labels, key=np.size)
     if longest.ndim < (2 if longest.dtype.kind == "f" and longest.size else 1):
-        return result | {"labels": np.stack(labels), _EXTRA_LENGTHS_KEY: lengths}
+        with suppress(DataError):  # an example that is padded on the left has only its mask
+            result[_EXTRA_LENGTHS_KEY] = read_lengths()
+        return {_EXTRA_LENGTHS_KEY: None} | result | {"labels": np.stack(labels)}
     label_axis = (
         -1
         if all(
@@ -116,7 +122,7 @@ def pad_examples(examples: Sequence[Any], *, is_time_last: bool = False) -> dict
         )
         else 0
     )
-    result |= {"labels": _stack_padded(labels, label_axis), "lengths": lengths}
+    result |= {"labels": _stack_padded(labels, label_axis), "lengths": read_lengths()}
     label_lengths = [item.shape[label_axis] for item in labels]
     if "label_lengths" in fields[0]:
         return result | {"label_lengths": [_convert_array(item["label_lengths"]).item() for item in fields]}
@@ -159,7 +165,7 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
         fields |= {"labels": _stack_padded(token_ids), "label_lengths": [len(item) for item in token_ids]}
     if _EXTRA_LENGTHS_KEY in others:
         others["lengths"] = others.pop(_EXTRA_LENGTHS_KEY)
-    elif "lengths" not in fields and "attention_mask" in others:
+    if "lengths" not in fields and "attention_mask" in others and _EXTRA_LENGTHS_KEY not in result:
         fields["lengths"] = _count_unmasked(others["attention_mask"])
     arrays = {name: _convert_array(value) for name, value in fields.items()}
     features, extras = arrays["features"], {}

@@ -30,11 +30,15 @@ _LIBRARY_NAMES = {
 }
 
 
-def find_generators(roots: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the generators that `roots` refer to, by a path that is the same in every process."""
+def _is_generator(value: Any) -> bool:
     torch = sys.modules.get("torch")
     generator_types = (random.Random, np.random.Generator, np.random.RandomState, *([torch.Generator] if torch else []))
-    return {path: value for path, value in iterate_objects(roots) if isinstance(value, generator_types)}
+    return issubclass(type(value), generator_types)  # `isinstance` would evaluate a lazy proxy
+
+
+def find_generators(roots: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the generators that `roots` refer to, by a path that is the same in every process."""
+    return {path: value for path, value in iterate_objects(roots) if _is_generator(value)}
 
 
 def iterate_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
@@ -57,7 +61,9 @@ def _list_references(value: Any) -> list[tuple[Any, Any]]:
         if str(module_name).partition(".")[0] in _LIBRARY_NAMES:
             return []
         attributes = [(name, item) for name, item in vars(value).items() if not name.startswith("__")]
-        return [*attributes, *enumerate(value.__bases__ if isinstance(value, type) else ())]
+        if isinstance(value, ModuleType):  # its other attributes depend on what each process has imported
+            return [(name, item) for name, item in attributes if _is_generator(item)]
+        return [*attributes, *enumerate(value.__bases__)]
     if isinstance(value, dict | list | tuple):
         items = value.items() if isinstance(value, dict) else enumerate(value)
         is_small = len(value) <= _CONTAINER_ITEMS_MAX
