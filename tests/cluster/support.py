@@ -207,7 +207,10 @@ class Job:
         """Return the heads once every stage has saved a step and has all its replicas."""
         count = self.settings["cluster.replicas"]
         return self.wait_for_heads(
-            lambda heads: all(head.commit.state.step and len(head.replicas) == count for head in heads.values())
+            lambda heads: all(
+                head.commit.state.step and sum(member.slot < count for member in head.get_members()) == count
+                for head in heads.values()
+            )
         )
 
     def get_pids(self, stage):

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from kinetic.protocol.records import Move, ReplicaReport
+from kinetic.protocol.records import ReplicaReport
 from kinetic.protocol.routing import Routing
 
 Index = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -92,7 +92,6 @@ class Sync(_Message):
     is_store_silent: bool  # the leader's heartbeats do not reach the store
     parent: str  # the address to which the receiver subscribes: the leader, or a relay
     children: list[Index]  # of that relay, as indices into `routing`
-    move: Move | None  # the newest in the control record
 
 
 class Assign(_Message):
@@ -154,6 +153,37 @@ class Receipt(_Message):
     byte_count: int
 
 
+# Lending: from each leader to the broker, and from the broker to each follower whose time it lends.
+
+
+class ReplicaSpeed(Struct, array_like=True, gc=False):
+    address: str
+    capacity: float  # batches a second with all of its process's time; 0 when unknown
+    slowdown: float
+    time_share: float
+    is_guest: bool
+    is_lendable: bool  # it is neither the leader nor a relay
+
+
+class StageLoad(_Message):
+    stage: Index
+    term: int
+    replicas: list[ReplicaSpeed]
+    has_work: bool
+    is_urgent: bool  # the stage's capacity has changed markedly
+
+
+class Lend(_Message):
+    """Sets the share of the receiver's time that `stage` gets. At 0 its guest drains, and then it closes the link."""
+
+    stage: Index
+    time_share: float
+
+
+class LoanRefusal(_Message):
+    """The sender serves only its own stage."""
+
+
 Message = (
     OpenHop
     | Forward
@@ -172,4 +202,7 @@ Message = (
     | Weights
     | Refusal
     | Receipt
+    | StageLoad
+    | Lend
+    | LoanRefusal
 )

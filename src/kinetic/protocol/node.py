@@ -1,7 +1,8 @@
-"""One worker's protocol state: a replica, and at times a leader or a relay. Hosts call only this class."""
+"""A process's protocol state in one stage: a replica, and at times a leader or a relay."""
 
 import math
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 
 from pyroaring import BitMap
@@ -12,7 +13,7 @@ from kinetic.protocol.host import Host, Link
 from kinetic.protocol.ledger import EMPTY_IDS, encode_ids
 from kinetic.protocol.messages import Assign, Handover, Join, Message, OpenHop, Report, Subscribe, Sync
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Control, Head, Member, Move
+from kinetic.protocol.records import Control, Head, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
@@ -24,7 +25,7 @@ _LEADERLESS_TIMEOUTS = 3  # longer than an election, so that a stage keeps its b
 
 
 class Node:
-    """The host calls `handle_tick` every `Plan.tick_seconds`, and `advance` after each event or group of events."""
+    """Hosts drive it through a `lending.group.NodeGroup`."""
 
     def __init__(
         self,
@@ -39,7 +40,7 @@ class Node:
         spill: Spill | None = None,
     ) -> None:
         """Only tree reduction needs `reducer`."""
-        self._context = context = Context(plan, stage, member, host, self._open_link)
+        self.context = context = Context(plan, stage, member, host, self._open_link)
         self._host, self._reducer = host, reducer
         self._create_leader = partial(
             Leader, context, create_optimizer=create_optimizer, read_initial_state=read_initial_state
@@ -48,7 +49,8 @@ class Node:
         self.replica = Replica(context, model, spill)
         self.leader: Leader | None = None
         self._relay: Relay | None = None
-        self._election = Election(context, self._follow_leader, self._start_term)
+        self.may_lead: Callable[[], bool] = lambda: True
+        self._election = Election(context, self._follow_leader, self._start_term, lambda: self.may_lead())
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
         self._sync: Sync | None = None  # the newest on `_leader_link`
@@ -58,14 +60,33 @@ class Node:
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
 
-    def get_move(self) -> Move | None:
-        return self._sync.move if self._sync else None
+    @property
+    def is_candidate(self) -> bool:
+        """Whether this node leads, or may be about to."""
+        return self.leader is not None or self._election.is_claiming
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether closing this node would lose no work."""
+        replica, sync, address = self.replica, self._sync, self.context.member.address
+        if self.is_candidate or replica.is_busy or not replica.is_drained:
+            return False
+        if replica.is_stranded or not (sync and replica.term):
+            return replica.is_stranded or not replica.term
+        is_routed = sync.routing.list_counts()[sync.routing.addresses.index(address)]
+        has_unsaved_completion = isinstance(replica.inbox, SourceInbox) and replica.inbox.complete
+        return not (is_routed or has_unsaved_completion or sync.parent == address)
+
+    def set_time_share(self, time_share: float) -> None:
+        if time_share != self.replica.time_share:
+            self.replica.time_share = time_share
+            self._send_due_report()
 
     def accept_link(self, link: Link, message: Message) -> None:
         """Take a link that another worker has opened with `message`, or close it if this node is not what it seeks."""
         replica, leader = self.replica, self.leader
         match message:
-            case OpenHop() | Join() | Subscribe() if message.stage != self._context.stage:
+            case OpenHop() | Join() | Subscribe() if message.stage != self.context.stage:
                 link.close()
             case OpenHop() if isinstance(replica.inbox, HopInbox) and not replica.is_stranded:
                 replica.inbox.add_link(link)
@@ -75,16 +96,14 @@ class Node:
                 leader.publisher.add_link(link)
             case Subscribe(is_relayed=True) if self._reducer and self._sync and self._sync.term == message.term:
                 if not self._relay or self._relay.is_closed:
-                    self._relay = Relay(self._context, self._sync, self._leader_address, self._reducer)
+                    self._relay = Relay(self.context, self._sync, self._leader_address, self._reducer)
                 self._relay.publisher.add_link(link)
             case _:
                 link.close()
 
     def handle_tick(self) -> None:
-        plan, now, sync, replica = self._context.plan, self._host.now, self._sync, self.replica
-        if self.leader and self.leader.is_fenced:
-            self._end_term("it has ended")
-        elif self.leader and self.leader.should_resign():
+        plan, now, sync, replica = self.context.plan, self._host.now, self._sync, self.replica
+        if self.leader and self.leader.should_resign():
             self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
         if self.leader:
@@ -103,11 +122,7 @@ class Node:
             is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
         )
-        state = replica.is_stranded, replica.is_slow, replica.time_share
-        if self._leader_link and (state != self._reported_state or now - self._reported_at >= plan.heartbeat_seconds):
-            self._reported_at, self._reported_state = now, state
-            complete = encode_ids(replica.inbox.complete) if isinstance(replica.inbox, SourceInbox) else EMPTY_IDS
-            self._leader_link.send(Report(replica.create_report(has_leader=sync is not None), complete))
+        self._send_due_report()
 
     def advance(self, *, can_start_pass: bool = True) -> None:
         """Deliver the messages within this process, and start whatever work has become possible."""
@@ -116,7 +131,9 @@ class Node:
             while messages:
                 link, message = messages.popleft()
                 link.deliver_message(message)
-            if self.leader:
+            if self.leader and self.leader.is_fenced:
+                self._end_term("it has ended")
+            elif self.leader:
                 self.leader.advance()
             if self._relay:
                 self._relay.send_due_terms()
@@ -130,14 +147,31 @@ class Node:
         self._election.suspend_claims(math.inf)
         return not self.leader or self.leader.prepare_exit()
 
+    def close(self) -> None:
+        """Leave the stage. The node must be idle."""
+        self._election.is_closed = True
+        self._close_leader_link()
+        if self._relay:
+            self._relay.close()
+        self.replica.close()
+
     def check_invariants(self) -> None:
         """Raise `InvariantError` if the state is inconsistent. Only tests call this, since it visits every attempt."""
         self.replica.check_invariants()
         if self.leader:
             self.leader.check_invariants()
 
+    def _send_due_report(self) -> None:
+        replica, now = self.replica, self._host.now
+        state = replica.is_stranded, replica.is_slow, replica.time_share
+        is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
+        if self._leader_link and is_due:
+            self._reported_at, self._reported_state = now, state
+            complete = encode_ids(replica.inbox.complete) if isinstance(replica.inbox, SourceInbox) else EMPTY_IDS
+            self._leader_link.send(Report(replica.create_report(has_leader=self._sync is not None), complete))
+
     def _open_link(self, address: str) -> Link:
-        if address != self._context.member.address:
+        if address != self.context.member.address:
             return self._host.open_link(address)
         link = LocalLink(self._local_messages)
         link.peer.on_message = partial(self.accept_link, link.peer)
@@ -145,7 +179,7 @@ class Node:
 
     def _start_term(self, head: Head, revision: int) -> None:
         self.leader = self._create_leader(head, revision)
-        self._follow_leader(head.term, self._context.member.address)
+        self._follow_leader(head.term, self.context.member.address)
         self.leader.handle_tick()
 
     def _end_term(self, reason: str) -> None:
@@ -160,15 +194,20 @@ class Node:
         self._close_leader_link()
         self._leader_link = link = self._open_link(address)
         self._leader_term, self._leader_address = term, address
-        link.on_message, link.on_close = self._handle_leader_message, self._close_leader_link
+        link.on_message, link.on_close = self._handle_leader_message, self._handle_leader_close
         inbox = self.replica.inbox
         held = BitMap(inbox.attempts) | inbox.complete if isinstance(inbox, SourceInbox) else BitMap()
-        link.send(Join(self._context.stage, self.replica.create_report(has_leader=False), encode_ids(held)))
+        link.send(Join(self.context.stage, self.replica.create_report(has_leader=False), encode_ids(held)))
 
     def _close_leader_link(self) -> None:
         if self._leader_link:
             self._leader_link.close()
         self._leader_link = self._sync = None
+
+    def _handle_leader_close(self) -> None:
+        self._close_leader_link()
+        if not self.leader:  # after a handover, the store already names the successor
+            self._election.poll_store(is_leader_heard=False)
 
     def _handle_leader_message(self, message: Sync | Assign | Handover) -> None:
         replica = self.replica
@@ -188,3 +227,4 @@ class Node:
                 replica.inbox.handle_assign(message)
             case Handover():
                 self._election.offered_term = self._leader_term
+                self._election.poll_store(is_leader_heard=False)

@@ -28,6 +28,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     sends_early_gradients: bool = False
+    lends_workers: bool = False
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
 
@@ -68,6 +69,10 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     def has_predictor(self, stage: int) -> bool:
         return self.rule == "synthetic" and stage < self.stage_count - 1
+
+    def is_guest(self, slot: int) -> bool:
+        """Return whether the replica in `slot` is on loan from another stage."""
+        return slot >= self.replica_count
 
     def get_share(self, replica_count: int) -> int:
         """Return the batches of a step that fall to each of `replica_count` replicas."""

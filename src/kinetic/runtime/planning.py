@@ -90,5 +90,8 @@ def create_plan(
         commit_seconds=cluster.commit_seconds or (0.1 * time_scale if is_local else 0.25),
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
+        lends_workers=cluster.move_workers
+        and config.training.rule == "synthetic"
+        and min(stage_count, cluster.replicas) > 1,
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )

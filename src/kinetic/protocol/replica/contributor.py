@@ -94,7 +94,7 @@ class Contributor:
         self._is_draining = message.parent != self._parent_address
         if is_new_term or (self._is_draining and is_drained):
             self._term, self._leader_address, self._parent_address = message.term, leader_address, message.parent
-            self._end_subscription()
+            self.end_subscription()
             self._closed_at, self._failing_since, self._is_draining = float("-inf"), None, False
         self._open_subscription()
 
@@ -193,9 +193,9 @@ class Contributor:
         self._closed_at = self._host.now
         if self._failing_since is None:
             self._failing_since = self._closed_at
-        self._end_subscription()
+        self.end_subscription()
 
-    def _end_subscription(self) -> None:
+    def end_subscription(self) -> None:
         """Whatever was sent and is not known to be accepted counts as lost."""
         if self._subscription:
             self._subscription.link.close()

@@ -107,6 +107,10 @@ class Outbox:
             self._detach_attempt(receiver, attempt.ticket)
             receiver.link.send(Cancel([attempt.ticket]))
 
+    def close(self) -> None:
+        for receiver in self._receivers.values():
+            receiver.link.close()
+
     def check_invariants(self, expected: list[Attempt]) -> None:
         """Each attempt that is incomplete downstream is queued or on one link, so that none is forgotten."""
         attempts = [item[2] for item in self._queue if not item[2].is_dropped]
@@ -129,7 +133,7 @@ class Outbox:
         context, now = self._context, self._context.host.now
         is_due = now - self._failed_at.get(address, -math.inf) >= self._plan.heartbeat_seconds
         if address not in self._receivers and is_due:
-            link = context.open_link(address)
+            link = context.host.open_link(address)  # also to a guest in this process
             self._receivers[address] = receiver = _Receiver(address, link, now)
             link.on_message = partial(self._handle_message, receiver)
             link.on_close = partial(self._handle_close, receiver)
@@ -207,7 +211,8 @@ class Outbox:
             receiver, credit = self._receivers.get(address) or self._open_link(address), window_steps * share
             if not (receiver and receiver.route):
                 receiver, share = self._select_substitute(routing), 1
-            if len(receiver.unaccepted) >= credit:
+            # A lost batch passes an inbox that is full of later steps, which cannot run before it.
+            if len(receiver.unaccepted) >= credit and attempt.step >= min(receiver.unaccepted.values()):
                 break
             heapq.heappop(queue)
             attempt.receiver, receiver.attempts[attempt.ticket] = receiver, attempt

@@ -63,7 +63,7 @@ class Replica:
         self.term = 0
         self._saved_step = -1
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
-        self._has_started = self._is_leader_silent = self.is_stranded = False
+        self._has_started = self._is_leader_silent = self.is_stranded = self.has_completed_batch = False
         self._has_ticked = False  # since the last pass that added to the update
         self.time_share = 1.0  # see `ReplicaReport`
         self._backward_quota = 0.0
@@ -78,6 +78,20 @@ class Replica:
     @property
     def is_slow(self) -> bool:
         return self._meter.slowdown >= LAG_SLOWDOWN
+
+    @property
+    def is_busy(self) -> bool:
+        return self._meter.is_running
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether it could run a batch and send it on."""
+        return self._contributor.version is not None and (self._is_last or self._outbox.is_connected)
+
+    def close(self) -> None:
+        self.inbox.give_up_attempts()
+        self._outbox.close()
+        self._contributor.end_subscription()
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         if message.term != self.term:
@@ -377,6 +391,7 @@ class Replica:
             return
         if attempt.batch in self._saved_updates and (not self._has_predictor or attempt.batch in self._saved_feedback):
             del self._attempts[attempt]
+            self.has_completed_batch = True
             self.inbox.report_complete(attempt)
         else:
             self._finishing.append(attempt)

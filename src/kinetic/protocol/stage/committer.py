@@ -52,7 +52,11 @@ class Committer:
     def set_disks(self, replicas: Iterable[ReplicaReport], borrowed: Iterable[ReplicaReport]) -> None:
         """Prefer this worker's disk, then its stage's, then those of other stages, and slow workers' last."""
         slowdowns = {self._context.member: self._host.load.slowdown}
-        slowdowns |= {report.member: report.load.slowdown for report in (*replicas, *borrowed)}
+        slowdowns |= {
+            report.member: report.load.slowdown
+            for report in (*replicas, *borrowed)
+            if not self._plan.is_guest(report.member.slot)
+        }
         limit = SLOWDOWN_RATIO * min(slowdowns.values())
         self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)
         self._failed_at = {disk: time for disk, time in self._failed_at.items() if disk in slowdowns}

@@ -18,14 +18,18 @@ STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced 
 
 class Election:
     def __init__(
-        self, context: Context, on_leader: Callable[[int, str], None], on_elected: Callable[[Head, int], None]
+        self,
+        context: Context,
+        on_leader: Callable[[int, str], None],
+        on_elected: Callable[[Head, int], None],
+        may_lead: Callable[[], bool],
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._key = get_head_key(context.stage)
-        self._on_leader, self._on_elected = on_leader, on_elected
+        self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
-        self._is_busy = False
+        self._is_busy = self.is_claiming = self.is_closed = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
@@ -52,13 +56,14 @@ class Election:
     def _handle_records(self, records: Records | None, timeout: float) -> None:
         member, now = self._context.member, self._host.now
         self._is_busy = False
-        if records is None:
+        if records is None or self.is_closed:
             self._revision = -1  # an outage of the store does not count against the leader
             return
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
+        may_claim, is_guest = now >= self._suspended_until and self._may_lead(), self._plan.is_guest(member.slot)
         if self._key not in records:
-            if now >= self._suspended_until:
+            if may_claim and not is_guest:
                 self._claim_term(Head(1, member), 0)
             return
         value, revision = records[self._key]
@@ -66,8 +71,8 @@ class Election:
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
         is_own, is_dead = head.leader.worker_id == member.worker_id, self._polled_at - self._unchanged_since > timeout
-        is_replaceable = is_own or is_dead or head.term == self.offered_term or self._is_isolated(head)
-        if is_replaceable and now >= self._suspended_until:
+        has_failed = not is_guest and (is_dead or self._is_isolated(head))  # a guest leads only when it is asked to
+        if may_claim and (is_own or has_failed or head.term == self.offered_term):
             # The new leader waits for the listed replicas, and the previous stage dials them.
             replicas = tuple(report for report in head.replicas if not (is_dead and report.member == head.leader))
             self._claim_term(replace(head, term=head.term + 1, leader=member, replicas=replicas), revision)
@@ -86,9 +91,9 @@ class Election:
 
     def _claim_term(self, head: Head, expected_revision: int) -> None:
         def handle_swap(revision: int | None) -> None:
-            self._is_busy = False
+            self._is_busy = self.is_claiming = False
             if revision is not None:
                 self._on_elected(head, revision)
 
-        self._is_busy = True
+        self._is_busy = self.is_claiming = True
         self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(head), handle_swap)

@@ -1,5 +1,6 @@
 """The leader's list of live replicas, itself included."""
 
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -21,6 +22,7 @@ class Follower:
     report: ReplicaReport
     held: BitMap  # at the first stage, the incomplete batches that it has
     reported_at: float
+    rank: int = 0  # its slot, or for a guest the first number from the replica count on that was free
     is_silent: bool = False  # its reports are late, although its link is still open
     routed_at: float = -math.inf  # when the routing table last gave it batches
 
@@ -32,7 +34,8 @@ class Follower:
 class Followers:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.members: list[Follower] = []  # by slot
+        self.leader = context.member
+        self.members: list[Follower] = []  # by rank
         self._slow_counts: set[int] = set()  # this replica's forward counts, in its reports since it became slow
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
@@ -42,24 +45,35 @@ class Followers:
         return [follower for follower in self.members if follower.report.member != self._context.member]
 
     def add_follower(self, follower: Follower) -> None:
+        plan, slot, ranks = self._context.plan, follower.report.member.slot, {other.rank for other in self.members}
+        free_ranks = (rank for rank in itertools.count(plan.replica_count) if rank not in ranks)
+        follower.rank = next(free_ranks) if plan.is_guest(slot) else slot
         self.members.append(follower)
-        self.members.sort(key=lambda other: other.report.member.slot)
+        self.members.sort(key=lambda other: other.rank)
 
     def list_groups(self) -> list[list[int]]:
-        """Return the groups of tree reduction, as indices of about sqrt(R) consecutive slots. The first one relays."""
+        """Return the groups of tree reduction, as indices of about sqrt(R) consecutive ranks. The first one relays.
+
+        Guests have groups of their own, so that their terms do not pass through the stage's slow replicas.
+        """
         plan = self._context.plan
-        groups: dict[int, list[int]] = {}
-        for index, report in enumerate(self.get_reports() if plan.reduction == "tree" else ()):
-            if report.member != self._context.member:
-                rank = report.member.slot if report.member.slot < plan.replica_count else index
-                groups.setdefault(rank // math.ceil(math.sqrt(plan.replica_count)), []).append(index)
+        groups: dict[tuple[int, int], list[int]] = {}
+        for index, follower in enumerate(self.members if plan.reduction == "tree" else ()):
+            if follower.report.member != self.leader:
+                round_number, offset = divmod(follower.rank, plan.replica_count)
+                groups.setdefault((round_number, offset // math.ceil(math.sqrt(plan.replica_count))), []).append(index)
         return [group for group in groups.values() if len(group) > 1]
 
     def find_successor(self) -> Follower | None:
-        """Return the fastest follower once this leader has been much slower than it in several reports."""
-        others = [follower for follower in self.list_others() if follower.report.load.work_seconds]
+        """Return a much faster guest, or the fastest follower once it has been much faster in several reports."""
+        own = next((report for report in self.get_reports() if report.member == self.leader), None)
+        others = [follower for follower in self.list_others() if follower.is_present and follower.report.capacity]
+        guests = [item for item in others if self._context.plan.is_guest(item.rank) and item.report.time_share]
+        if own and guests and not self._context.plan.is_guest(self.leader.slot):
+            guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity))
+            return guest if guest.report.capacity > SLOWDOWN_RATIO * own.capacity else None
+        others = [item for item in others if item not in guests and item.report.time_share == 1]
         slowdowns = [follower.report.load.slowdown for follower in others]
-        own = next((report for report in self.get_reports() if report.member == self._context.member), None)
         if own and others and own.load.slowdown >= SLOWDOWN_RATIO * min(slowdowns):
             self._slow_counts.add(own.forward_count)
         else:

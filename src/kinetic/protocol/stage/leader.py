@@ -47,7 +47,7 @@ class Leader:
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = HeadWriter(context, head, revision, self._describe_head, self._handle_saved)
         self._committer = Committer(context, self._writer)
-        self._followers = Followers(context)
+        self.followers = Followers(context)
         self._router = Router(context, head.term)
         # They wait while the leader loads or leaves, because a refusal would only restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution | Confirmation]] = deque()
@@ -81,13 +81,22 @@ class Leader:
         """Whether the stage is far slower than usual, or cannot step for a reason of its own."""
         return self._router.is_lagging or not self._stepper or self._is_paused(self._stepper)
 
+    @property
+    def is_finished(self) -> bool:
+        return self._stepper is not None and self._stepper.is_finished
+
+    @property
+    def has_members(self) -> bool:
+        """Whether the replicas of the previous term have joined, or are no longer awaited."""
+        return not self._awaited_ids
+
     def close(self) -> None:
         self._writer.is_fenced = True
         self._stepper = self._allocator = None
         self._contributions.clear()
         self._host.release_snapshot()
         self.publisher.close()
-        for follower in self._followers.members:
+        for follower in self.followers.members:
             follower.link.close()
 
     def prepare_exit(self) -> bool:
@@ -95,7 +104,8 @@ class Leader:
         self._is_leaving = True
         if self._stepper and not (self._committer.is_idle and self._snapshot.sequence == self._stepper.sequence):
             return False
-        for follower in [self._successor] if self._successor else self._followers.list_others()[:1]:
+        for follower in [self._successor] if self._successor else self.followers.list_others()[:1]:
+            self._successor = follower
             follower.link.send(Handover())
         self._offered_at = min(self._offered_at, self._host.now)
         return True
@@ -104,20 +114,20 @@ class Leader:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
             return True
-        if self._stepper and self._stepper.is_hung and self._followers.list_others():
+        if self._stepper and self._stepper.is_hung and self.followers.list_others():
             return True
-        is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self._followers.list_others())
+        is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self.followers.list_others())
         commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
         if is_alone:
             stall_seconds = max(stall_seconds, self._writer.get_silence_seconds())
-        elif not (commit and commit.id.term == self.term and self._followers.list_others()):
+        elif not (commit and commit.id.term == self.term and self.followers.list_others()):
             return False  # so disks that fail for every replica cost one election
         return stall_seconds > STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds
 
     def add_follower(self, link: Link, message: Join) -> None:
         member = message.replica.member
         for previous in [
-            other for other in self._followers.members if other.report.member.worker_id == member.worker_id
+            other for other in self.followers.members if other.report.member.worker_id == member.worker_id
         ]:
             previous.link.close()
             self._remove_follower(previous)
@@ -126,7 +136,7 @@ class Leader:
             partial(self._handle_report, follower),
             partial(self._remove_follower, follower),
         )
-        self._followers.add_follower(follower)
+        self.followers.add_follower(follower)
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
         self._update_routing()
@@ -138,7 +148,7 @@ class Leader:
             self._awaited_ids.clear()
         if self._loader:
             self._loader.handle_tick()
-        for follower in self._followers.list_others():
+        for follower in self.followers.list_others():
             follower.is_silent = now - follower.reported_at > MISSED_HEARTBEAT_COUNT * self._plan.heartbeat_seconds
             if follower.is_silent and self._allocator:
                 self._allocator.take_back_updates(follower)
@@ -147,7 +157,7 @@ class Leader:
         self._poll_store()
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        if not self._successor and self._stepper and (successor := self._followers.find_successor()):
+        if not self._successor and self._stepper and (successor := self.followers.find_successor()):
             self._successor = successor
             self._host.log_event(f"this leader is slow and hands over to {successor.report.member.address}")
         if self._successor:
@@ -167,7 +177,7 @@ class Leader:
             else:
                 break
         if self._allocator and not (self._awaited_ids or self._is_leaving):
-            self._allocator.assign_batches(self._followers.members, self._router.routing)
+            self._allocator.assign_batches(self.followers.members, self._router.routing)
         if committer.is_idle and self._is_commit_due(stepper):
             self._commit_changes(stepper)
 
@@ -197,17 +207,21 @@ class Leader:
             self._commit_changes(self._stepper)
 
     def _remove_follower(self, follower: Follower) -> None:
-        self._host.log_event(f"replica {follower.report.member.address} has left the stage", "warning")
-        self._followers.members.remove(follower)
+        if not self._plan.is_guest(follower.rank):
+            self._host.log_event(f"replica {follower.report.member.address} has left the stage", "warning")
+        self.followers.members.remove(follower)
         if self._allocator:
             self._allocator.take_back_batches(follower)
         if follower is self._successor and self._offered_at == math.inf:
             self._successor, self._is_leaving = None, False
+        elif follower is self._successor:  # it has taken over, and the others learn that once their links close
+            self._writer.is_fenced = True
         self._update_disks()
         self._update_routing()
         self._send_syncs()
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
+        has_new_share = follower.report.time_share != message.replica.time_share
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         if allocator := self._allocator:
             count = len(allocator.complete)
@@ -217,6 +231,8 @@ class Leader:
                 allocator.take_back_batches(follower)
         elif message.replica.pause == "stranded":
             follower.held.clear()
+        if has_new_share and self._update_routing():
+            self._send_syncs()
 
     def _handle_contribution(self, subscription: Subscription, message: Contribution | Confirmation) -> None:
         self._contributions.append((subscription, message))
@@ -263,10 +279,12 @@ class Leader:
 
     def _handle_saved(self) -> None:
         self._send_syncs()
+        if self._is_leaving:
+            self.prepare_exit()
 
     def _update_routing(self) -> bool:
-        has_changed = self._router.update_routing(self._followers.members)
-        for follower in self._followers.members:
+        has_changed = self._router.update_routing(self.followers.members)
+        for follower in self.followers.members:
             if self._allocator and follower.report.member.address in self._router.routing.overdue:
                 self._allocator.take_back_batches(follower)
         return has_changed
@@ -274,7 +292,7 @@ class Leader:
     def _update_disks(self) -> None:
         stage, count = self._context.stage, self._plan.stage_count
         heads = [self._heads[other] for other in sorted(self._heads, key=lambda other: (other - stage) % count)]
-        self._committer.set_disks(self._followers.get_reports(), (report for head in heads for report in head.replicas))
+        self._committer.set_disks(self.followers.get_reports(), (report for head in heads for report in head.replicas))
 
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
@@ -282,7 +300,7 @@ class Leader:
     def _send_syncs(self) -> None:
         self._synced_at = self._host.now
         commit, next_head = self._writer.confirmed.commit, self._heads.get(self._context.stage + 1)
-        saved, reports = commit.state if commit else StageState(), self._followers.get_reports()
+        saved, reports = commit.state if commit else StageState(), self.followers.get_reports()
         sync = Sync(
             term=self.term,
             base_term=self._base.weights_term,
@@ -299,17 +317,16 @@ class Leader:
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
             children=[],
-            move=self.control.moves[-1] if self.control.moves else None,
         )
         syncs = [sync] * len(reports)
-        for group in self._followers.list_groups():
+        for group in self.followers.list_groups():
             for index in group:
                 syncs[index] = replace(sync, parent=reports[group[0]].member.address, children=group)
-        for follower, message in zip(self._followers.members, syncs, strict=True):
+        for follower, message in zip(self.followers.members, syncs, strict=True):
             follower.link.send(message)
 
     def _describe_head(self, head: Head) -> Head:
-        routing, reports = self._router.routing, self._followers.get_reports()
+        routing, reports = self._router.routing, self.followers.get_reports()
         shares = tuple(count / routing.ends[-1] for count in routing.list_counts()[: len(reports)])
         head = replace(head, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue)
         if not (stepper := self._stepper):
@@ -349,6 +366,6 @@ class Leader:
         if self._stepper:
             self._stepper.update_metrics()
         if self._allocator:
-            self._allocator.place_cut(self.control.checkpoint_request, self._followers.members)
+            self._allocator.place_cut(self.control.checkpoint_request, self.followers.members)
         if self._has_settled():
             self._committer.repair_pins()

@@ -1,6 +1,7 @@
-"""The runtime's `Host`: connects a protocol `Node` to sockets, threads, the store, the disk and the clock."""
+"""The runtime's `Host`: connects a `NodeGroup` to sockets, threads, the store, the disk and the clock."""
 
 import asyncio
+import gc
 import logging
 import math
 import time
@@ -13,8 +14,8 @@ from typing import Any, Literal, TypeVar
 from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.host import CopyRequest, CopyResult, Link, Records
+from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
-from kinetic.protocol.node import Node
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
@@ -35,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 
 class Driver:
-    """Serves the disk from the start, and drives a node once `start_node` is called. A spare has no node."""
+    """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
 
     def __init__(self, access: Access, job: Job, store: Store, disk: Disk, activity: Activity) -> None:
         self._plan, self._store, self._activity = job.plan, store, activity
@@ -43,10 +44,10 @@ class Driver:
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
         self.versions = VersionService(self.network, disk)
         self.open_link: Callable[[str], Link] = self.network.open_link
-        self.node: Node | None = None
+        self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
-        self._stage = 0
+        self._had_guest = False
         self._meter = LoadMeter()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
@@ -59,12 +60,12 @@ class Driver:
         self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" and job.plan.replica_count == 1 else 0.0
         self._is_turn_scheduled = self._is_brief = False
 
-    def start_node(self, node: Node, stage: int, *, is_brief: bool) -> None:
+    def start_nodes(self, group: NodeGroup, *, is_brief: bool) -> None:
         if not is_brief:
             self._submit_pass = self.pass_thread.submit_job
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._call_node, self._stop_node)
             self._submit_step = step_thread.submit_job
-        self.node, self._stage, self._is_brief = node, stage, is_brief
+        self.group, self._is_brief = group, is_brief
         self._handle_tick()
 
     @property
@@ -105,8 +106,9 @@ class Driver:
         dump_state: Callable[[], Tensors],
         on_result: Callable[[str], None],
     ) -> None:
+        stage = self._get_leading_stage()
         self.run_step(
-            lambda: self.versions.create_snapshot(self._stage, commit_id, state, dump_state()),
+            lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()),
             lambda snapshot: self._start_task(self.versions.publish_snapshot(snapshot), on_result),
         )
 
@@ -119,7 +121,11 @@ class Driver:
     def load_version(
         self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None]
     ) -> None:
-        self._start_task(self.versions.load_version(self._stage, commit, addresses), on_result)
+        self._start_task(self.versions.load_version(self._get_leading_stage(), commit, addresses), on_result)
+
+    def _get_leading_stage(self) -> int:
+        assert self.group
+        return self.group.leading_node.context.stage
 
     def _start_task(self, awaitable: Awaitable[T], on_result: Callable[[T], None]) -> None:
         async def await_result() -> None:
@@ -145,7 +151,7 @@ class Driver:
 
     def _call_node(self, function: Callable[..., object], *arguments: object) -> None:
         """Deliver one event to the node, and schedule the work that it may enable."""
-        if self.node:
+        if self.group:
             try:
                 function(*arguments)
             except Exception as error:
@@ -153,13 +159,13 @@ class Driver:
             self._schedule_turn()
 
     def _stop_node(self, error: Exception) -> None:
-        self.node = None
+        self.group = None
         if not self.error.done():
             self.error.set_result(error)
 
     def _accept_link(self, link: Link, message: Message) -> None:
-        if self.node:
-            self.node.accept_link(link, message)
+        if self.group:
+            self.group.accept_link(link, message)
         else:
             link.close()
 
@@ -170,13 +176,16 @@ class Driver:
             self._schedule_turn()
 
     def _handle_tick(self) -> None:
-        if node := self.node:
+        if group := self.group:
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
-                counts = node.replica.forward_count, node.replica.backward_count
+                counts = group.home.replica.forward_count, group.home.replica.backward_count
                 self._meter.take_sample(*counts, self.network.messages_sent, self.network.bytes_sent)
-            self._call_node(node.handle_tick)
+            if self._had_guest and not group.guest:
+                gc.collect()  # a node has reference cycles, and full collections are otherwise rare
+            self._had_guest = group.guest is not None
+            self._call_node(group.handle_tick)
 
     def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled:
@@ -186,16 +195,16 @@ class Driver:
     def _run_turn(self) -> None:
         """Let the node start its work, and write its messages. The event loop polls the sockets between turns."""
         self._is_turn_scheduled = False
-        if node := self.node:
+        if group := self.group:
             try:
-                node.advance(can_start_pass=self.can_start_pass)
+                group.advance(can_start_pass=self.can_start_pass)
                 if self._passes or self._steps:
-                    self._run_brief_jobs(node)
+                    self._run_brief_jobs(group)
                 self.network.flush()
             except Exception as error:
                 self._stop_node(error)
 
-    def _run_brief_jobs(self, node: Node) -> None:
+    def _run_brief_jobs(self, group: NodeGroup) -> None:
         """Run the steps, and the passes that fit in the turn, but at least one."""
         meter, process_seconds = self._meter, time.process_time()
         started_at = now = time.monotonic()
@@ -215,7 +224,7 @@ class Driver:
                 has_time = now - started_at < self._turn_seconds
             on_result(result)
             # The next pass is chosen after the poll, which may bring new weights.
-            node.advance(can_start_pass=self.can_start_pass and has_time)
+            group.advance(can_start_pass=self.can_start_pass and has_time)
         self._activity.toggle_job(PASS_QUEUE)
         meter.busy_seconds += now - started_at
         meter.busy_process_seconds += time.process_time() - process_seconds

@@ -9,7 +9,7 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,7 +20,8 @@ from msgspec.structs import replace
 
 from kinetic.config import parse_size
 from kinetic.errors import ConfigError, DataError, DeviceError, KineticError, StoreUnavailableError
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import Dataset, Tensors
+from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
 from kinetic.protocol.replica.buffer import Spill
@@ -169,24 +170,35 @@ class Worker:
                 await asyncio.sleep(self._plan.failure_timeout_seconds)
         member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
+        started_at = time.monotonic()
         try:
             # A large model takes long to build, and this worker's disk must answer meanwhile.
             node, is_brief = await driver.pass_thread.run_setup(
-                partial(self._create_node, self._slot.stage, member, driver)
+                partial(self._create_node, driver, self._slot.stage, member)
             )
         except Exception as error:
-            return await self._report_failure(self._slot.stage, error)
-        driver.start_node(node, self._slot.stage, is_brief=is_brief)
-        return await self._supervise_node(driver, node, self._slot)
+            return await self._report_failure([self._slot.stage], error)
 
-    def _create_node(self, stage: int, member: Member, driver: Driver) -> tuple[Node, bool]:
+        def build_guest(stage: int, guest_member: Member) -> Node:
+            return self._create_node(driver, stage, guest_member)[0]
+
+        group = NodeGroup(node, build_guest if self._spec.stage is None else None, time.monotonic() - started_at)
+        driver.start_nodes(group, is_brief=is_brief)
+        return await self._supervise_nodes(driver, group, self._slot)
+
+    @cached_property
+    def _dataset(self) -> Dataset:
+        return open_job_dataset(self._job.config)
+
+    @cached_property
+    def _spill(self) -> Spill | None:
+        threshold_bytes = self._job.spill_threshold_bytes
+        return Spill(threshold_bytes, SpillFiles(self._directory).spill_bytes) if threshold_bytes else None
+
+    def _create_node(self, driver: Driver, stage: int, member: Member) -> tuple[Node, bool]:
         """Return the node, and whether its passes and steps are brief enough for the control thread."""
         job = self._job
-        model = create_job_model(
-            job.config, open_job_dataset(job.config), job.import_paths, job.model_profile, is_validated=True
-        )
-        threshold_bytes = job.spill_threshold_bytes
-        spill = Spill(threshold_bytes, SpillFiles(self._directory).spill_bytes) if threshold_bytes else None
+        model = create_job_model(job.config, self._dataset, job.import_paths, job.model_profile, is_validated=True)
 
         def read_initial_state() -> tuple[StageState, Tensors | None]:
             if not job.checkpoint_path:
@@ -198,18 +210,20 @@ class Worker:
 
         stage_model = model.create_stage(stage)
         create_optimizer, reducer = partial(model.create_optimizer, stage), create_job_reducer(job.config)
-        node = Node(job.plan, stage, member, driver, stage_model, create_optimizer, read_initial_state, reducer, spill)
+        node = Node(
+            job.plan, stage, member, driver, stage_model, create_optimizer, read_initial_state, reducer, self._spill
+        )
         return node, model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
 
-    async def _supervise_node(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
-        verified_at = time.monotonic()
+    async def _supervise_nodes(self, driver: Driver, group: NodeGroup, slot: Slot) -> ExitCode:
+        node, verified_at = group.home, time.monotonic()
         while True:
             checked_at, term = time.monotonic(), node.replica.term
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
-            if node.replica.forward_count:
+            if node.replica.has_completed_batch:
                 self._activity.mark_progress()
             if driver.error.done():
-                return await self._report_failure(slot.stage, driver.error.result())
+                return await self._report_failure([item.context.stage for item in group.nodes], driver.error.result())
             if (exit_code := _get_exit_code(node.get_control())) is not None:
                 return exit_code
             if self._access.run_directory:
@@ -226,12 +240,12 @@ class Worker:
                 logger.warning("a spare has taken stage %d, slot %d", *slot)
                 return ExitCode.EVICTED
 
-    async def _report_failure(self, stage: int, error: Exception) -> ExitCode:
+    async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
         if isinstance(error, MemoryError | DeviceError):  # it may be transient, so only this worker restarts
             raise error
         detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
-        failure = f"stage {stage}: {detail}"
+        failure = f"stage {' or '.join(map(str, stages))}: {detail}"
         logger.error("%s", failure)
         await self._call_store(
             partial(update_control, self._store, lambda old: replace(old, failure=old.failure or failure))
@@ -242,10 +256,10 @@ class Worker:
         """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
         driver.can_start_pass, plan, started_at = False, self._plan, time.monotonic()
         deadline = started_at + self._job.exit_seconds
-        while driver.node and not driver.node.prepare_exit() and time.monotonic() < deadline:
+        while driver.group and not driver.group.prepare_exit() and time.monotonic() < deadline:
             await asyncio.sleep(plan.tick_seconds)
         await asyncio.sleep(2 * plan.tick_seconds)
-        driver.node = None
+        driver.group = None
         while time.monotonic() < min(
             deadline,
             max(started_at + self._job.snapshot_seconds, driver.versions.written_at + 3 * plan.heartbeat_seconds),

@@ -1,0 +1,78 @@
+"""The one process of a job that hears every stage's load and makes the loans.
+
+A loan is a link from the broker to a follower, and ends when that link closes. So a broker keeps no durable state, and
+its failure only returns every follower to its own stage.
+"""
+
+import math
+from functools import partial
+
+from kinetic.protocol.host import Host, Link
+from kinetic.protocol.lending.policy import Allocation, Loan, find_slow_stages
+from kinetic.protocol.messages import Lend, LoanRefusal, StageLoad
+from kinetic.protocol.plan import Plan
+
+
+class Broker:
+    def __init__(self, plan: Plan, host: Host, setup_seconds: float) -> None:
+        """A stage borrows once it has been slow for `setup_seconds`, the time that it takes to build a guest."""
+        self._plan, self._host, self._setup_seconds = plan, host, setup_seconds
+        self._loads: dict[int, StageLoad] = {}
+        self._reported_at: dict[int, float] = {}
+        self._slow_since: dict[int, float] = {}
+        self._borrowers: list[int] = []
+        self._loans: dict[str, Loan] = {}  # by follower address, until its guest has drained
+        self._links: dict[str, Link] = {}
+        self._unavailable_until: dict[str, float] = {}
+
+    def add_link(self, link: Link, message: StageLoad) -> None:
+        link.on_message = self._handle_load
+        self._handle_load(message)
+
+    def handle_tick(self) -> None:
+        """A load outlasts its link, so that the loans of a stage survive a change of its leader."""
+        limit = self._host.now - 2 * self._plan.failure_timeout_seconds
+        self._loads = {stage: load for stage, load in self._loads.items() if self._reported_at[stage] > limit}
+        self._update_loans()
+
+    def _handle_load(self, message: StageLoad) -> None:
+        previous = self._loads.get(message.stage)
+        if not previous or message.term >= previous.term:
+            self._loads[message.stage], self._reported_at[message.stage] = message, self._host.now
+            if message.is_urgent:
+                self._update_loans()
+
+    def _update_loans(self) -> None:
+        now, slow_stages = self._host.now, find_slow_stages(self._loads, self._slow_since)
+        self._slow_since = {stage: self._slow_since.get(stage, now) for stage in slow_stages}
+        borrowers = [
+            stage
+            for stage, is_lagging in slow_stages.items()
+            if stage in self._borrowers
+            or now - self._slow_since[stage]
+            >= self._setup_seconds + (0 if is_lagging else self._plan.failure_timeout_seconds)
+        ]
+        self._borrowers = borrowers
+        if not (borrowers or self._loans):
+            return
+        allocation = Allocation(self._loads, borrowers, self._plan.replica_count)
+        allocation.balance_loans(self._loans, {key for key, until in self._unavailable_until.items() if now < until})
+        for address, loan in allocation.loans.items():
+            if address not in self._links:
+                self._links[address] = link = self._host.open_link(address)
+                link.on_message, link.on_close = (
+                    partial(self._handle_refusal, address),
+                    partial(self._end_loan, address),
+                )
+            if loan != self._loans.get(address):
+                self._links[address].send(Lend(loan.borrower, loan.time_share))
+        self._loans = allocation.loans
+
+    def _handle_refusal(self, address: str, _: LoanRefusal) -> None:
+        self._end_loan(address)
+        self._unavailable_until[address] = math.inf
+
+    def _end_loan(self, address: str) -> None:
+        self._links.pop(address).close()
+        if self._loans.pop(address).time_share:  # it was not recalled
+            self._unavailable_until[address] = self._host.now + self._plan.failure_timeout_seconds

@@ -1,0 +1,114 @@
+"""Decides which stages borrow, and whose time they get, from the batches a second that each replica can run."""
+
+import statistics
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from kinetic.protocol.messages import ReplicaSpeed, StageLoad
+
+# Each pair is the ratio from which a stage starts to borrow, and the one below which it stops.
+_SLOWDOWN_RATIOS = (1.6, 1.3)  # of its usual capacity to its present one
+_LAG_DEFICIT_RATIOS = (1.3, 1.1)  # of the median stage's capacity to that of a stage that is slower than usual
+_DEFICIT_RATIOS = (2.0, 1.5)  # the same for any stage; on unequal machines the slowest is always below the median
+_RECALL_RATIO = 1.2  # a lender takes time back if its borrower would still be this many times faster
+_UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
+
+
+class Loan(NamedTuple):
+    lender: int
+    borrower: int
+    time_share: float
+
+
+def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) -> dict[int, bool]:
+    """Return the stages far below the median, and whether each is slower than usual. `previous` is the last result."""
+    capacities = {stage: value for stage, load in loads.items() if (value := estimate_own_capacity(load.replicas))}
+    median, slow_stages = statistics.median_high(capacities.values() or [0.0]), {}
+    for stage, capacity in capacities.items():
+        load, deficit, was_slow = loads[stage], median / capacity, stage in previous
+        if load.has_work and deficit > _LAG_DEFICIT_RATIOS[was_slow]:
+            usual = [replace(replica, capacity=replica.capacity * replica.slowdown) for replica in load.replicas]
+            is_lagging = estimate_own_capacity(usual) > _SLOWDOWN_RATIOS[was_slow] * capacity
+            if is_lagging or deficit > _DEFICIT_RATIOS[was_slow]:
+                slow_stages[stage] = is_lagging
+    return slow_stages
+
+
+def estimate_own_capacity(replicas: list[ReplicaSpeed]) -> float:
+    """A replica that runs no passes has no current measurement, so it counts as the mean of the others."""
+    replicas = [replica for replica in replicas if not replica.is_guest]
+    capacities = [replica.capacity for replica in replicas if replica.capacity and replica.time_share]
+    return len(replicas) * statistics.fmean(capacities) if capacities else 0.0
+
+
+class Allocation:
+    """Changes `loans`, by follower address, as little as balances the borrowers' capacities with their lenders'."""
+
+    def __init__(self, loads: Mapping[int, StageLoad], borrowers: Collection[int], replica_count: int) -> None:
+        self._borrowers, self._replica_count = borrowers, replica_count
+        self._unit = 1.0 if replica_count >= _UNIT_COUNT_MIN else 0.5
+        self.loans: dict[str, Loan] = {}
+        self._capacities = dict.fromkeys(loads, 0.0)
+        self._borrowed_shares = dict.fromkeys(borrowers, 0.0)
+        self._followers: dict[int, dict[str, float]] = {}  # the capacities of those that may be lent, by stage
+        self._guests: dict[tuple[int, str], ReplicaSpeed] = {}
+        for stage, load in loads.items():
+            for replica in load.replicas:
+                if replica.is_guest:
+                    self._guests[stage, replica.address] = replica
+                else:
+                    self._capacities[stage] += replica.capacity
+                    if replica.is_lendable and replica.capacity and stage not in borrowers:
+                        self._followers.setdefault(stage, {})[replica.address] = replica.capacity
+
+    def balance_loans(self, loans: Mapping[str, Loan], unavailable: Collection[str]) -> None:
+        """A loan without time is ending, and its follower can serve no other borrower yet."""
+        for address, loan in loans.items():
+            self.loans[address] = loan._replace(time_share=0.0)
+            if loan.borrower in self._borrowers and address in self._followers.get(loan.lender, ()):
+                self._add_time(address, loan, loan.time_share)
+        for address, loan in loans.items():
+            while self.loans[address].time_share and self._is_excessive(address, loan):
+                self._add_time(address, loan, -self._unit)
+        while self._lend_unit(unavailable):
+            pass
+
+    def _is_excessive(self, address: str, loan: Loan) -> bool:
+        remainder = self._capacities[loan.borrower] - self._unit * self._get_guest_capacity(address, loan)
+        return remainder > _RECALL_RATIO * self._capacities[loan.lender]
+
+    def _lend_unit(self, unavailable: Collection[str]) -> bool:
+        """Lend to the slowest borrower from the stage that then remains fastest, if that raises the slower of them."""
+        borrowers = [stage for stage, share in self._borrowed_shares.items() if share < self._replica_count]
+        if not borrowers:
+            return False
+        borrower = min(borrowers, key=self._capacities.__getitem__)
+        for lender in sorted(self._followers, key=self._capacities.__getitem__, reverse=True):
+            followers, new_loan = self._followers[lender], Loan(lender, borrower, 0.0)
+            surplus = self._capacities[lender] - self._capacities[borrower]
+            offers = [  # fewer and faster guests are less work for the borrower's leader
+                (address in self.loans, capacity, address)
+                for address, capacity in followers.items()
+                if (loan := self.loans.get(address, new_loan)).borrower == borrower
+                and loan.time_share < 1
+                and address not in unavailable
+                and self._unit * capacity < surplus
+            ]
+            if offers:
+                self._add_time(max(offers)[2], new_loan, self._unit)
+                return True
+        return False
+
+    def _get_guest_capacity(self, address: str, loan: Loan) -> float:
+        """Until a guest is measured, the borrower's passes are taken to cost as much as the lender's."""
+        guest = self._guests.get((loan.borrower, address))
+        return guest.capacity if guest and guest.capacity else self._followers[loan.lender][address]
+
+    def _add_time(self, address: str, loan: Loan, time_share: float) -> None:
+        previous_share = self.loans[address].time_share if address in self.loans else 0.0
+        self.loans[address] = loan._replace(time_share=previous_share + time_share)
+        self._capacities[loan.lender] -= time_share * self._followers[loan.lender][address]
+        self._capacities[loan.borrower] += time_share * self._get_guest_capacity(address, loan)
+        self._borrowed_shares[loan.borrower] += time_share

@@ -1,0 +1,71 @@
+"""Tells the broker the load of the stage that this process leads.
+
+The broker is the last stage's own replica of the highest slot. Leaders that briefly disagree on it make two brokers,
+each of which lends among the stages that it hears.
+"""
+
+import math
+
+import msgspec
+
+from kinetic.protocol.host import Host, Link, Records
+from kinetic.protocol.lending.policy import estimate_own_capacity
+from kinetic.protocol.messages import ReplicaSpeed, StageLoad
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import Head, get_head_key
+from kinetic.protocol.stage.leader import Leader
+
+_URGENT_RATIO = 1.2  # a stage whose capacity has changed by this factor reports at once
+
+
+class LoadReporter:
+    def __init__(self, plan: Plan, host: Host) -> None:
+        self._plan, self._host = plan, host
+        self._link: Link | None = None
+        self._broker_address = ""
+        self._lookup_at = self._sent_at = -math.inf
+        self._sent_capacity = 0.0
+
+    def report_load(self, stage: int, leader: Leader) -> None:
+        """Call it at every tick."""
+        plan, now = self._plan, self._host.now
+        if now >= self._lookup_at:
+            self._lookup_at = math.inf
+            self._host.read_records([get_head_key(plan.stage_count - 1)], self._handle_records)
+        if not self._link:
+            return
+        reports, relays = leader.followers.get_reports(), {group[0] for group in leader.followers.list_groups()}
+        replicas = [
+            ReplicaSpeed(
+                report.member.address,
+                report.capacity,
+                report.slowdown,
+                report.time_share,
+                is_guest=plan.is_guest(report.member.slot),
+                is_lendable=index not in relays and report.member != leader.followers.leader,
+            )
+            for index, report in enumerate(reports)
+            if leader.followers.members[index].is_present
+        ]
+        capacity = estimate_own_capacity(replicas)
+        is_urgent = max(capacity, self._sent_capacity) > _URGENT_RATIO * min(capacity, self._sent_capacity)
+        if leader.has_members and (is_urgent or now - self._sent_at >= 2 * plan.heartbeat_seconds):
+            self._sent_at, self._sent_capacity = now, capacity
+            self._link.send(StageLoad(stage, leader.term, replicas, not leader.is_finished, is_urgent))
+
+    def close_link(self) -> None:
+        if self._link:
+            self._link.close()
+            self._link, self._lookup_at = None, min(self._lookup_at, self._host.now + self._plan.heartbeat_seconds)
+
+    def _handle_records(self, records: Records | None) -> None:
+        plan, now = self._plan, self._host.now
+        heads = [msgspec.msgpack.decode(value, type=Head) for value, _ in (records or {}).values()]
+        members = [member for head in heads for member in head.get_members() if not plan.is_guest(member.slot)]
+        is_complete = len(members) >= plan.replica_count
+        self._lookup_at = now + (2 * plan.failure_timeout_seconds if is_complete else 2 * plan.heartbeat_seconds)
+        if members and not (self._link and members[-1].address == self._broker_address):
+            self.close_link()
+            self._broker_address, self._sent_at = members[-1].address, -math.inf
+            self._link = self._host.open_link(self._broker_address)
+            self._link.on_close = self.close_link
