@@ -209,15 +209,10 @@ class Model(Protocol):
     def count_parameters(self, stage: int) -> int:
         """Return the number of trainable parameters of the stage and its head."""
 
-    @property
-    def can_repeat_gradients(self) -> bool:
-        """Whether the last stage's output may be passed as an interim gradient, after which the true pass is cheap."""
-
     def is_brief(self, stage: int, frame_count: int) -> bool:
         """Return whether a pass over `frame_count` frames and a step each surely take less than about 10 ms."""
 
-    def create_stage(self, stage: int, *, expects_repeats: bool = False) -> StageModel:
-        """With `expects_repeats`, a stash has space for the results that `can_repeat_gradients` describes."""
+    def create_stage(self, stage: int) -> StageModel: ...
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> StageOptimizer:
         """Continue from a `dump_state` result, or start from the seeded initial weights."""

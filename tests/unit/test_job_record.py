@@ -19,5 +19,11 @@ def test_job_of_version_1_opens_without_removed_settings_and_with_a_tree_for_sha
 
 
 def test_job_of_a_later_release_is_refused():
-    with pytest.raises(DataError, match="format version 3; this release reads versions 1 to 2"):
-        decode_job(msgspec.json.encode(create_fields() | {"format_version": 3}))
+    with pytest.raises(DataError, match="format version 4; this release reads versions 1 to 3"):
+        decode_job(msgspec.json.encode(create_fields() | {"format_version": 4}))
+
+
+def test_stored_job_keeps_its_automatic_settings():
+    job = create_job(load_config(None, ["model.stages=2", "cluster.replicas=8"]), [])
+    assert job.plan.reduction == "tree"
+    assert decode_job(msgspec.json.encode(job)).config == job.config

@@ -9,19 +9,11 @@ GIB = 1 << 30
 
 
 @pytest.mark.parametrize(
-    ("overrides", "step_count", "expected"),
-    [
-        ([], 400, 2000),
-        (FACTORY, 400, 24),
-        (FACTORY, 10_000, 200),
-        (FACTORY, 10**6, 2000),
-        ([*FACTORY, "model.stages=2"], 200, 8),
-        (FACTORY, 68, 4),
-        ([*FACTORY, "limits.max_staleness_steps=500"], 400, 500),
-    ],
+    ("overrides", "expected"),
+    [([], 2000), (FACTORY, 2000), (["training.rule=delayed"], 24), (["limits.max_staleness_steps=500"], 500)],
 )
-def test_default_staleness_limit_follows_the_length_of_a_pytorch_job(overrides, step_count, expected):
-    plan = create_plan(load_config(None, CLUSTER + overrides), 8 * step_count, GIB, None, None)
+def test_default_staleness_limit_depends_only_on_the_rule(overrides, expected):
+    plan = create_plan(load_config(None, CLUSTER + overrides), 800, GIB, None, None)
     assert plan.max_staleness_steps == expected
 
 

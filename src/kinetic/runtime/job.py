@@ -108,7 +108,8 @@ def migrate_job(fields: dict[str, Any]) -> dict[str, Any]:
     tables["data"].setdefault("bucket_clips", False)  # 0.2.0 shuffled clips without buckets
     tables["data"].setdefault("time_axis", 1)  # the stored fingerprint covers the lengths along that axis
     reduction = fields["plan"].get("reduction", "leader").replace("sharded", "tree")
-    tables["cluster"]["reduction"] = reduction
+    if tables["cluster"].get("reduction") == "sharded":
+        tables["cluster"]["reduction"] = reduction
     return fields | {"config": tables, "plan": fields["plan"] | {"reduction": reduction}}
 
 
