@@ -19,7 +19,6 @@ from kinetic.learning.settings import ModelSettings, PredictorSettings, Training
 
 # A pass makes about 3 multiply-adds for each parameter and frame: 6 ms at 50 GFLOP/s. A step takes about 10 ns each.
 _BRIEF_PRODUCT_MAX, _BRIEF_PARAMETER_COUNT_MAX = 50_000_000, 500_000
-_EARLY_WIDTH_MAX = 256  # a wider stage's weight gradient is too large to keep for each batch
 
 
 class DenseModel:
@@ -40,15 +39,11 @@ class DenseModel:
     def count_parameters(self, stage: int) -> int:
         return self._create_layout(stage).size + self._create_head_layout(stage).size
 
-    @property
-    def can_repeat_gradients(self) -> bool:
-        return self._model.width <= _EARLY_WIDTH_MAX
-
     def is_brief(self, stage: int, frame_count: int) -> bool:
         parameter_count = self.count_parameters(stage)
         return parameter_count <= _BRIEF_PARAMETER_COUNT_MAX and parameter_count * frame_count <= _BRIEF_PRODUCT_MAX
 
-    def create_stage(self, stage: int, *, expects_repeats: bool = False) -> DenseStage:
+    def create_stage(self, stage: int) -> DenseStage:
         dataset = self._dataset if stage == 0 else None
         return DenseStage(
             self._create_layout(stage), self._create_head_layout(stage), dataset, self._training.wire_dtype
