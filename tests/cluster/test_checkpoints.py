@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -117,6 +118,32 @@ def test_export_requests_a_new_cut_when_every_copy_of_a_pin_is_lost(create_job):
     )
     lost_microbatch_count = lost_cuts[0] * job.run.plan.batch_microbatches
     assert read_manifest(job.directory / "checkpoint")["microbatch_count"] > lost_microbatch_count
+
+
+def test_each_of_overlapping_requests_completes_with_its_first_cut(create_job):
+    job = create_job({"cluster.replicas": 1, "cluster.durable_copies": 1, "limits.max_unsaved_steps": 8})
+    job.start_training()
+    job.wait_for_progress()
+    exports, applied_counts = [], []
+    with ThreadPoolExecutor(5) as executor:
+        with stop_processes(job.get_pids(2)):  # the first stage could pin a cut for every request meanwhile
+            for index in range(5):
+                applied_counts.append(len(decode_ids(job.run.read_heads()[0].commit.state.applied)))
+                arguments = job.location, job.directory / f"checkpoint{index}"
+                exports.append(executor.submit(export_checkpoint, *arguments, timeout_seconds=TIMEOUT_SECONDS))
+                time.sleep(3 * job.run.plan.heartbeat_seconds)
+                job.wait_for_heads(
+                    lambda heads, index=index: heads[0].commit.state.checkpoint_request >= min(2, index + 1)
+                )
+            pins = job.run.read_heads()[0].pins
+            assert [pin.state.checkpoint_request for pin in pins] == [1, 2]
+        for export in exports:
+            export.result()
+    manifests = [read_manifest(job.directory / f"checkpoint{index}") for index in range(5)]
+    cuts = [manifest["microbatch_count"] // job.run.plan.batch_microbatches for manifest in manifests]
+    assert cuts[:2] == [pin.state.pinned_cut for pin in pins]
+    assert all(cut > applied_count for cut, applied_count in zip(cuts, applied_counts, strict=True))
+    job.assert_audit_passes()
 
 
 def count_pin_copies(job, stage, pin):

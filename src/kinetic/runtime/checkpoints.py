@@ -4,16 +4,16 @@ import math
 import os
 import time
 from collections.abc import Callable, Mapping
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import Commit, Head
-from kinetic.runtime.access import update_control
+from kinetic.runtime.export_lease import ExportLease
 from kinetic.runtime.job import Job
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, require_unused, write_checkpoint
@@ -46,7 +46,8 @@ def export_checkpoint(
         time.sleep(_POLL_SECONDS)
 
     with _open_run(location, wait_for) as run:
-        commits, versions = _fetch_cut(run, is_final, wait_for)
+        with closing(ExportLease(run.store, run.plan.failure_timeout_seconds)) as lease:
+            commits, versions = _fetch_cut(run, lease, is_final, wait_for)
         _write_output(output_directory, run.job, commits, versions)
 
 
@@ -59,9 +60,9 @@ def _open_run(location: Path, wait_for: Callable[[str], None]) -> Run:
 
 
 def _fetch_cut(
-    run: Run, is_final: bool, wait_for: Callable[[str], None]
+    run: Run, lease: ExportLease, is_final: bool, wait_for: Callable[[str], None]
 ) -> tuple[dict[int, Commit], dict[int, Tensors]]:
-    request, unreadable_since = 0, math.inf
+    unreadable_since = math.inf
     commits: dict[int, Commit] = {}
     versions: dict[int, Tensors] = {}
     revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first seen
@@ -72,20 +73,23 @@ def _fetch_cut(
             for stage, (_, revision) in records.items():
                 if revisions.get(stage, (0, 0))[0] != revision:
                     revisions[stage] = revision, time.monotonic()
+            is_queued = False
             if run.is_complete(heads):
                 selected = {stage: head.commit for stage, head in heads.items() if head.commit}
-            elif is_final:
+            elif is_final or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
-                request = request or _request_checkpoint(run)
-                selected = _select_pins(heads, request)
-                request = 0 if _is_cut_missed(heads, selected) else request
+                selected = _select_pins(heads, lease.request)
+                if _is_cut_missed(heads, selected):
+                    lease.request = 0
             versions = {stage: tensors for stage, tensors in versions.items() if selected.get(stage) == commits[stage]}
             commits = selected
             missing = [stage for stage in range(run.plan.stage_count) if stage not in commits]
             if missing:
                 _require_running(run)
                 reason = "the job to finish" if is_final else _describe_stage(run, missing[0], heads, revisions)
+                if is_queued:
+                    reason = f"earlier checkpoint requests, and then for {reason}"
             else:
                 versions |= run.fetch_versions({stage: commits[stage] for stage in commits if stage not in versions})
                 if len(versions) == len(commits):
@@ -95,7 +99,7 @@ def _fetch_cut(
                 # A pin whose disks are all gone is replaced by a new cut.
                 unreadable_since = min(unreadable_since, time.monotonic())
                 if time.monotonic() - unreadable_since > 4 * run.plan.failure_timeout_seconds:
-                    request, unreadable_since = 0, math.inf
+                    lease.request, unreadable_since = 0, math.inf
         except StoreUnavailableError as error:
             reason = f"the store ({error})"
         wait_for(reason)
@@ -114,11 +118,6 @@ def _write_output(directory: Path, job: Job, commits: Mapping[int, Commit], vers
         path.rename(directory / path.name)
         sync_directory(directory)
     partial_directory.rmdir()
-
-
-def _request_checkpoint(run: Run) -> int:
-    control = update_control(run.store, lambda old: replace(old, checkpoint_request=old.checkpoint_request + 1))
-    return control.checkpoint_request
 
 
 def _require_running(run: Run) -> None:

@@ -15,7 +15,7 @@ from kinetic.protocol.stage.followers import SLOWDOWN_RATIO
 from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.version_format import encode_block
 
-_PIN_COUNT = 2
+PIN_COUNT = 2
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
 
 
@@ -155,7 +155,7 @@ class Committer:
         head, state = self._writer.proposed, replication.state
         commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), state)
         is_pin = state.pinned_cut > (head.commit.state.pinned_cut if head.commit else 0)
-        pins = (*head.pins, commit)[-_PIN_COUNT:] if is_pin else head.pins
+        pins = (*head.pins, commit)[-PIN_COUNT:] if is_pin else head.pins
         self._writer.propose_head(replace(head, commit=commit, pins=pins))
 
     def _handle_repair(self, pin: Commit, disk: Member, result: CopyResult) -> None:
