@@ -209,3 +209,10 @@ def test_invalid_settings_are_refused(url, options, expected_message):
     with pytest.raises(ConfigError, match=expected_message) as error_info:
         EtcdStore(url, **options)
     assert "hunter2" not in str(error_info.value)
+
+
+def test_etcd_without_the_gateway_is_refused_with_the_setting_to_change(tmp_path):
+    with EtcdCluster(tmp_path, extra_arguments=["--enable-grpc-gateway=false"]) as cluster:
+        for options in ({}, {"username": "root", "password": "password"}):
+            with pytest.raises(ConfigError, match="enable-grpc-gateway: true"):
+                cluster.open_store(**options).swap_record("key", 0, b"")

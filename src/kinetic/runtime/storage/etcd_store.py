@@ -53,6 +53,10 @@ class _RequestError(Exception):
         self.is_ambiguous = is_ambiguous
 
 
+class _NoGatewayError(_RequestError):
+    """The server answers HTTP, but does not serve etcd's JSON gateway."""
+
+
 class _PermissionDeniedError(ConfigError):
     """The user is authenticated, but lacks a role that the request needs."""
 
@@ -64,7 +68,8 @@ class _CompactedError(Exception):
 class EtcdStore:
     """Keys are stored as `/kinetic/v1/<quoted job name>/<key>`. `timeout_seconds` applies to each member tried.
 
-    Methods raise `ConfigError` if etcd rejects the user name, the password or the user's permissions.
+    Methods raise `ConfigError` if etcd rejects the user name, the password or the user's permissions, or if no member
+    serves the gateway.
     """
 
     def __init__(
@@ -90,7 +95,8 @@ class EtcdStore:
         self._token: str | None = None
         self._login_lock = threading.Lock()
         self._login_timeout = urllib3.Timeout(connect=timeout_seconds, read=_LOGIN_TIMEOUT_SECONDS)
-        self._timeout = urllib3.Timeout(total=timeout_seconds)
+        # A total timeout would also count the time that this thread waits for the interpreter lock.
+        self._timeout = urllib3.Timeout(connect=timeout_seconds, read=timeout_seconds)
         self._is_compaction_due = False
         scheme = "https" if store_url.uses_tls else "http"
         self._endpoints = [f"{scheme}://{format_address(host, port)}" for host, port in store_url.endpoints]
@@ -184,7 +190,7 @@ class EtcdStore:
 
     def _call_cluster(self, path: str, request: _Json, *, is_idempotent: bool) -> _Json:
         """Try each member at most once, starting with the one that answered last."""
-        failures = []
+        failures, gatewayless_count = [], 0
         first_index = self._endpoint_index
         for offset in range(len(self._endpoints)):
             index = (first_index + offset) % len(self._endpoints)
@@ -192,6 +198,7 @@ class EtcdStore:
                 response = self._call_member(self._endpoints[index], path, request)
             except _RequestError as error:
                 failures.append(f"{self._endpoints[index]}: {error}")
+                gatewayless_count += isinstance(error, _NoGatewayError)
                 self._endpoint_index = (index + 1) % len(self._endpoints)
                 # Repeating a swap that was applied would report a failed comparison.
                 if error.is_ambiguous and not is_idempotent:
@@ -199,7 +206,13 @@ class EtcdStore:
             else:
                 self._endpoint_index = index
                 return response
-        raise StoreUnavailableError(f"The store {self._url} is unavailable ({'; '.join(failures)}).")
+        message = f"The store {self._url} is unavailable ({'; '.join(failures)})."
+        if gatewayless_count:
+            message += (
+                " Every member must be etcd 3.4 or later, be named by its client port, and serve the JSON gateway: "
+                "one that is started with --config-file needs `enable-grpc-gateway: true` in that file."
+            )
+        raise (ConfigError if gatewayless_count == len(self._endpoints) else StoreUnavailableError)(message)
 
     def _call_member(self, endpoint: str, path: str, request: _Json) -> _Json:
         if self._login is None:
@@ -224,6 +237,8 @@ class EtcdStore:
                 try:
                     self._pool.urlopen("GET", f"{endpoint}/version", timeout=self._timeout, redirect=False)
                     response = self._post_request(endpoint, "auth/authenticate", self._login or {}, None)
+                except _NoGatewayError:
+                    raise
                 except (_RequestError, urllib3.exceptions.HTTPError) as error:
                     raise _RequestError(str(error), is_ambiguous=False) from error
                 self._token = str(response["token"])
@@ -254,6 +269,8 @@ class EtcdStore:
         if response.status == 200 and "header" in body:
             return body
         message = str(body.get("message") or f"HTTP {response.status} {response.data[:200]!r}")
+        if response.status == 404 and not body:
+            raise _NoGatewayError(f"HTTP 404 for /v3/{path}", is_ambiguous=False)
         if _COMPACTED_ERROR in message and "revision" in request:
             raise _CompactedError(message)
         if _PERMISSION_ERROR in message:
