@@ -8,6 +8,8 @@ import subprocess
 import sys
 import time
 import tracemalloc
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,18 +17,31 @@ import numpy as np
 import pytest
 
 from kinetic.errors import ConfigError
-from kinetic.protocol.messages import Backward, Pull
-from kinetic.runtime.network import admission
+from kinetic.protocol.messages import Backward, Receipt
+from kinetic.runtime.network import admission, responder
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.network.credentials import create_credentials, load_tls_contexts
 from tests.etcd import reserve_port
 from tests.network_support import HOST, Loopback
 
 TIMEOUT_SECONDS = 0.8
+# The peer answers `Receipt(n)` after it has held the interpreter lock for n milliseconds.
 PEER_SCRIPT = f"""
+import ctypes, sys
+from kinetic.protocol.messages import Receipt
+from kinetic.runtime.network import responder
 from tests.network_support import Loopback
+responder._STALL_TICKS_MAX = int(sys.argv[1])
 loopback = Loopback(failure_timeout_seconds={TIMEOUT_SECONDS})
-print(loopback.add_endpoint().network.address, flush=True)
+def hold_interpreter_lock(link, message):
+    link.on_message = lambda message: hold_interpreter_lock(link, message)
+    ctypes.PyDLL(None).usleep(1000 * message.byte_count)
+    link.send(message)
+    link.flush()
+endpoint = loopback.add_endpoint(on_link=hold_interpreter_lock)
+for address in sys.argv[2:]:
+    loopback.open_link(endpoint, address, Receipt(0))
+print(endpoint.network.address, flush=True)
 loopback.wait_until(lambda: False)
 """
 
@@ -44,9 +59,9 @@ def loopback(request, tmp_path):
 
 
 def connect_pair(loopback, **options):
-    """Return the dialer's and the acceptor's end of a link that has carried `Pull(0)`."""
+    """Return the dialer's and the acceptor's end of a link that has carried `Receipt(0)`."""
     dialer, acceptor = loopback.add_endpoint(port=None, **options), loopback.add_endpoint(**options)
-    end = loopback.open_link(dialer, acceptor.network.address, Pull(0))
+    end = loopback.open_link(dialer, acceptor.network.address, Receipt(0))
     loopback.wait_until(lambda: acceptor.accepted)
     return end, acceptor.accepted[0]
 
@@ -77,7 +92,7 @@ def test_payload_for_many_slow_readers_is_not_copied_and_arrives_later(loopback)
     tracemalloc.start()
     try:
         for sender, _ in pairs:
-            loopback.send_messages(sender, message, Pull(2))
+            loopback.send_messages(sender, message, Receipt(2))
         loopback.wait_until(lambda: all(sender.link._is_paused for sender, _ in pairs))
         assert tracemalloc.get_traced_memory()[1] < len(message.gradient)
     finally:
@@ -85,33 +100,35 @@ def test_payload_for_many_slow_readers_is_not_copied_and_arrives_later(loopback)
     for _, receiver in pairs:
         loopback.call(receiver.link._stream.resume_reading)
         loopback.wait_until(lambda receiver=receiver: len(receiver.messages) == 3)
-        assert (bytes(receiver.messages[1].gradient), receiver.messages[2]) == (message.gradient, Pull(2))
+        assert (bytes(receiver.messages[1].gradient), receiver.messages[2]) == (message.gradient, Receipt(2))
 
 
 def test_link_to_own_address_passes_messages_and_closes(loopback):
-    endpoint, message = loopback.add_endpoint(), Pull(1)
-    end = loopback.open_link(endpoint, endpoint.network.address, message, Pull(2))
-    loopback.wait_until(lambda: endpoint.accepted)
+    endpoint = loopback.add_endpoint()
+    with reserve_port() as refusing:  # an advertised address that only other machines can dial
+        endpoint.network.address = f"{HOST}:{refusing.getsockname()[1]}"
+        end = loopback.open_link(endpoint, endpoint.network.address, Receipt(1), Receipt(2))
+        loopback.wait_until(lambda: endpoint.accepted)
     (accepted,) = endpoint.accepted
-    assert accepted.messages[0] is message and accepted.messages[1] == Pull(2)
-    accepted.link.send(Pull(3))
-    accepted.link.close()
+    assert accepted.messages == [Receipt(1), Receipt(2)]
+    accepted.link.send(Receipt(3))
+    loopback.call(accepted.link.close)
     loopback.wait_until(lambda: end.close_count)
-    assert (end.messages, accepted.close_count) == ([Pull(3)], 0)
+    assert (end.messages, accepted.close_count) == ([Receipt(3)], 0)
 
 
 def test_close_delivers_queued_messages_and_notifies_only_the_peer(loopback):
     first, second = connect_pair(loopback)
-    first.link.send(Pull(1))
+    first.link.send(Receipt(1))
     loopback.call(first.link.close)
     loopback.wait_until(lambda: second.close_count and not any(each.network._links for each in loopback.endpoints))
-    assert (second.messages, second.close_count, first.close_count) == ([Pull(0), Pull(1)], 1, 0)
+    assert (second.messages, second.close_count, first.close_count) == ([Receipt(0), Receipt(1)], 1, 0)
 
 
 def test_no_message_is_delivered_after_close(loopback):
     first, second = connect_pair(loopback)
     on_message = second.link.on_message = Mock(side_effect=lambda _: second.link.close())
-    loopback.send_messages(first, Pull(1), Pull(2))
+    loopback.send_messages(first, Receipt(1), Receipt(2))
     loopback.wait_until(lambda: first.close_count)
     assert (on_message.call_count, second.close_count) == (1, 0)
 
@@ -137,7 +154,7 @@ def test_dial_that_is_refused_or_unanswered_closes(loopback):
     dialer = loopback.add_endpoint(failure_timeout_seconds=0.2)
     with reserve_port() as refusing, socket.create_server((HOST, 0)) as silent:
         addresses = [f"{HOST}:{refusing.getsockname()[1]}", f"{HOST}:{silent.getsockname()[1]}", "no port"]
-        ends = [loopback.open_link(dialer, address, Pull(0)) for address in addresses]
+        ends = [loopback.open_link(dialer, address, Receipt(0)) for address in addresses]
         loopback.wait_until(lambda: all(end.close_count == 1 for end in ends))
     assert not dialer.network._links
 
@@ -146,36 +163,76 @@ def test_idle_link_survives_a_stall_of_this_process(loopback):
     first, second = connect_pair(loopback, failure_timeout_seconds=TIMEOUT_SECONDS)
     loopback.call(time.sleep, 1.5 * TIMEOUT_SECONDS)
     loopback.run(asyncio.sleep(1.5 * TIMEOUT_SECONDS))
-    assert (first.close_count, second.close_count, first.messages, second.messages) == (0, 0, [], [Pull(0)])
+    assert (first.close_count, second.close_count, first.messages, second.messages) == (0, 0, [], [Receipt(0)])
 
 
-def test_link_to_a_stopped_process_closes_and_a_new_one_works_afterwards():
-    command, root = [sys.executable, "-c", PEER_SCRIPT], Path(__file__).parents[2]
-    with (
-        subprocess.Popen(command, cwd=root, stdout=subprocess.PIPE, text=True) as peer,
-        Loopback(failure_timeout_seconds=TIMEOUT_SECONDS) as loopback,
-    ):
-        try:
-            address, dialer = peer.stdout.readline().strip(), loopback.add_endpoint()
-            ends = [loopback.open_link(dialer, address, Pull(0)) for _ in range(2)]
-            loopback.wait_until(lambda: all(end.link._is_authenticated for end in ends))
-            peer.send_signal(signal.SIGSTOP)
-            loopback.send_messages(ends[0], Backward(0, bytes(64 << 20), None))
-            ends.append(loopback.open_link(dialer, address, Pull(0)))
-            loopback.wait_until(lambda: all(end.close_count for end in ends))
-            assert all("failure_timeout_seconds" in end.link.close_reason for end in ends)
+@contextmanager
+def start_peer(stall_ticks_max=responder._STALL_TICKS_MAX):
+    """Yield a loopback, a peer process that has dialed its endpoint, and a function that sends on a new link to it."""
+    with Loopback(failure_timeout_seconds=TIMEOUT_SECONDS) as loopback:
+        endpoint = loopback.add_endpoint()
+        command = [sys.executable, "-c", PEER_SCRIPT, str(stall_ticks_max), endpoint.network.address]
+        with subprocess.Popen(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True) as peer:
+            try:
+                address = loopback.run(asyncio.to_thread(peer.stdout.readline)).strip()
+                loopback.wait_until(lambda: endpoint.accepted)
+                yield loopback, peer, partial(loopback.open_link, endpoint, address)
+            finally:
+                peer.kill()
+
+
+def create_stall_request(timeout_count):
+    return Receipt(round(1000 * TIMEOUT_SECONDS * timeout_count))
+
+
+@pytest.mark.parametrize("stall_timeouts", [0, 1000])
+def test_link_to_a_stopped_process_closes_and_a_new_one_works_afterwards(stall_timeouts):
+    with start_peer(stall_ticks_max=10**6) as (loopback, peer, open_link):
+        ends = [open_link(Receipt(0)) for _ in range(2)]
+        loopback.wait_until(lambda: all(end.messages for end in ends))
+        loopback.send_messages(ends[1], create_stall_request(stall_timeouts))
+        loopback.run(asyncio.sleep(TIMEOUT_SECONDS if stall_timeouts else 0))
+        peer.send_signal(signal.SIGSTOP)
+        loopback.send_messages(ends[0], Backward(0, bytes(64 << 20), None))
+        ends += [open_link(Receipt(0)), *loopback.endpoints[0].accepted]
+        loopback.wait_until(lambda: all(end.close_count for end in ends))
+        assert all("failure_timeout_seconds" in end.link.close_reason for end in ends)
+        if not stall_timeouts:
             peer.send_signal(signal.SIGCONT)
-            end = loopback.open_link(dialer, address, Pull(0))
-            loopback.wait_until(lambda: end.link._is_authenticated)
-        finally:
-            peer.kill()
+            end = open_link(Receipt(0))
+            loopback.wait_until(lambda: end.messages)
+
+
+def test_links_and_dials_outlast_a_peer_that_holds_the_interpreter_lock():
+    with start_peer() as (loopback, _, open_link):
+        ends = [open_link(create_stall_request(3))]
+        loopback.run(asyncio.sleep(TIMEOUT_SECONDS / 2))
+        ends.append(open_link(Receipt(0)))
+        loopback.wait_until(lambda: all(end.messages or end.close_count for end in ends))
+        loopback.run(asyncio.sleep(TIMEOUT_SECONDS / 2))
+        assert [end.close_count for end in ends + loopback.endpoints[0].accepted] == [0, 0, 0]
+
+
+def test_stall_above_the_limit_closes_the_links_only_the_first_time():
+    with start_peer(stall_ticks_max=4) as (loopback, _, open_link):
+        first = open_link(create_stall_request(2.5))
+        loopback.wait_until(lambda: first.messages or first.close_count)
+        assert (first.messages, first.close_count) == ([], 1)
+        second = first
+        while second.close_count:
+            second = open_link(Receipt(0))
+            loopback.wait_until(lambda second=second: second.messages or second.close_count)
+        loopback.run(asyncio.sleep(TIMEOUT_SECONDS / 2))
+        loopback.send_messages(second, create_stall_request(2.5))
+        loopback.wait_until(lambda: len(second.messages) == 2 or second.close_count)
+        assert not second.close_count
 
 
 def test_dialers_outlast_the_timeout_in_the_admission_queue(loopback, monkeypatch):
     loopback.options["failure_timeout_seconds"] = TIMEOUT_SECONDS
     dialer, acceptor = loopback.add_endpoint(), loopback.add_endpoint()
     monkeypatch.setattr(admission, "_HANDSHAKES_MAX", 0)
-    ends = [loopback.open_link(dialer, acceptor.network.address, Pull(index)) for index in range(20)]
+    ends = [loopback.open_link(dialer, acceptor.network.address, Receipt(index)) for index in range(20)]
     loopback.run(asyncio.sleep(1.5 * TIMEOUT_SECONDS))
     monkeypatch.setattr(admission, "_HANDSHAKES_MAX", 2)
     loopback.wait_until(lambda: len(acceptor.accepted) == len(ends))
@@ -195,7 +252,7 @@ def test_peer_from_another_run_exchanges_nothing(loopback, tmp_path, mismatch):
     loopback.options["failure_timeout_seconds"] = 0.4  # A plain dialer and a TLS acceptor both wait.
     member, nonmember = loopback.add_endpoint(), loopback.add_endpoint(**options)
     for sender, receiver in [(member, nonmember), (nonmember, member)]:
-        end = loopback.open_link(sender, receiver.network.address, Pull(0))
+        end = loopback.open_link(sender, receiver.network.address, Receipt(0))
         loopback.wait_until(lambda end=end: end.close_count)
         assert (receiver.accepted, sender.network.bytes_sent) == ([], 0)
 
@@ -211,15 +268,15 @@ def test_silent_unauthenticated_connection_is_closed(loopback):
 
 def test_malformed_message_closes_the_link(loopback):
     first, second = connect_pair(loopback)
-    loopback.send_messages(first, Pull(1), "wrong type", Pull(2))
+    loopback.send_messages(first, Receipt(1), "wrong type", Receipt(2))
     loopback.wait_until(lambda: first.close_count and second.close_count)
-    assert second.messages == [Pull(0), Pull(1)]
+    assert second.messages == [Receipt(0), Receipt(1)]
 
 
 def test_exceptions_of_callbacks_reach_on_error(loopback):
     first, second = connect_pair(loopback)
     second.link.on_message, second.link.on_close = Mock(side_effect=KeyError), Mock(side_effect=ValueError)
-    loopback.send_messages(first, Pull(1), Pull(2))
+    loopback.send_messages(first, Receipt(1), Receipt(2))
     loopback.call(first.link.close)
     loopback.wait_until(lambda: len(loopback.errors) == 3)
     assert list(map(type, loopback.errors)) == [KeyError, KeyError, ValueError]
@@ -231,10 +288,10 @@ def test_closed_network_runs_no_callback_and_frees_its_port(loopback):
     acceptor, port = loopback.endpoints[1], parse_address(loopback.endpoints[1].network.address)[1]
     with pytest.raises(ConfigError, match=acceptor.network.address):
         loopback.add_endpoint(port)
-    second.link.send(Pull(1))
+    second.link.send(Receipt(1))
     loopback.run(acceptor.network.close())
     loopback.wait_until(lambda: first.close_count)
-    assert (first.messages, second.close_count) == ([Pull(1)], 0)
+    assert (first.messages, second.close_count) == ([Receipt(1)], 0)
     assert loopback.add_endpoint(port).network.address == acceptor.network.address
 
 

@@ -12,7 +12,8 @@ from kinetic.native.loader import load_kernels
 
 def __getattr__(name: str) -> Callable[..., Any]:
     # The import system probes for these names, which must not start the compiler.
-    if name.startswith("_") or name in ("compiler", "epilogue", "intrinsics", "kernels") or name not in load_kernels():
+    is_module = name in ("compiler", "epilogue", "intrinsics", "kernels", "responder")
+    if name.startswith("_") or is_module or name not in load_kernels():
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
     globals().update(load_kernels())
     return load_kernels()[name]

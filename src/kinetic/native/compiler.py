@@ -18,10 +18,11 @@ from numba import types
 from numba.core import cgutils
 from numba.core.registry import cpu_target
 
-from kinetic.native import kernels
+from kinetic.native import kernels, responder
 from kinetic.native.intrinsics import call_function
 from kinetic.native.loader import METHOD_TABLE_NAME
 
+_SOURCES = (kernels, responder)
 # Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
 _FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
 _GIL_RELEASE_BYTES_MIN = 4 << 20
@@ -44,6 +45,7 @@ class _EntryPointBuilder:
 
     def __init__(self, module: Any, kernel: Callable[..., Any]) -> None:
         self._context, self._module, self._name = cpu_target.target_context, module, kernel.__name__
+        self._is_blocking = kernel.__module__ == responder.__name__
         self._types = {
             name: _SCALAR_TYPES.get(parameter.annotation) or get_args(parameter.annotation)[1]
             for name, parameter in inspect.signature(kernel).parameters.items()
@@ -86,7 +88,7 @@ class _EntryPointBuilder:
         builder, byte_count = self._builder, _SIZE(0)
         for buffer in self._buffers:
             byte_count = builder.add(byte_count, builder.extract_value(builder.load(buffer), 2))  # Py_buffer.len
-        is_large = builder.icmp_signed(">=", byte_count, _SIZE(_GIL_RELEASE_BYTES_MIN))
+        is_large = builder.icmp_signed(">=", byte_count, _SIZE(0 if self._is_blocking else _GIL_RELEASE_BYTES_MIN))
         thread_state = cgutils.alloca_once(builder, _POINTER)
         with builder.if_then(is_large):
             builder.store(self._call_function("PyEval_SaveThread", _POINTER), thread_state)
@@ -147,11 +149,11 @@ class _EntryPointBuilder:
 
 
 def compile_kernels() -> bytes:
-    """Return an object file with a PyMethodDef table of the public functions of `kernels`."""
+    """Return an object file with a PyMethodDef table of the public functions of `kernels` and `responder`."""
     context = cpu_target.target_context
     module, libraries, methods = context.create_module("entry_points"), [], []
-    for name, kernel in inspect.getmembers(kernels, inspect.isfunction):
-        if kernel.__module__ == kernels.__name__ and not name.startswith("_"):
+    for name, kernel in (item for source in _SOURCES for item in inspect.getmembers(source, inspect.isfunction)):
+        if inspect.getmodule(kernel) in _SOURCES and not name.startswith("_"):
             entry_point = _EntryPointBuilder(module, kernel)
             libraries.append(entry_point.compiled.library)
             text = context.insert_const_string(module, name)

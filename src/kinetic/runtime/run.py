@@ -14,12 +14,12 @@ import uvloop
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Tensors
+from kinetic.protocol.context import ignore_event
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import HEAD_PREFIX, WORKER_PREFIX, Commit, Control, Head, WorkerRecord
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import STORE_NAME, WORKERS_NAME, Access, read_control
 from kinetic.runtime.job import list_import_paths, read_job, require_same_credentials
-from kinetic.runtime.network.links import ignore_event
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.record_fetch import BlockFetcher
 from kinetic.runtime.storage.disk import DiskReader

@@ -3,6 +3,9 @@
 A TLS handshake costs the acceptor over a millisecond, so a thousand dialers at once would wait longer than the failure
 timeout, and would stall the heartbeats of its other links. The acceptor therefore admits a few connections at a time.
 It sends one byte to admit a connection, and another as a heartbeat while the connection waits.
+
+While the acceptor's event loop stalls, `responder` sends a third value and closes the connection. A dialer then dials
+again, so it is in the kernel's backlog when the stall ends.
 """
 
 import asyncio
@@ -10,11 +13,12 @@ import logging
 import socket
 from collections import deque
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
-from kinetic.runtime.network.addresses import parse_address
+from kinetic.runtime.network.addresses import format_address, parse_address
+from kinetic.runtime.network.responder import StallResponder
 
-_WAIT, _ADMIT = b"w", b"a"
+_WAIT, _ADMIT, _BUSY = b"w", b"a", b"b"
 _HANDSHAKES_MAX = 64
 _LISTEN_BACKLOG = 4096
 
@@ -25,12 +29,18 @@ class Listener:
     """`start_link` takes ownership of an admitted socket, and returns when its TLS handshake has ended."""
 
     def __init__(
-        self, host: str, port: int, start_link: Callable[[socket.socket], Coroutine[None, None, None]]
+        self,
+        host: str,
+        port: int,
+        tick_seconds: float,
+        start_link: Callable[[socket.socket], Coroutine[None, None, None]],
     ) -> None:
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         self._socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
+        self.bound_address = format_address(*self._socket.getsockname()[:2])
+        self._responder = StallResponder(self._socket, _BUSY, tick_seconds)
         self._start_link = start_link
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[socket.socket] = deque()
@@ -39,6 +49,7 @@ class Listener:
         self.run_tick()
 
     def run_tick(self) -> None:
+        self._responder.count_tick()
         self._handshakes.clear()  # A silent dialer delays the others for one tick at most.
         self._admit_sockets()
         for tcp_socket in self._waiting:
@@ -49,6 +60,7 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_sockets)
 
     def close(self) -> None:
+        self._responder.close()
         self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
         while self._waiting:
@@ -72,6 +84,9 @@ class Listener:
         while self._waiting and len(self._handshakes) < _HANDSHAKES_MAX:
             tcp_socket = self._waiting.popleft()
             try:
+                with suppress(BlockingIOError):
+                    if not tcp_socket.recv(1, socket.MSG_PEEK):
+                        raise ConnectionError("the dialer has closed the connection")
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 tcp_socket.send(_ADMIT)
             except OSError:
@@ -89,22 +104,37 @@ class Listener:
 async def connect_socket(address: str, on_progress: Callable[[], None]) -> socket.socket:
     """Return a socket that the listener at `address` has admitted, or raise OSError or ValueError."""
     loop = asyncio.get_running_loop()
+    while True:
+        with ExitStack() as stack:
+            tcp_socket = stack.enter_context(await _open_socket(address))
+            while (signal := await loop.sock_recv(tcp_socket, 1)) == _WAIT:
+                on_progress()
+            if signal not in (_ADMIT, _BUSY):
+                raise ConnectionError("the peer closed the connection, or is not a worker of this release")
+            on_progress()
+            if signal == _ADMIT:
+                stack.pop_all()
+                return tcp_socket
+
+
+async def probe_stall(address: str, timeout_seconds: float) -> bool:
+    """Return whether the process at `address` is running while its event loop stalls."""
+    with suppress(OSError, ValueError):
+        async with asyncio.timeout(timeout_seconds):
+            with await _open_socket(address) as tcp_socket:
+                tcp_socket.shutdown(socket.SHUT_WR)  # A running event loop then closes it without a handshake.
+                return await asyncio.get_running_loop().sock_recv(tcp_socket, 1) == _BUSY
+    return False
+
+
+async def _open_socket(address: str) -> socket.socket:
+    loop = asyncio.get_running_loop()
     candidates = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
     while True:
         family, _, _, _, socket_address = candidates.pop(0)
-        tcp_socket = None
-        try:
-            tcp_socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+        with suppress(*[OSError] if candidates else []), ExitStack() as stack:
+            tcp_socket = stack.enter_context(socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
             tcp_socket.setblocking(False)
             await loop.sock_connect(tcp_socket, socket_address)
-            while (signal := await loop.sock_recv(tcp_socket, 1)) == _WAIT:
-                on_progress()
-            if signal != _ADMIT:
-                raise ConnectionError("the peer closed the connection, or is not a worker of this release")
-            on_progress()
+            stack.pop_all()
             return tcp_socket
-        except BaseException as error:
-            if tcp_socket:
-                tcp_socket.close()
-            if not candidates or not isinstance(error, OSError):
-                raise

@@ -16,7 +16,7 @@ import msgspec
 
 from kinetic.runtime.network.framing import PeerError
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 HANDSHAKE_FRAME_BYTES_MAX = 1024
 _NONCE_BYTES = 16
 
@@ -28,11 +28,15 @@ class _Versioned(msgspec.Struct, array_like=True):
 class Hello(_Versioned):
     run_id: str
     nonce: bytes
+    address: str  # at which the sender accepts links; empty for a client
 
 
 class Handshake:
-    def __init__(self, run_id: str, secret: bytes | None, acceptor_address: str, *, is_dialer: bool) -> None:
-        self._run_id = run_id
+    def __init__(
+        self, run_id: str, secret: bytes | None, acceptor_address: str, *, is_dialer: bool, own_address: str = ""
+    ) -> None:
+        self._run_id, self._own_address = run_id, own_address
+        self.peer_address = ""
         self._secret = secret or b""
         # Secrets are used on loopback only. Between machines, address translation may change the socket address.
         self._acceptor_address = acceptor_address if secret else ""
@@ -55,11 +59,11 @@ class Handshake:
         if hello.run_id != self._run_id:
             raise PeerError(f"the peer has run id {hello.run_id!r}, expected {self._run_id!r}")
         self.is_complete = True
-        self._peer_nonce = hello.nonce
+        self._peer_nonce, self.peer_address = hello.nonce, hello.address
         return None if self._is_dialer else self._sign_hello()
 
     def _sign_hello(self) -> tuple[bytes, bytes]:
-        encoded_hello = msgspec.msgpack.encode(Hello(WIRE_VERSION, self._run_id, self.nonce))
+        encoded_hello = msgspec.msgpack.encode(Hello(WIRE_VERSION, self._run_id, self.nonce, self._own_address))
         return encoded_hello, self._compute_proof(encoded_hello, self._peer_nonce, self._is_dialer)
 
     def _compute_proof(self, encoded_hello: bytes, verifier_nonce: bytes | None, is_from_dialer: bool) -> bytes:

@@ -1,9 +1,8 @@
-"""The two implementations of `protocol.host.Link`: over a TCP or TLS connection, and within one process."""
+"""The implementation of `protocol.host.Link` over a TCP or TLS connection."""
 
 import asyncio
 import socket
 import struct
-from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -11,6 +10,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
 
+from kinetic.protocol.context import ignore_event
 from kinetic.runtime.network.addresses import format_address
 from kinetic.runtime.network.framing import HEARTBEAT, FrameReader, PeerError, append_frame
 from kinetic.runtime.network.handshake import HANDSHAKE_FRAME_BYTES_MAX, Handshake
@@ -21,86 +21,26 @@ if TYPE_CHECKING:
 # Silence is counted in ticks of the event loop's timer, so a stall of this process counts as one tick at most.
 TICKS_PER_TIMEOUT = 8
 _TICKS_PER_HEARTBEAT = 2
+_TICKS_BEFORE_PROBE = 4
+# An acceptor cannot probe a dialer that stalls before it has named itself. No other work waits for such a link.
+_ACCEPT_TIMEOUT_TICKS = 8 * TICKS_PER_TIMEOUT
 _RAW_PAYLOAD_BYTES_MIN = 64 << 10
 _WRITE_BYTES_MAX = 1 << 20  # for each link and iteration of the event loop
 _TCP_INFO = struct.Struct("68xI")  # Linux's struct tcp_info, up to tcpi_rtt in microseconds
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
-def ignore_event(*_: object) -> None:
-    pass
+class SocketLink(asyncio.BufferedProtocol):
+    _handshake: Handshake
 
-
-class BaseLink(ABC):
-    def __init__(self, network: "Network") -> None:
+    def __init__(self, network: "Network", dialed_address: str | None = None) -> None:
         self._network = network
         self.on_message: Callable[[Any], None] = ignore_event
         self.on_close: Callable[[], None] = ignore_event
         self.on_event = network.on_event  # follows the two callbacks above
         self.is_closed = False
         self.close_reason = ""
-
-    @abstractmethod
-    def send(self, message: Any) -> None: ...
-
-    @abstractmethod
-    def flush(self) -> None: ...
-
-    @abstractmethod
-    def close(self) -> None: ...
-
-    def await_first_message(self) -> None:
-        self.on_message = lambda message: self._network.route_link(self, message)
-
-    def _mark_closed(self) -> None:
-        self.is_closed = True
-        self.on_message = self.on_close = ignore_event  # The owner's buffers are freed without a garbage collection.
-
-    def _report_close(self, reason: str) -> None:
-        if not self.is_closed:
-            on_close, self.close_reason = self.on_close, reason
-            self._mark_closed()
-            self._network.run_callback(on_close)
-            self._network.run_callback(self.on_event)
-
-
-class LocalLink(BaseLink):
-    """An end of a link from a process to itself. Messages are passed by reference."""
-
-    peer: "LocalLink"
-
-    def __init__(self, network: "Network") -> None:
-        super().__init__(network)
-        self._messages: list[Any] = []
-
-    def send(self, message: Any) -> None:
-        if not self.is_closed:
-            if not self._messages:
-                self._network.unflushed_links.append(self)
-            self._messages.append(message)
-
-    def flush(self) -> None:
-        if self._messages:
-            self._network.loop.call_soon(self.peer._deliver_messages, self._messages)
-            self._messages = []
-
-    def close(self) -> None:
-        if not self.is_closed:
-            self._mark_closed()
-            self.flush()
-            self._network.loop.call_soon(self.peer._report_close, "closed by the peer")
-
-    def _deliver_messages(self, messages: list[Any]) -> None:
-        for message in messages:
-            self._network.run_callback(self.on_message, message)
-        self._network.run_callback(self.on_event)
-
-
-class SocketLink(BaseLink, asyncio.BufferedProtocol):
-    _handshake: Handshake
-
-    def __init__(self, network: "Network", dialed_address: str | None = None) -> None:
-        super().__init__(network)
+        self.probe_address = ""  # the peer's listener, once it is connected and known
         self._is_dialer = dialed_address is not None
         self._peer_name = dialed_address or "an unknown dialer"
         self.setup_task: asyncio.Task[None] | None = None  # connects, and runs the TLS handshake
@@ -178,13 +118,20 @@ class SocketLink(BaseLink, asyncio.BufferedProtocol):
                 return float(_TCP_INFO.unpack(data)[0] / 1e6)
         return 0.0
 
-    def check_liveness(self) -> None:
-        """Run one tick: close the link if the peer is silent, and send a heartbeat if this end is idle."""
+    def check_liveness(self, *, has_stalled: bool) -> None:
+        """Run one tick: probe a silent peer or close the link, and send a heartbeat if this end is idle."""
+        network = self._network
         self._silent_ticks += 1
         self._idle_ticks += 1
-        if self._silent_ticks > TICKS_PER_TIMEOUT and self._silent_ticks > self._network.count_timeout_ticks():
-            self.abort(f"no answer for failure_timeout_seconds={self._network.failure_timeout_seconds:g}")
-        elif self._is_authenticated and self._idle_ticks >= _TICKS_PER_HEARTBEAT:
+        if self._silent_ticks >= _TICKS_BEFORE_PROBE:
+            is_peer_known = self._is_dialer or self._is_authenticated
+            ticks_min = TICKS_PER_TIMEOUT if is_peer_known else _ACCEPT_TIMEOUT_TICKS
+            if self._silent_ticks > ticks_min and self._silent_ticks > network.count_timeout_ticks():
+                self.abort(f"no answer for failure_timeout_seconds={network.failure_timeout_seconds:g}")
+                return
+            if self.probe_address and not self.is_closed:
+                network.probe_peer(self.probe_address)
+        if self._is_authenticated and (has_stalled or self._idle_ticks >= _TICKS_PER_HEARTBEAT):
             if not self._frames and not self._parts:
                 self._frames += HEARTBEAT
             self.flush()
@@ -223,7 +170,15 @@ class SocketLink(BaseLink, asyncio.BufferedProtocol):
         self._frames = bytearray()
         self._reader = FrameReader(self._network.read_buffer, None)
         self._network.remove_link(self)
-        self._report_close(reason)
+        if not self.is_closed:
+            on_close, self.close_reason = self.on_close, reason
+            self._mark_closed()
+            self._network.run_callback(on_close)
+            self._network.run_callback(self.on_event)
+
+    def _mark_closed(self) -> None:
+        self.is_closed = True
+        self.on_message = self.on_close = ignore_event  # The owner's buffers are freed without a garbage collection.
 
     def _continue_handshake(self, body: memoryview) -> None:
         try:
@@ -235,6 +190,7 @@ class SocketLink(BaseLink, asyncio.BufferedProtocol):
             self._write_handshake_frame(reply)
         if self._handshake.is_complete:
             self._is_authenticated = True
+            self.probe_address = self.probe_address or self._handshake.peer_address
             self._reader.frame_bytes_max = None
             self.flush()
 
@@ -257,7 +213,7 @@ class SocketLink(BaseLink, asyncio.BufferedProtocol):
         self._handshake = self._network.create_handshake(format_address(*acceptor_address[:2]), self._is_dialer)
         if not self._is_dialer:
             self._peer_name = (transport.get_extra_info("peername") or [self._peer_name])[0]
-            self.await_first_message()
+            self.on_message = lambda message: self._network.route_link(self, message)
             self._write_handshake_frame(self._handshake.nonce)
 
     def get_buffer(self, sizehint: int = -1) -> memoryview:

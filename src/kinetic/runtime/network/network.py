@@ -10,11 +10,12 @@ from typing import Any, get_args
 import msgspec
 
 from kinetic.errors import ConfigError
+from kinetic.protocol.context import ignore_event
 from kinetic.runtime.network.addresses import format_address
-from kinetic.runtime.network.admission import Listener, connect_socket
+from kinetic.runtime.network.admission import Listener, connect_socket, probe_stall
 from kinetic.runtime.network.credentials import TlsContexts
 from kinetic.runtime.network.handshake import Handshake
-from kinetic.runtime.network.links import TICKS_PER_TIMEOUT, BaseLink, LocalLink, SocketLink, ignore_event
+from kinetic.runtime.network.links import TICKS_PER_TIMEOUT, SocketLink
 
 # A message has one of these fields at most. A large value is not copied, and arrives as an aligned `memoryview`.
 _PAYLOAD_FIELDS = ("payload", "gradient", "data")
@@ -24,7 +25,7 @@ _LOG_INTERVAL_SECONDS = 30.0
 _DELAYED_ACK_SECONDS = 0.05  # an idle link's round trips may take this long on any network
 _RETRANSMISSION_ROUND_TRIPS, _TIMEOUT_FACTOR_MAX = 16, 8
 
-LinkHandler = Callable[[BaseLink, Any], None]
+LinkHandler = Callable[[SocketLink, Any], None]
 logger = logging.getLogger(__name__)
 
 
@@ -56,16 +57,18 @@ class Network:
         }
         self._run_id, self._secret, self._tls = run_id, secret, tls
         self.failure_timeout_seconds = failure_timeout_seconds
+        self.tick_seconds = failure_timeout_seconds / TICKS_PER_TIMEOUT
         self._on_link, self.on_event, self.on_error = on_link, on_event, on_error
         self.services: dict[type, LinkHandler] = {}
         self.loop = asyncio.get_running_loop()
         self.read_buffer = memoryview(bytearray(_READ_BUFFER_BYTES))
-        self.unflushed_links: list[BaseLink] = []
+        self.unflushed_links: list[SocketLink] = []
         self.address = ""  # set by `listen`
         self.messages_sent = 0
         self.bytes_sent = 0
         self._links: set[SocketLink] = set()
-        self._logged_peers: set[str] = set()  # a failure of a link with each was logged recently
+        self._probes: dict[str, asyncio.Task[None]] = {}  # by address
+        self._logged_subjects: set[str] = set()  # the processes about which a line was logged recently
         self._listener: Listener | None = None
         self._is_closed = False
         self._drained = asyncio.Event()
@@ -75,19 +78,16 @@ class Network:
     async def listen(self, bind_host: str, port: int, advertised_host: str) -> str:
         """Accept links on `port` (0: any free port) and return this process's address."""
         try:
-            self._listener = Listener(bind_host, port, self._accept_socket)
+            self._listener = Listener(bind_host, port, self.tick_seconds, self._accept_socket)
         except OSError as error:
             raise ConfigError(f"Cannot listen on {format_address(bind_host, port)}: {error}") from error
         self.address = format_address(advertised_host, self._listener.port)
         return self.address
 
-    def open_link(self, address: str) -> BaseLink:
+    def open_link(self, address: str) -> SocketLink:
         """Return a link that accepts messages at once. If it cannot be established, it closes."""
-        if self.address and address == self.address:
-            near_end, far_end = LocalLink(self), LocalLink(self)
-            near_end.peer, far_end.peer = far_end, near_end
-            far_end.await_first_message()
-            return near_end
+        if self._listener and address == self.address:  # behind address translation, only other machines can dial that
+            address = self._listener.bound_address
         link = SocketLink(self, address)
         if self.add_link(link):
             link.setup_task = self.loop.create_task(self._dial_link(link, address))
@@ -103,6 +103,8 @@ class Network:
         """Give the links a second to drain, and close them. No callback runs afterwards."""
         self._is_closed = True
         self._timer.cancel()
+        for probe in self._probes.values():
+            probe.cancel()
         if listener := self._listener:
             self._listener = None
             listener.close()
@@ -116,14 +118,13 @@ class Network:
         await asyncio.sleep(0)  # Aborted sockets are released on the next iteration.
 
     def _run_tick(self) -> None:
-        self._timer: asyncio.TimerHandle = self.loop.call_later(
-            self.failure_timeout_seconds / TICKS_PER_TIMEOUT, self._run_tick
-        )
+        self._timer: asyncio.TimerHandle = self.loop.call_later(self.tick_seconds, self._run_tick)
         previous_time, self._ticked_at = self._ticked_at, self.loop.time()
-        if self._links and (stall_seconds := self._ticked_at - previous_time) > self.failure_timeout_seconds / 2:
-            logger.info("This process sent no heartbeat for %.1f s, so peers may have closed its links", stall_seconds)
+        stall_seconds = self._ticked_at - previous_time - self.tick_seconds
+        if self._links and stall_seconds > self.failure_timeout_seconds / 2:
+            self._log_periodically(self.address, f"This process's event loop did not run for {stall_seconds:.1f} s")
         for link in list(self._links):
-            link.check_liveness()
+            link.check_liveness(has_stalled=stall_seconds > self.tick_seconds)
         if self._listener:
             self._listener.run_tick()
 
@@ -143,9 +144,11 @@ class Network:
 
     async def _dial_link(self, link: SocketLink, address: str) -> None:
         try:
+            tcp_socket = await connect_socket(address, link.note_progress)
+            link.probe_address = address
             await self.loop.create_connection(
                 lambda: link,
-                sock=await connect_socket(address, link.note_progress),
+                sock=tcp_socket,
                 ssl=self._tls.client if self._tls else None,
                 server_hostname="" if self._tls else None,
             )
@@ -153,7 +156,25 @@ class Network:
             link.setup_task = None
             link.abort(f"cannot connect: {error!r}")
 
+    async def _run_probe(self, address: str) -> None:
+        if await probe_stall(address, self.failure_timeout_seconds):
+            for link in self._links:
+                if link.probe_address == address:
+                    link.note_progress()
+        del self._probes[address]
+
+    def _log_periodically(self, subject: str, text: str) -> None:
+        if subject not in self._logged_subjects:
+            self._logged_subjects.add(subject)
+            self.loop.call_later(_LOG_INTERVAL_SECONDS, self._logged_subjects.discard, subject)
+            logger.info("%s", text)
+
     # The remaining methods are for the links.
+
+    def probe_peer(self, address: str) -> None:
+        """Restart the timeout of the links with `address` if that process answers that it is busy."""
+        if address not in self._probes:
+            self._probes[address] = self.loop.create_task(self._run_probe(address))
 
     def count_timeout_ticks(self) -> float:
         """Return the silence that closes a link. It grows with the longest round trip of this process's links.
@@ -165,7 +186,7 @@ class Network:
         return TICKS_PER_TIMEOUT * min(_TIMEOUT_FACTOR_MAX, 1 + extra_seconds / self.failure_timeout_seconds)
 
     def create_handshake(self, acceptor_address: str, is_dialer: bool) -> Handshake:
-        return Handshake(self._run_id, self._secret, acceptor_address, is_dialer=is_dialer)
+        return Handshake(self._run_id, self._secret, acceptor_address, is_dialer=is_dialer, own_address=self.address)
 
     def add_link(self, link: SocketLink) -> bool:
         if not self._is_closed:
@@ -177,7 +198,7 @@ class Network:
         if self._is_closed and not self._links:
             self._drained.set()
 
-    def route_link(self, link: BaseLink, message: Any) -> None:
+    def route_link(self, link: SocketLink, message: Any) -> None:
         link.on_message = ignore_event
         self.services.get(type(message), self._on_link)(link, message)
 
@@ -189,7 +210,4 @@ class Network:
                 self.on_error(error)
 
     def log_failure(self, peer_name: str, reason: str) -> None:
-        if peer_name not in self._logged_peers:
-            self._logged_peers.add(peer_name)
-            self.loop.call_later(_LOG_INTERVAL_SECONDS, self._logged_peers.discard, peer_name)
-            logger.info("Closed a link with %s: %s", peer_name, reason)
+        self._log_periodically(peer_name, f"Closed a link with {peer_name}: {reason}")

@@ -12,11 +12,12 @@ from typing import Any, Self, TypeVar
 from msgspec import Struct
 
 from kinetic.interfaces import Tensors
+from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import Commit, CommitId
 from kinetic.protocol.version_format import decode_version
 from kinetic.runtime.network.framing import allocate_buffer
-from kinetic.runtime.network.links import BaseLink, ignore_event
+from kinetic.runtime.network.links import SocketLink
 from kinetic.runtime.network.network import Network
 
 CHUNK_BYTES = 4 << 20
@@ -118,7 +119,7 @@ class TransferError(OSError):
 class Channel:
     """A link for use in a coroutine."""
 
-    def __init__(self, network: Network, link: BaseLink) -> None:
+    def __init__(self, network: Network, link: SocketLink) -> None:
         self._network, self.link = network, link
         self._messages: asyncio.Queue[Any] = asyncio.Queue()
         link.on_message, link.on_event = self._messages.put_nowait, ignore_event

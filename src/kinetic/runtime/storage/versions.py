@@ -15,7 +15,7 @@ from kinetic.interfaces import Tensors
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import compute_checksum, encode_version, iterate_version_parts
-from kinetic.runtime.network.links import BaseLink
+from kinetic.runtime.network.links import SocketLink
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.storage import transfer
 from kinetic.runtime.storage.disk import Disk
@@ -25,6 +25,7 @@ from kinetic.runtime.storage.transfer import CHUNK_BYTES, Channel, TransferError
 
 # A disk counts as hung when one operation, of a few megabytes at most, takes this many failure timeouts.
 _DISK_TIMEOUT_FACTOR = 8
+_TIMEOUT_SLICE_COUNT = 64  # so that a pass that holds the interpreter lock uses up one slice, however long it is
 _DISK_THREADS_MAX = 256  # started on demand; hung operations must leave threads for a snapshot in memory
 _SNAPSHOT_BYTES_PER_TIMEOUT = 256 << 20
 _INLINE_CHECKSUM_BYTES_MAX = 256 << 10  # hashing this much takes less time than passing it to another thread
@@ -68,7 +69,8 @@ class VersionService:
         try:
             self._require_responsive_disk()
             future = self._threads.submit(create_file)
-            if not wait([future], self._timeout_seconds * (1 + byte_count / _SNAPSHOT_BYTES_PER_TIMEOUT)).done:
+            seconds = self._timeout_seconds * (1 + byte_count / _SNAPSHOT_BYTES_PER_TIMEOUT)
+            if not any(wait([future], seconds / _TIMEOUT_SLICE_COUNT).done for _ in range(_TIMEOUT_SLICE_COUNT)):
                 future.add_done_callback(lambda _: None if future.exception() else future.result().close())
                 raise self._mark_overdue(future)
             return Snapshot(stage, commit_id, future.result())
@@ -176,7 +178,7 @@ class VersionService:
         self._cached_path = final_path
         await self._write_disk(self._disk.record_version, request)
 
-    def _accept_link(self, link: BaseLink, message: object) -> None:
+    def _accept_link(self, link: SocketLink, message: object) -> None:
         task = asyncio.create_task(self._serve_requests(Channel(self._network, link), message))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -267,13 +269,15 @@ class VersionService:
 
     async def _call_thread(self, function: Callable[..., T], *arguments: Any) -> T:
         future = self._threads.submit(function, *arguments)
+        result = asyncio.wrap_future(future)
         try:
-            async with asyncio.timeout(self._timeout_seconds) as timeout:
-                return await asyncio.wrap_future(future)
-        except TimeoutError:
-            if timeout.expired():
-                raise self._mark_overdue(future) from None
-            raise
+            for _ in range(_TIMEOUT_SLICE_COUNT):
+                await asyncio.wait([result], timeout=self._timeout_seconds / _TIMEOUT_SLICE_COUNT)
+                if result.done():
+                    return result.result()
+        finally:
+            result.cancel()
+        raise self._mark_overdue(future)
 
     def _require_responsive_disk(self) -> None:
         """While an operation is overdue, refuse further ones, so that neither threads nor payloads accumulate."""
