@@ -57,6 +57,8 @@ class Control(Struct, frozen=True):
     checkpoint_request: int = 0  # incremented to request a checkpoint
     failure: str | None = None  # an error that a restart would repeat
     is_stopped: bool = False
+    resume_count: int = 0
+    resumed_terms: dict[int, int] = {}  # by stage; the leaders up to these terms ended before the last resume
     moves: tuple[Move, ...] = ()  # oldest first
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError
 from kinetic.learning.schedule import compute_decay_factor
-from kinetic.protocol.records import JOB_KEY
+from kinetic.protocol.records import HEAD_PREFIX, JOB_KEY, Head
 from kinetic.runtime.access import update_control
 from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
@@ -84,7 +84,16 @@ def resume_job(store: Store, job: Job, revision: int) -> None:
     """Store the job's current settings and clear a stop, a failure and any moves. No worker may be running."""
     if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
         raise ConfigError("another process changed the job record at the same time")
-    update_control(store, lambda control: replace(control, failure=None, is_stopped=False, moves=()))
+    terms = {
+        int(key.removeprefix(HEAD_PREFIX)): msgspec.msgpack.decode(record.value, type=Head).term
+        for key, record in store.list_records(HEAD_PREFIX).items()
+    }
+    update_control(
+        store,
+        lambda old: replace(
+            old, failure=None, is_stopped=False, moves=(), resume_count=old.resume_count + 1, resumed_terms=terms
+        ),
+    )
 
 
 def join_job(
