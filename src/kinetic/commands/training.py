@@ -45,8 +45,11 @@ def train_command(
 
 
 def print_result(checkpoint: Path) -> None:
+    from kinetic.backends.pytorch.skipped_clips import read_skipped_clips
     from kinetic.training.scores import BEST_NAME, FINAL_NAME, read_metrics
 
+    if notice := read_skipped_clips(checkpoint).describe_clips():
+        typer.echo(f"Warning: {notice}", err=True)
     best = checkpoint.with_name(BEST_NAME)
     if best.is_symlink() and best.resolve() != checkpoint.resolve():
         typer.echo(f"Best checkpoint: {best} ({format_metrics(read_metrics(best))})")

@@ -8,15 +8,14 @@ from kinetic.backends.pytorch.buffers import LeaderBuffers
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer_state import count_saved_optimizers
-from kinetic.backends.pytorch.side_terms import SideTerms, SkippedClips
+from kinetic.backends.pytorch.side_terms import SideTerms
+from kinetic.backends.pytorch.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.terms import view_terms
-
-_SKIPPED_NAME = "optimizer/skipped_clips"
 
 
 class PytorchOptimizer(FlatOptimizer):
@@ -39,8 +38,8 @@ class PytorchOptimizer(FlatOptimizer):
             raise DataError(
                 "Pipeline.create_optimizer or create_scheduler was added or removed since the optimizer state was saved"
             )
-        if state is not None and _SKIPPED_NAME in state:
-            self._skipped = msgspec.msgpack.decode(state[_SKIPPED_NAME].tobytes(), type=SkippedClips)
+        if state is not None and SKIPPED_CLIPS_NAME in state:
+            self._skipped = msgspec.msgpack.decode(state[SKIPPED_CLIPS_NAME].tobytes(), type=SkippedClips)
         if state is not None:
             definition.initial_weights = None
         head_weights = definition.head.initial_weights if definition.head else np.empty(0, np.float32)
@@ -83,7 +82,7 @@ class PytorchOptimizer(FlatOptimizer):
         state |= {f"model/{name}": values for name, values in self._buffers.get_values().items()}
         state |= {f"model/{alias}": state[f"model/{name}"] for alias, name in self._aliases.items()}
         if self._skipped.count:
-            state[_SKIPPED_NAME] = np.frombuffer(msgspec.msgpack.encode(self._skipped), np.uint8)
+            state[SKIPPED_CLIPS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._skipped), np.uint8)
         return state
 
     def get_metrics(self) -> dict[str, float]:

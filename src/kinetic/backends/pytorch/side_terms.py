@@ -6,28 +6,8 @@ import msgspec
 import numpy as np
 
 from kinetic.backends.pytorch.buffers import BufferTerms
-
-NAMED_CLIP_COUNT_MAX = 10
-
-
-class SkippedClips(msgspec.Struct, array_like=True):
-    """Training clips with fewer output frames than CTC needs. A clip counts once in each epoch."""
-
-    count: int = 0
-    names: list[str] = []
-
-    def add_clips(self, other: "SkippedClips") -> None:
-        self.count += other.count
-        self.names = list(dict.fromkeys(self.names + other.names))[:NAMED_CLIP_COUNT_MAX]
-
-    def describe_clips(self) -> str | None:
-        if not self.count:
-            return None
-        return (
-            f"unalignable training clips, with fewer output frames than CTC needs for their transcripts, were skipped "
-            f"{self.count} times; the first are: {', '.join(self.names)}"
-        )
-
+from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX as NAMED_CLIP_COUNT_MAX
+from kinetic.backends.pytorch.skipped_clips import SkippedClips as SkippedClips
 
 _decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], SkippedClips])
 
