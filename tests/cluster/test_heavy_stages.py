@@ -11,7 +11,7 @@ from tests.cluster.support import MICROBATCH_FRAMES, THROTTLED, write_shards
 
 STATE_ITEM_COUNT = 6_000_000
 MODEL_SOURCE = f"""
-import time
+import ctypes
 from pathlib import Path
 
 import torch
@@ -23,7 +23,7 @@ LOG_PATH = Path(__file__).with_name("faults.txt")
 
 
 class Layer(nn.Linear):
-    sleep_seconds, runs_out_of_memory, call_count = 0, False, 0
+    sleep_seconds, holds_gil, runs_out_of_memory, call_count = 0, False, False, 0
 
     def forward(self, values):
         self.call_count += self.training
@@ -33,7 +33,7 @@ class Layer(nn.Linear):
                 print(self.out_features, file=log)
             if is_out_of_memory:
                 raise torch.OutOfMemoryError("CUDA out of memory")
-            time.sleep(self.sleep_seconds)
+            (ctypes.PyDLL if self.holds_gil else ctypes.CDLL)(None).usleep(round(1e6 * self.sleep_seconds))
         return super().forward(values)
 
 
@@ -44,9 +44,10 @@ class LazyOptimizer(torch.optim.SGD):
         super().step()
 
 
-def build_model(sleep_seconds=0, runs_out_of_memory=False):
+def build_model(sleep_seconds=0, holds_gil=False, runs_out_of_memory=False):
     stages = [Layer(8, 16), Layer(16, 4)]
     stages[0].sleep_seconds = stages[1].sleep_seconds = sleep_seconds
+    stages[0].holds_gil = stages[1].holds_gil = holds_gil
     stages[1].runs_out_of_memory = runs_out_of_memory
     return stages
 
@@ -68,18 +69,17 @@ def create_heavy_job(create_job):
     return create
 
 
-@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize(("replica_count", "holds_gil"), [(1, False), (2, False), (1, True), (2, True)])
 def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_step_size(
-    create_heavy_job, replica_count
+    create_heavy_job, replica_count, holds_gil
 ):
     settings = {"model.arguments.sleep_seconds": 2.5, "cluster.failure_timeout_seconds": 1.5}
-    job = create_heavy_job(settings | {"cluster.replicas": replica_count}, 200)
+    settings |= {"model.arguments.holds_gil": holds_gil, "cluster.replicas": replica_count}
+    job = create_heavy_job(settings, 200)
     result = job.run_training()
     assert result.returncode == 0, result.stderr
-    assert (
-        sorted((job.directory / "faults.txt").read_text().split())
-        == ["16"] * 2 * replica_count + ["4"] * 2 * replica_count
-    )
+    long_passes = (job.directory / "faults.txt").read_text().split()
+    assert min(map(long_passes.count, ("16", "4"))) >= 2 * replica_count  # a lent follower makes two more
     for head in job.run.read_heads().values():
         assert (head.commit.id.term, head.commit.state.step) == (1, 200 // 4)
     job.assert_audit_passes()

@@ -29,10 +29,14 @@ class HeadWriter:
         self._revision: int | None = revision
         self._is_busy = self.is_fenced = False
         self._swapped_at = float("-inf")
-        self._confirmed_at = context.host.now
+        self._silent_ticks = 0  # a stall of this process counts as one tick
 
     def get_silence_seconds(self) -> float:
-        return self._host.now - self._confirmed_at
+        return self._silent_ticks * self._plan.tick_seconds
+
+    def handle_tick(self) -> None:
+        self._silent_ticks += 1
+        self.write_due_head()
 
     def propose_head(self, head: Head) -> None:
         self.proposed = head
@@ -54,7 +58,7 @@ class HeadWriter:
             if revision is None:
                 self._swapped_at = float("-inf")
             else:
-                previous, self.confirmed, self._confirmed_at = self.confirmed, head, self._host.now
+                previous, self.confirmed, self._silent_ticks = self.confirmed, head, 0
                 if head.commit is not previous.commit and not self.is_fenced:
                     self._on_saved()
             self.write_due_head()

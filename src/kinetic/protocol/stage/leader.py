@@ -152,7 +152,7 @@ class Leader:
             follower.is_silent = now - follower.reported_at > MISSED_HEARTBEAT_COUNT * self._plan.heartbeat_seconds
             if follower.is_silent and self._allocator:
                 self._allocator.take_back_updates(follower)
-        self._writer.write_due_head()
+        self._writer.handle_tick()
         self._committer.request_copies()
         self._poll_store()
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
