@@ -1,4 +1,8 @@
-"""The safetensors format, in parts. The library's functions copy a whole file in memory, and hold the GIL meanwhile."""
+"""The safetensors format without copies, for data that is hashed, streamed or written back in steps as it is encoded.
+
+The library can do that only for a whole file at a path. In memory it copies the tensors, holds the GIL meanwhile, and
+cannot load bfloat16 (journal/transport.md).
+"""
 
 import struct
 from collections.abc import Iterator, Mapping
@@ -7,11 +11,10 @@ from typing import Any
 import ml_dtypes
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from kinetic.interfaces import Tensors
 
-HEADER_LENGTH = struct.Struct("<Q")
+_HEADER_LENGTH = struct.Struct("<Q")
 _METADATA_KEY = "__metadata__"
 _DTYPES: dict[str, np.dtype[Any]] = {
     "BOOL": np.dtype("?"),
@@ -23,13 +26,10 @@ _DTYPES: dict[str, np.dtype[Any]] = {
 _DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
 
 
-class TensorEntry(msgspec.Struct):
+class _TensorEntry(msgspec.Struct):
     dtype: str
     shape: tuple[int, ...]
     data_offsets: tuple[int, int]  # from the end of the header
-
-    def view_tensor(self, data: memoryview) -> NDArray[Any]:
-        return np.frombuffer(data, _DTYPES[self.dtype]).reshape(self.shape)
 
 
 def encode_tensors(tensors: Tensors, metadata: Mapping[str, str] | None = None) -> Iterator[memoryview]:
@@ -41,24 +41,21 @@ def encode_tensors(tensors: Tensors, metadata: Mapping[str, str] | None = None) 
         tensor = tensors[name]
         if tensor.dtype not in _DTYPE_NAMES:
             raise ValueError(f"the tensor {name!r} has dtype {tensor.dtype}, which a safetensors file cannot hold")
-        entries[name] = TensorEntry(_DTYPE_NAMES[tensor.dtype], tensor.shape, (offset, offset + tensor.nbytes))
+        entries[name] = _TensorEntry(_DTYPE_NAMES[tensor.dtype], tensor.shape, (offset, offset + tensor.nbytes))
         offset += tensor.nbytes
     header = msgspec.json.encode(entries)
-    header += b" " * (-(HEADER_LENGTH.size + len(header)) % 64)
-    yield memoryview(HEADER_LENGTH.pack(len(header)) + header)
+    header += b" " * (-(_HEADER_LENGTH.size + len(header)) % 64)
+    yield memoryview(_HEADER_LENGTH.pack(len(header)) + header)
     for name in names:
         yield np.ascontiguousarray(tensors[name]).reshape(-1).view(np.uint8).data
 
 
-def decode_header(header: bytes | memoryview) -> dict[str, TensorEntry]:
-    entries = msgspec.json.decode(header, type=dict[str, msgspec.Raw])
-    return {name: msgspec.json.decode(raw, type=TensorEntry) for name, raw in entries.items() if name != _METADATA_KEY}
-
-
 def decode_tensors(data: memoryview) -> Tensors:
     """Return views of `data`, whose checksum the caller has verified."""
-    start = HEADER_LENGTH.size + HEADER_LENGTH.unpack_from(data)[0]
-    return {
-        name: entry.view_tensor(data[start + entry.data_offsets[0] : start + entry.data_offsets[1]])
-        for name, entry in decode_header(data[HEADER_LENGTH.size : start]).items()
-    }
+    header_end, tensors = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack_from(data)[0], {}
+    for name, raw in msgspec.json.decode(data[_HEADER_LENGTH.size : header_end], type=dict[str, msgspec.Raw]).items():
+        if name != _METADATA_KEY:
+            entry = msgspec.json.decode(raw, type=_TensorEntry)
+            start, end = (header_end + offset for offset in entry.data_offsets)
+            tensors[name] = np.frombuffer(data[start:end], _DTYPES[entry.dtype]).reshape(entry.shape)
+    return tensors

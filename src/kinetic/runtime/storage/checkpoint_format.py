@@ -11,18 +11,18 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from safetensors import safe_open
 
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, Commit, StageState
 from kinetic.protocol.restore import create_restored_states
-from kinetic.protocol.tensor_format import HEADER_LENGTH, decode_header, encode_tensors
+from kinetic.protocol.tensor_format import encode_tensors
 from kinetic.protocol.version_format import compute_checksum
 from kinetic.runtime.job import Job, migrate_job
-from kinetic.runtime.network.framing import allocate_buffer
 from kinetic.runtime.run import select_parameters
-from kinetic.runtime.storage.files import FileWriter, create_directory, read_into, sync_directory, write_file
+from kinetic.runtime.storage.files import FileWriter, create_directory, sync_directory, write_file
 
 MANIFEST_NAME = "manifest.json"
 MODEL_NAME = "model.safetensors"
@@ -175,16 +175,8 @@ class Checkpoint:
         return tensors
 
     def _read_tensors(self, file_name: str, is_selected: Callable[[str], bool]) -> Tensors:
-        tensors = {}
-        with self._open_file(file_name) as file:
-            (header_bytes,) = HEADER_LENGTH.unpack(file.read(HEADER_LENGTH.size))
-            for name, entry in decode_header(file.read(header_bytes)).items():
-                if is_selected(name):
-                    start, end = entry.data_offsets
-                    data = allocate_buffer(end - start)
-                    read_into(file.fileno(), data, HEADER_LENGTH.size + header_bytes + start)
-                    tensors[name] = entry.view_tensor(data)
-        return tensors
+        with safe_open(self.directory / file_name, "numpy", backend="pread") as file:
+            return {name: file.get_tensor(name) for name in filter(is_selected, file.offset_keys())}
 
     @contextmanager
     def _open_file(self, name: str) -> Iterator[BufferedReader]:
