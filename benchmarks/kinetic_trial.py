@@ -37,11 +37,11 @@ POLL_INTERVAL_S = 0.02
 
 
 def get_workers(run: Run, heads: Mapping[int, Head]) -> dict[Slot, WorkerRecord]:
-    """Return the worker of each (stage, replica index), where replica 0 is the stage's leader."""
+    """Return the worker of each (stage, replica index), where replica 0 is the stage's leader unless a guest leads."""
     slots, workers = {}, run.read_workers()
     for stage, head in heads.items():
-        stage_workers = {worker_id: worker for worker_id, worker in workers.items() if worker.stage == stage}
-        ordered = [stage_workers.pop(head.leader.worker_id), *stage_workers.values()]
+        stage_workers = [worker for worker in workers.values() if worker.stage == stage]
+        ordered = sorted(stage_workers, key=lambda worker: worker.member != head.leader)
         slots |= {(stage, replica): worker for replica, worker in enumerate(ordered)}
     return slots
 

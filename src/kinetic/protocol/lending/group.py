@@ -56,11 +56,7 @@ class NodeGroup:
         self._apply_loan()
         for node in self.nodes:
             node.handle_tick()
-        node = self.leading_node
-        if node.leader and self._plan.lends_workers:
-            self._reporter.report_load(node.context.stage, node.leader)
-        else:
-            self._reporter.close_link()
+        self._report_load()
         if self._broker:
             self._broker.handle_tick()
 
@@ -86,6 +82,14 @@ class NodeGroup:
     def check_invariants(self) -> None:
         for node in self.nodes:
             node.check_invariants()
+
+    def _report_load(self) -> None:
+        node = self.leading_node
+        if node.leader and self._plan.lends_workers:
+            node.leader.on_speed_change = self._report_load
+            self._reporter.report_load(node.context.stage, node.leader)
+        else:
+            self._reporter.close_link()
 
     def _accept_loan(self, link: Link, message: Lend) -> None:
         """A new broker may continue the loan of a guest that is still draining."""

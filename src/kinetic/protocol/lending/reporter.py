@@ -27,7 +27,7 @@ class LoadReporter:
         self._sent_capacity = 0.0
 
     def report_load(self, stage: int, leader: Leader) -> None:
-        """Call it at every tick."""
+        """Call it at every tick, and when a replica has become slow."""
         plan, now = self._plan, self._host.now
         if now >= self._lookup_at:
             self._lookup_at = math.inf

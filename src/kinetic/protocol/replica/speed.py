@@ -10,8 +10,10 @@ from collections import Counter
 from itertools import accumulate
 
 from kinetic.protocol.context import Context
+from kinetic.protocol.records import LAG_SLOWDOWN
 
 _AVERAGE_PASSES = 8  # long passes are averaged over at least this many, or as many of the stage's steps
+_ONSET_PASSES = 4  # when passes become far slower, the earlier ones count as this many, so that lag shows at once
 _BINS_PER_OCTAVE = 8
 _LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgotten
 
@@ -22,20 +24,20 @@ class PassTimes:
     def __init__(self) -> None:
         self.count = self.seconds = 0.0  # decaying sums
         self.usual_seconds = 0.0
-        self._durations: list[float] = []  # since the last sample
+        self.durations: list[float] = []  # since the last sample
         self._histogram: Counter[int] = Counter()
         self._is_warm = False
 
     def add_pass(self, seconds: float) -> None:
         if self._is_warm:  # the first pass includes start-up work
-            self._durations.append(max(seconds, 1e-6))
+            self.durations.append(max(seconds, 1e-6))
         self._is_warm = True
 
     def take_sample(self, retention: float) -> None:
-        count, seconds, histogram = len(self._durations), sum(self._durations), self._histogram
+        count, seconds, histogram = len(self.durations), sum(self.durations), self._histogram
         self.count, self.seconds = retention * self.count + count, retention * self.seconds + seconds
         if count:
-            self._durations.clear()
+            self.durations.clear()
             histogram[round(_BINS_PER_OCTAVE * math.log2(seconds / count))] += count
             bins = sorted(histogram)
             totals = list(accumulate(map(histogram.__getitem__, bins)))
@@ -49,7 +51,7 @@ class SpeedMeter:
         self.slowdown = self._finished_slowdown = 1.0
         self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
         self._started_at: float | None = None
-        self._sampled_at, self._overhead_seconds = self._host.now, getattr(self._host, "overhead_seconds", 0.0)
+        self._sampled_at, self._overhead_seconds = self._host.now, self._host.overhead_seconds
         self._step = self._pass_count = 0
         self._pass_seconds = 0.0
         self._sums = [0.0] * 3  # decaying: wall time, time in passes, and overhead
@@ -76,16 +78,13 @@ class SpeedMeter:
 
     def take_sample(self, step: int | None) -> None:
         """`step` is that of the newest weights."""
-        now, overhead_seconds, kinds = (
-            self._host.now,
-            getattr(self._host, "overhead_seconds", 0.0),
-            (self.forward, self.backward),
-        )
+        now, overhead_seconds, kinds = self._host.now, self._host.overhead_seconds, (self.forward, self.backward)
         step_count, elapsed_seconds = max(0, (step or 0) - self._step), now - self._sampled_at
         progress = max(step_count, self._pass_count) / _AVERAGE_PASSES
         retention = math.exp(-min(elapsed_seconds / self._average_seconds, progress))
+        pass_retention = min(retention, self._compute_onset_retention())
         for times in kinds:
-            times.take_sample(retention)
+            times.take_sample(pass_retention)
         values = elapsed_seconds, self._pass_seconds, overhead_seconds - self._overhead_seconds
         self._sums = sums = [retention * total + value for total, value in zip(self._sums, values, strict=True)]
         if sums[0]:
@@ -100,3 +99,10 @@ class SpeedMeter:
         self.longest_seconds *= math.exp(-step_count / _LONGEST_PASS_STEPS)
         self._sampled_at, self._overhead_seconds, self._step = now, overhead_seconds, step or self._step
         self._pass_count, self._pass_seconds = 0, 0.0
+
+    def _compute_onset_retention(self) -> float:
+        kinds = self.forward, self.backward
+        expected_seconds = self._finished_slowdown * sum(len(times.durations) * times.usual_seconds for times in kinds)
+        if sum(sum(times.durations) for times in kinds) <= LAG_SLOWDOWN * expected_seconds:
+            return 1.0
+        return _ONSET_PASSES / max(_ONSET_PASSES, sum(times.count for times in kinds))

@@ -67,12 +67,15 @@ class Followers:
     def find_successor(self) -> Follower | None:
         """Return a much faster guest, or the fastest follower once it has been much faster in several reports."""
         own = next((report for report in self.get_reports() if report.member == self.leader), None)
-        others = [follower for follower in self.list_others() if follower.is_present and follower.report.capacity]
+        others = [follower for follower in self.list_others() if follower.is_present]
         guests = [item for item in others if self._context.plan.is_guest(item.rank) and item.report.time_share]
         if own and guests and not self._context.plan.is_guest(self.leader.slot):
             guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity))
-            return guest if guest.report.capacity > SLOWDOWN_RATIO * own.capacity else None
-        others = [item for item in others if item not in guests and item.report.time_share == 1]
+            capacity = guest.report.capacity or own.capacity * own.slowdown
+            return guest if capacity > SLOWDOWN_RATIO * own.capacity else None
+        others = [
+            item for item in others if item not in guests and item.report.time_share == 1 and item.report.capacity
+        ]
         slowdowns = [follower.report.load.slowdown for follower in others]
         if own and others and own.load.slowdown >= SLOWDOWN_RATIO * min(slowdowns):
             self._slow_counts.add(own.forward_count)

@@ -9,11 +9,11 @@ import msgspec
 from msgspec.structs import replace
 
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
+from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, Control, Head, StageState, get_head_key
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS
@@ -44,6 +44,7 @@ class Leader:
         self._create_optimizer = create_optimizer
         self.term = head.term
         self.control = Control()
+        self.on_speed_change: Callable[[], None] = ignore_event
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = HeadWriter(context, head, revision, self._describe_head, self._handle_saved)
         self._committer = Committer(context, self._writer)
@@ -221,7 +222,8 @@ class Leader:
         self._send_syncs()
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
-        has_new_share = follower.report.time_share != message.replica.time_share
+        has_changed = follower.report.time_share != message.replica.time_share
+        has_changed |= follower.report.slowdown < LAG_SLOWDOWN <= message.replica.slowdown
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         if allocator := self._allocator:
             count = len(allocator.complete)
@@ -231,8 +233,10 @@ class Leader:
                 allocator.take_back_batches(follower)
         elif message.replica.pause == "stranded":
             follower.held.clear()
-        if has_new_share and self._update_routing():
-            self._send_syncs()
+        if has_changed:
+            self.on_speed_change()
+            if self._update_routing():
+                self._send_syncs()
 
     def _handle_contribution(self, subscription: Subscription, message: Contribution | Confirmation) -> None:
         self._contributions.append((subscription, message))

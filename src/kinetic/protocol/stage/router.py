@@ -72,7 +72,7 @@ def _estimate_capacities(reports: list[ReplicaReport]) -> list[float]:
     ratio = min((report.overhead_share / report.pass_share for report in reports if report.pass_share), default=0.0)
     return [
         (report.capacity or usual_capacity)
-        * report.time_share
+        * (report.time_share or 1.0)  # a lent replica is listed only if the stage has no other
         * max(0.01, 1 - report.overhead_share + ratio * report.pass_share)
         for report in reports
     ]
