@@ -356,20 +356,23 @@ class PushbackChecker:
 
         The window is a limit only in front of a stage that has itself stopped at a limit.
         """
-        available, is_limited = (1 << self._plan.batch_count) - 1, False
+        available, is_limited, stopped_stages = (1 << self._plan.batch_count) - 1, False, []
         limits = list(map(self._list_reached_limits, range(cut_off_stage)))
         for stage, history in enumerate(self._histories[:cut_off_stage]):
             if self._cluster.checkers.alignment.can_step(history.applied, available):
-                if not any(limits[stage:]):
-                    raise Violation("P4", f"stage {stage} stopped at step {history.newest.step} before any limit")
-                reasons = {report.pause for report in self._cluster.heads[stage].replicas}
-                if not (reasons & limits[stage] or ("window" in reasons and any(limits[stage + 1 :]))):
-                    promise = "P3" if "staleness" in limits[stage] else "P4"
-                    raise Violation(promise, f"stage {stage} is paused and reports {reasons}")
+                stopped_stages.append(stage)
             available, is_limited = history.applied, is_limited or "buffer" in limits[stage]
             if is_limited:  # a full buffer may have given up a batch that it had applied, and lack space to rerun it
                 hosts = self._cluster.get_hosts(stage)
                 available &= create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
+        for stage in reversed(stopped_stages):
+            head = self._cluster.heads[stage]
+            if not any(limits[stage:]):
+                raise Violation("P4", f"stage {stage} stopped at step {head.step} before any limit")
+            reasons = {report.pause for report in head.replicas}
+            if not (reasons & limits[stage] or ("window" in reasons and any(limits[stage + 1 :]))):
+                promise = "P3" if "staleness" in limits[stage] else "P4"
+                raise Violation(promise, f"stage {stage} is paused and reports {reasons}")
 
     def _list_reached_limits(self, stage):
         plan, history = self._plan, self._histories[stage]
@@ -407,10 +410,11 @@ class ConsistencyChecker:
                 raise Violation("P5", f"stage {stage} pinned cut {cut} with batches {list_batches(applied)}")
 
     def check_fit(self, checkpoint):
-        """No stage made its pinned step from a replay, whose input came from weights long after the cut."""
+        """No stage ran the step before the cut on inputs that came from weights long after the cut."""
         plan = self._cluster.plan
         for state in checkpoint.model_states if plan.rule == "synthetic" else ():
-            for source in (term.source for term in state.get_weights_state().updates):
+            terms = state.get_weights_state().updates
+            for source in (term.source for term in terms if term.batch >= checkpoint.cut - plan.batches_per_step):
                 while source:
                     lead_steps = (source.state.applied.bit_count() - checkpoint.cut) // plan.batches_per_step
                     if lead_steps > _CUT_REPLAY_STEPS_MAX:

@@ -25,6 +25,7 @@ from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
 from kinetic.protocol.subscription import Subscription, count_bytes
 from tests.simulation import environment
+from tests.simulation.checkers import FeedbackChecker
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.runs import (
@@ -80,6 +81,7 @@ def skip_update_ledger_check(monkeypatch):
 
 def skip_feedback_ledger_check(monkeypatch):
     skip_ledger_check(monkeypatch, Kind.FEEDBACK)
+    monkeypatch.setattr(FeedbackChecker, "check_arrival", lambda *_: None)  # it would report the bug first
 
 
 def skip_interim_ledger_check(monkeypatch):
@@ -200,7 +202,7 @@ def tag_with_the_current_step(monkeypatch):
 def count_interim_terms_as_feedback(monkeypatch):
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == Kind.INTERIM:
-            contribution.kind = Kind.FEEDBACK
+            contribution.kind, contribution.tags = Kind.FEEDBACK, [b""] * len(contribution.batches)
         return original(stepper, contribution, on_added)
 
     wrap_method(monkeypatch, Stepper, "accept_contribution", accept)
@@ -400,7 +402,7 @@ def refuse_terms_while_leaving(monkeypatch):
 
 def resign_during_a_long_pass(monkeypatch):
     def handle_tick(original, node):
-        if node.leader and node.leader.term == 1 and node.replica._is_busy:
+        if node.leader and node.leader.term == 1 and node.replica._meter.is_running:
             node._end_term("a pass is running")
         original(node)
 

@@ -185,7 +185,7 @@ def test_store_outage_causes_no_failover():
     [({}, None), ({"buffer_bytes": 20 * BATCH_BYTES}, "buffer"), ({"max_staleness_steps": 20}, "staleness")],
 )
 def test_stage_that_is_cut_off_for_90_seconds(limits, expected_pause):
-    plan_changes = {"microbatch_count": 3000, "buffer_bytes": 2000 * BATCH_BYTES, **limits}
+    plan_changes = {"microbatch_count": 5000, "buffer_bytes": 2000 * BATCH_BYTES, "max_staleness_steps": 2000, **limits}
     cluster = start_training(create_cluster(pass_seconds=0.08, **plan_changes))
     faults = Faults(cluster)
     faults.inject_stage_cutoff(90, stage=2)
@@ -277,7 +277,7 @@ def restore_pins_that_were_made_in_reverse_order(seed):
     cluster = start_training(create_cluster(seed, batches_per_step=8, microbatch_count=400))
 
     def delay_update(sender, receiver, message):
-        is_selected = type(message) is Contribution and message.kind == Kind.UPDATE and message.cut
+        is_selected = type(message) is Contribution and message.kind == Kind.UPDATE and message.cut_batches
         return 3 if is_selected and sender.startswith("s0") and not cluster.heads[0].pins else None
 
     cluster.network.filters.append(delay_update)
@@ -386,8 +386,9 @@ def test_successive_crashes_behind_a_backlog_do_not_multiply_the_replays():
 
 def restart_the_first_stage_at_its_limit(seed):
     cluster = create_cluster(seed, stage_count=3, replica_count=1, max_staleness_steps=20, microbatch_count=400)
-    cluster.machines[-1].slowdown = 20
     faults = Faults(start_training(cluster))
+    cluster.scheduler.run_for(2)  # the window opens only for a stage that is slower than it was
+    cluster.machines[-1].slowdown = 20
     for _ in range(3):
         cluster.scheduler.run_for(5)
         faults.restart_machine(cluster.machines[0], 0.1, is_power_loss=False)
