@@ -119,7 +119,7 @@ class Contribution(_Message):
     batches: list[Index]
     steps: list[Index]  # for each batch, the step of the weights of its forward pass
     tags: list[bytes]  # for each batch of feedback
-    cut: Index  # the newest checkpoint cut that the sender's batches have announced
+    cut_batches: list[Index]  # those that announce a checkpoint cut at the end of their step
     buffer_bytes: int
     data: bytes
 

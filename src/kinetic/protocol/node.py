@@ -106,6 +106,7 @@ class Node:
         if self.leader and self.leader.should_resign():
             self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
+        self._election.pass_seconds = replica.longest_pass_seconds
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:

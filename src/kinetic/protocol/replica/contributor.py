@@ -43,11 +43,14 @@ class Contributor:
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
         self._share = 1  # of the newest attempt's step
-        self.cut = 0
 
     @property
     def has_open_update(self) -> bool:
         return bool(self._open[Kind.UPDATE])
+
+    @property
+    def is_mid_share(self) -> bool:
+        return self.has_open_update and not self._is_update_due
 
     def is_open_step(self, step: int) -> bool:
         """Return whether the open update is empty or belongs to `step`."""
@@ -156,7 +159,8 @@ class Contributor:
             if subscription is self._subscription:
                 batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
                 tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
-                subscription.send_data(Contribution(kind, batches, steps, tags, self.cut, buffer_bytes, data))
+                cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
+                subscription.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
                 for attempt in attempts if kind == Kind.FEEDBACK else ():
                     attempt.is_feedback_sent = True
 

@@ -80,6 +80,10 @@ class Replica:
         return self._meter.slowdown >= LAG_SLOWDOWN
 
     @property
+    def longest_pass_seconds(self) -> float:
+        return self._meter.longest_seconds
+
+    @property
     def is_busy(self) -> bool:
         return self._meter.is_running
 
@@ -256,7 +260,7 @@ class Replica:
 
     def _select_forward(self, version: Version) -> Attempt | None:
         """Take the oldest batch, but alternate between replays and new steps while the buffer has space for both."""
-        is_new_due = self.inbox.has_replays and (not self._replay_quota or self._contributor.has_open_update)
+        is_new_due = self.inbox.has_replays and (not self._replay_quota or self._contributor.is_mid_share)
         if is_new_due and self._buffer.attempts and self._has_space(version, len(self.inbox)):
             attempt = self.inbox.get_oldest(is_new=True)
             if attempt and not _is_early(attempt, version) and self._can_forward(attempt, version):
@@ -275,8 +279,6 @@ class Replica:
         self._replay_quota = max(0, self._replay_quota + (-1 if is_replay else 1)) if self.inbox.has_replays else 0
         if self._has_predictor and weights.step_limit > attempt.step + _CUT_REPLAY_STEPS_MAX:
             attempt.cuts = ()  # later stages would pin weights that fit this stage's present ones, not its pin
-        if plan.get_step_end(attempt.step) in attempt.cuts and not is_replay:
-            contributor.cut = plan.get_step_end(attempt.step)
         if plan.interim_backlog_steps is not None and self._has_predictor and self._context.stage:
             attempt.has_interim = self._outbox.get_backlog_steps(attempt.step) >= plan.interim_backlog_steps
         accumulate = self._updates_on_forward and contributor.claim_batch(Kind.UPDATE, attempt)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.messages import Assign, Kind
+from kinetic.protocol.messages import Assign
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import StageState
 from kinetic.protocol.routing import Routing
@@ -34,12 +34,6 @@ class Allocator:
     def take_back_batches(self, follower: Follower) -> None:
         self._has_orphans |= bool(follower.held)
         follower.held.clear()
-
-    def take_back_updates(self, follower: Follower) -> None:
-        """Let others run the batches that a step may be waiting for. It keeps the rest, in case it returns."""
-        count = len(follower.held)
-        follower.held &= self._stepper.accepted[Kind.UPDATE]
-        self._has_orphans |= len(follower.held) < count
 
     def place_cut(self, request: int, followers: list[Follower]) -> None:
         stepper = self._stepper

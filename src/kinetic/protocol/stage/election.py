@@ -14,6 +14,7 @@ from kinetic.protocol.records import CONTROL_KEY, Control, Head, get_head_key
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
+OVERDUE_PASS_COUNT = 4  # a worker whose link is open may be silent for this many of the longest passes
 
 
 class Election:
@@ -29,6 +30,7 @@ class Election:
         self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
+        self.pass_seconds = 0.0  # this replica's longest; the leader's may hold its interpreter lock for as long
         self._is_busy = self.is_claiming = self.is_closed = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
@@ -49,7 +51,8 @@ class Election:
         if self._is_busy or now - self._polled_at < plan.heartbeat_seconds * (3 if is_leader_heard else 0.5):
             return
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
-        timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds if is_leader_heard else timeout
+        if is_leader_heard:
+            timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds + OVERDUE_PASS_COUNT * self.pass_seconds
         self._is_busy, self._polled_at = True, now
         self._host.read_records([self._key, CONTROL_KEY], lambda records: self._handle_records(records, timeout))
 

@@ -37,6 +37,7 @@ class Followers:
         self.leader = context.member
         self.members: list[Follower] = []  # by rank
         self._slow_counts: set[int] = set()  # this replica's forward counts, in its reports since it became slow
+        self._fast_at = context.host.now
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
         return tuple(follower.report for follower in self.members)
@@ -76,9 +77,13 @@ class Followers:
         others = [
             item for item in others if item not in guests and item.report.time_share == 1 and item.report.capacity
         ]
+        now = self._context.host.now
         slowdowns = [follower.report.load.slowdown for follower in others]
         if own and others and own.load.slowdown >= SLOWDOWN_RATIO * min(slowdowns):
             self._slow_counts.add(own.forward_count)
         else:
             self._slow_counts.clear()
-        return others[slowdowns.index(min(slowdowns))] if len(self._slow_counts) >= _SLOW_REPORT_COUNT else None
+            self._fast_at = now
+        is_lasting = now - self._fast_at > _SLOW_REPORT_COUNT * self._context.plan.failure_timeout_seconds
+        is_due = len(self._slow_counts) >= _SLOW_REPORT_COUNT or is_lasting  # the table gives a slow leader few passes
+        return others[slowdowns.index(min(slowdowns))] if is_due else None

@@ -16,7 +16,7 @@ from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join
 from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, Control, Head, StageState, get_head_key
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.committer import Committer
-from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS
+from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers
 from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.stage.loader import Loader
@@ -88,8 +88,9 @@ class Leader:
 
     @property
     def has_members(self) -> bool:
-        """Whether the replicas of the previous term have joined, or are no longer awaited."""
-        return not self._awaited_ids
+        """Whether the replicas of the previous term, or in the first term all, have joined or are no longer awaited."""
+        is_incomplete = self._awaited_ids or (self.term == 1 and len(self.followers.members) < self._plan.replica_count)
+        return not is_incomplete or self._host.now - self._started_at > self._plan.failure_timeout_seconds
 
     def close(self) -> None:
         self._writer.is_fenced = True
@@ -145,14 +146,8 @@ class Leader:
 
     def handle_tick(self) -> None:
         now = self._host.now
-        if now - self._started_at > self._plan.failure_timeout_seconds:
-            self._awaited_ids.clear()
         if self._loader:
             self._loader.handle_tick()
-        for follower in self.followers.list_others():
-            follower.is_silent = now - follower.reported_at > MISSED_HEARTBEAT_COUNT * self._plan.heartbeat_seconds
-            if follower.is_silent and self._allocator:
-                self._allocator.take_back_updates(follower)
         self._writer.handle_tick()
         self._committer.request_copies()
         self._poll_store()
@@ -177,7 +172,7 @@ class Leader:
                 self._accept_contribution(stepper, *self._contributions.popleft())
             else:
                 break
-        if self._allocator and not (self._awaited_ids or self._is_leaving):
+        if self._allocator and self.has_members and not self._is_leaving:
             self._allocator.assign_batches(self.followers.members, self._router.routing)
         if committer.is_idle and self._is_commit_due(stepper):
             self._commit_changes(stepper)

@@ -95,9 +95,9 @@ class Relay:
                 child.return_credit(count_bytes(message))
             steps = [step for message in messages for step in message.steps]
             tags = [tags for message in messages for tags in message.tags]
-            cut = max(message.cut for message in messages)
+            cut_batches = [batch for message in messages for batch in message.cut_batches]
             buffer_bytes = max(message.buffer_bytes for message in messages)
-            self._parent.send_data(Contribution(kind, batches, steps, tags, cut, buffer_bytes, data))
+            self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
             self._send_confirmations(confirmation_count)
 
         terms = [message.data for message in messages]

@@ -6,6 +6,7 @@ from itertools import accumulate
 from kinetic.protocol.context import Context
 from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 from kinetic.protocol.routing import Routing, divide_batches
+from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, OVERDUE_PASS_COUNT
 from kinetic.protocol.stage.followers import Follower
 
 _GAIN_RATIO_MIN = 1.1  # new shares must be this much faster than the current ones, since the capacities are noisy
@@ -27,7 +28,8 @@ class Router:
         speed = sum(1 / item.report.slowdown for item in present)
         was_lagging, self.is_lagging = self.is_lagging, LAG_SLOWDOWN * speed <= self._plan.replica_count
         active = [item for item in present if item.report.time_share] or present or followers
-        capacities = dict(zip(active, _estimate_capacities([item.report for item in active]), strict=True))
+        estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
+        capacities = dict(zip(active, estimates, strict=True))
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
         previous, (term, number) = self.routing, self.routing.version
         table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
@@ -38,9 +40,18 @@ class Router:
     def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
         """A pass that ends raises the timeout, so a long one is repeated at most once on each other replica."""
         now, longest_seconds = self._host.now, max(item.report.longest_pass_seconds for item in followers)
-        timeout = max(self._plan.failure_timeout_seconds, 4 * (longest_seconds or math.inf))
-        overdue = [item for item in followers if max(now - item.reported_at, item.report.running_seconds) > timeout]
+        pass_timeout = OVERDUE_PASS_COUNT * (longest_seconds or math.inf)
+        silence_timeout = max(MISSED_HEARTBEAT_COUNT * self._plan.heartbeat_seconds, pass_timeout)
+        for follower in followers:  # a pass that holds the interpreter lock delays reports
+            follower.is_silent = now - follower.reported_at > silence_timeout
+        timeout = max(self._plan.failure_timeout_seconds, pass_timeout)
+        overdue = [item for item in followers if item.is_silent or item.report.running_seconds > timeout]
         return overdue if any(item.is_present and item not in overdue for item in followers) else []
+
+    def _discount_stragglers(self, capacities: list[float]) -> list[float]:
+        """A slow replica whose pass outlasts two steps must not queue batches, for which later steps would wait."""
+        limit = min(max(capacities) / LAG_SLOWDOWN, sum(capacities) / (2 * self._plan.batches_per_step))
+        return [capacity / 2 if capacity < limit else capacity for capacity in capacities]
 
     def _divide_cycle(self, followers: list[Follower], capacities: list[float]) -> list[int]:
         now, counts = self._host.now, self.routing.list_counts()

@@ -55,6 +55,8 @@ class Stepper:
         self.step, self.sequence, self.feedback_step = state.step, state.sequence, state.feedback_step
         self.applied, self.accepted = decode_ids(state.applied), decode_ledgers(state)
         self.cuts: set[int] = set()  # announced and not yet reached
+        # A late replay announces no cut. A cut is pinned only if no batch of its step is known to be one.
+        self._cut_batches = self.applied.copy()
         self._interim, self._provisional = decode_ids(state.interim), decode_ids(state.provisional)
         self._provisional_tags: dict[int, bytes] = {}  # by batch; those of earlier terms cannot be confirmed
         self.metrics: dict[str, float] = {}
@@ -112,7 +114,9 @@ class Stepper:
                 return False
             self._open_batches += message.batches
             self.accepted[kind] |= batches
-            self.add_cut(message.cut)
+            for batch in message.cut_batches:
+                self._cut_batches.add(batch)
+                self.add_cut(self._plan.get_step_end(batch // self._plan.batches_per_step))
             add_terms = partial(optimizer.add_update, message.data)
         else:
             add_late_terms = optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim
@@ -152,8 +156,9 @@ class Stepper:
             StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
         )
         self._open_batches, self._buffer_bytes, self._corrections = [], 0, None
-        if len(self.applied) in self.cuts and contains_prefix(self.applied, len(self.applied)):
-            self.pinned_cut = len(self.applied)
+        is_cut = (cut := len(self.applied)) in self.cuts and contains_prefix(self.applied, cut)
+        if is_cut and self._cut_batches.contains_range(cut - plan.batches_per_step, cut):
+            self.pinned_cut = cut
         self._advance_open_step()
         self._queue_publication(partial(self._call_optimizer, apply_terms, batches))
         return True
