@@ -14,10 +14,9 @@ from threadpoolctl import threadpool_limits
 from kinetic.learning.layout import Layout
 from kinetic.learning.wire import decode_floats
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import TAG
 from kinetic.runtime.job import open_job_dataset
-from tests.replay.comparison import read_lineages
+from tests.replay.comparison import list_confirmed_passes, read_lineages
 from tests.replay.replayer import Replayer
 from tests.replay.tracer import compute_digest
 
@@ -82,11 +81,11 @@ def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
     os.kill(job.get_pids(1)[0], signal.SIGKILL)
     assert launcher.wait_for_exit() == 0, launcher.read_output()
 
-    replayer, blocks = Replayer(job.run, job.read_trace()), read_lineages(job.run)[0].blocks
+    replayer, lineage = Replayer(job.run, job.read_trace()), read_lineages(job.run)[0]
     versions = list_published_parameters(replayer)
-    all_tags = [list(TAG.iter_unpack(data)) for block in blocks for record in block.records for data in record.tags]
-    passes = replayer.snapshots[0, blocks[-1].id][1].corrections[Kind.FEEDBACK]
-    samples = list(zip(passes, all_tags, strict=True))[::3]
+    passes = list_confirmed_passes(replayer, replayer.snapshots[0, lineage.blocks[-1].id][1], lineage)
+    assert len(passes) == job.run.plan.batch_count
+    samples = [(forward, list(TAG.iter_unpack(tags))) for forward, tags in passes[::3]]
     assert any(tags[1][0] > term for _, tags in samples), "no tag names the second term"
     assert any(len({step for _, step in tags}) > 1 for _, tags in samples), "every stage used the batch's own step"
     for forward, tags in samples:

@@ -6,7 +6,6 @@ import psutil
 
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import stop_processes, wait_until
-from tests.promises.samplers import measure_admission_bytes
 
 STOPPED_STAGE = 2
 UPSTREAM_STAGES = range(STOPPED_STAGE)
@@ -59,18 +58,16 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job):
     with job.check_promises() as report:
         job.wait_for_replicas()
         with stop_processes(job.get_pids(STOPPED_STAGE)):
-            # One full replica pauses its stage, since a step needs that replica's batches.
             job.wait_for_heads(
-                lambda heads: is_silence_noticed(job, heads) and "buffer" in list_upstream_pauses(heads)[:2]
+                lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["buffer"] * 2
             )
             wait_until(lambda: has_source_stopped(job), job.describe_state)
             job.wait_for_heads(has_stage_1_caught_up_or_filled_its_buffer)
             stage = job.get_status()["stages"][0]
             assert "buffer_bytes" in stage["reason"]
-            limit_bytes = 2**20 + measure_admission_bytes(job.run)[0]
-            assert 2**20 <= max(replica["buffer_bytes"] for replica in stage["replicas"]) < limit_bytes
+            assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stage["replicas"])
         job.wait_for_progress()
-    assert report["buffer_mib_max"] == 1
+    assert 0.5 < report["buffer_mib_max"] <= 1
 
 
 def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):

@@ -159,7 +159,7 @@ class Checker:
         text = f"stage {stage}: a buffer held {excess_bytes} bytes more than buffer_bytes"
         if excess_bytes > 0 and self._admission_bytes is None:
             self.unchecked.append(f"{text}, and the size of a batch of this model is unknown")
-        elif self._admission_bytes and excess_bytes >= self._admission_bytes[stage]:
+        elif self._admission_bytes and excess_bytes > max(0, self._admission_bytes[stage] - self._plan.buffer_bytes):
             yield "P4", f"{text}; one batch and its weights take {self._admission_bytes[stage]}"
 
     def _check_bounds(self) -> Iterator[Violation]:

@@ -20,7 +20,7 @@ class Event(Struct, tag=True, kw_only=True):
 class Start(Event):
     run_id: str
     plan: Plan
-    admission_bytes: list[int] | None  # by stage: one batch and its weights, by which a buffer may exceed its limit
+    admission_bytes: list[int] | None  # by stage: one batch and its weights, which an empty buffer always admits
     record_version: int = RECORD_VERSION
 
 

@@ -57,7 +57,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
         return
     first = lineage.blocks[0].before
     applied, fed_back = BitMap.deserialize(first.applied), BitMap.deserialize(first.fed_back)
-    interim = BitMap.deserialize(first.interim)
+    interim, provisional = BitMap.deserialize(first.interim), BitMap.deserialize(first.provisional)
     step, sequence, feedback_step = first.step, first.sequence, first.feedback_step
     lineage.terms[step] = first.weights_term
     for block in lineage.blocks:
@@ -75,8 +75,14 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                     yield "P3", f"{name}: step {step} used a predictor that was {staleness_steps} steps stale"
                 if record.used_feedback_step > feedback_step:
                     yield "P3", f"{name}: step {step} claims feedback of step {record.used_feedback_step}, unrecorded"
-            if any(batch in fed_back for batch in record.interim):
+            if any(batch in fed_back or batch in provisional for batch in record.interim):
                 yield "P2", f"{name}: one of the batches {record.interim} got an interim gradient after its true one"
+            if any(batch in fed_back for batch in record.provisional):
+                yield "P2", f"{name}: one of the batches {record.provisional} was counted after its confirmation"
+            provisional.update(record.provisional)
+            if not BitMap(record.fed_back) <= provisional:
+                yield "P2", f"{name}: one of the batches {record.fed_back} is confirmed without a true gradient"
+            provisional -= BitMap(record.fed_back)
             lineage.interim_count += len(record.interim)
             for promise, ledger, batches in (
                 ("P1", applied, record.applied),
@@ -93,8 +99,9 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             lineage.buffer_excess_bytes = max(lineage.buffer_excess_bytes, record.buffer_bytes - block.buffer_bytes)
         if commit := seen.get(block.id):
             state = commit.state
-            ledgers = map(BitMap.deserialize, (state.applied, state.fed_back, state.interim))
-            if (state.step, state.sequence, *ledgers) != (step, sequence, applied, fed_back, interim - fed_back):
+            ledgers = map(BitMap.deserialize, (state.applied, state.fed_back, state.interim, state.provisional))
+            expected = step, sequence, applied, fed_back, interim - fed_back, provisional
+            if (state.step, state.sequence, *ledgers) != expected:
                 yield "P1", f"{name}: the state that a client saw differs from the replayed step records"
     ancestor_ids = {block.id for block in lineage.blocks}
     for commit_id in seen.keys() - ancestor_ids:

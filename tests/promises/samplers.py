@@ -59,7 +59,7 @@ def measure_admission_bytes(run: Run) -> list[int] | None:
         return None
     model, payload, byte_counts = create_run_model(run), b"", []
     for stage in range(run.plan.stage_count):
-        stage_model = model.create_stage(stage, expects_repeats=run.plan.sends_early_gradients)
+        stage_model = model.create_stage(stage)
         weights = model.create_optimizer(stage, None).dump_weights()
         handle, ids = stage_model.load_weights(weights), run.plan.get_microbatch_ids(0)
         output, stash = stage_model.forward(handle, ids, payload, accumulate=True, is_backlogged=False)

@@ -7,7 +7,7 @@ deaths                                   SIGKILL (restarted at once) and SIGSTOP
 slow_follower, slow_leader               slow one replica down tenfold
 random                                   kill and stop replicas, stages and all workers, while checkpoints are requested
 disks                                    kill one or two workers and empty their directories, with checkpoints too
-moves                                    slow stages until workers move, with random faults and checkpoints
+loans                                    slow stages until they borrow workers, with random faults and checkpoints
 """
 
 import argparse
@@ -51,7 +51,7 @@ SCENARIO_SETTINGS = {
     "slow_leader": {},
     "random": {},
     "disks": {},
-    "moves": {"model.stages": 3, "model.width": 64, "cluster.replicas": 3},
+    "loans": {"model.stages": 3, "model.width": 64, "cluster.replicas": 3},
 }
 WARM_UP_S = 10.0
 PAUSE_S_MAX = 3.0
@@ -76,7 +76,7 @@ def list_saved_steps(run: Run) -> list[int]:
 
 def is_whole(run: Run) -> bool:
     counts = [len(head.replicas) for head in run.read_heads().values() if head.commit and head.commit.state.step]
-    return len(counts) == run.plan.stage_count and sum(counts) == run.plan.replica_count * run.plan.stage_count
+    return len(counts) == run.plan.stage_count and min(counts) >= run.plan.replica_count
 
 
 def measure_step_rates(run: Run, duration_s: float, function: Callable[[float], object] = time.sleep) -> list[int]:
@@ -143,19 +143,23 @@ def inject_random_faults(run: Run, launcher_pid: int, duration_s: float) -> dict
     return {"fault_count": fault_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
-def move_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, Any]:
-    """Slow one stage after another until a worker is told to move, and inject a random fault during each move."""
-    generator, move_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
+def count_guests(run: Run, stage: int) -> int:
+    return sum(run.plan.is_guest(member.slot) for member in run.read_heads()[stage].get_members())
+
+
+def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, Any]:
+    """Slow one stage after another until it has a guest, and inject a random fault during each loan."""
+    generator, loan_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
     while time.monotonic() < deadline:
-        stage, moves = generator.randrange(run.plan.stage_count), run.read_control().moves
-        while time.monotonic() < deadline and run.read_control().moves == moves:
+        stage = generator.randrange(run.plan.stage_count)
+        while not (guest_count := count_guests(run, stage)) and time.monotonic() < deadline:
             pids = {(stage, index): pid for index, pid in enumerate(list_pids(run, stage))}
             with suppress(ProcessLookupError):  # the head may still list a killed process
-                inject_lag([LagInterval(0.0, math.inf, tuple(pids), 6.0)], pids, time.time(), 0.5)
-        move_count += run.read_control().moves != moves
-        time.sleep(generator.uniform(0, 1))
+                inject_lag([LagInterval(0.0, math.inf, tuple(pids), 6.0)], pids, time.time(), generator.uniform(0.5, 3))
+        loan_count += guest_count > 0
         inject_random_fault(run, launcher_pid, generator, PAUSE_S_MAX)
-    return {"move_count": move_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
+        wait_until(lambda: is_whole(run))
+    return {"loan_count": loan_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
 def lose_disks(run: Run, duration_s: float) -> dict[str, Any]:
@@ -190,7 +194,7 @@ def has_replaced_workers(run: Run, worker_ids: set[str]) -> bool:
 def run_scenario(name: str, output_directory: Path, duration_s: float, overrides: list[str]) -> dict[str, Any]:
     settings = list_overrides(BASE_SETTINGS | SCENARIO_SETTINGS[name])
     # The commands compete for the cores, which would distort the other scenarios' rates and gaps.
-    command_period_s = 2.0 if name in ("random", "disks", "moves") else 0.0
+    command_period_s = 2.0 if name in ("random", "disks", "loans") else 0.0
     periods_s = DEFAULT_PERIODS_S | {"checkpoints": command_period_s, "status": command_period_s}
     if name == "disks":
         periods_s["blocks"] = 1.0  # lost step records are not copied again
@@ -207,8 +211,8 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
             result |= kill_replicas(run)
         elif name == "random":
             result |= inject_random_faults(run, launcher.pid, duration_s)
-        elif name == "moves":
-            result |= move_workers(run, launcher.pid, duration_s)
+        elif name == "loans":
+            result |= lend_workers(run, launcher.pid, duration_s)
         elif name == "disks":
             result |= lose_disks(run, duration_s)
         else:

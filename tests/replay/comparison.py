@@ -11,6 +11,7 @@ from kinetic.protocol.records import TAG, CommitId
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.disk import split_segment
 from tests.promises.lineage import Lineage, build_lineages
+from tests.replay import trace
 from tests.replay.replayer import History, Replayer
 
 ERROR_MAX = 1e-6  # relative to a tensor's largest value
@@ -72,6 +73,14 @@ def compare_replay(run: Run, replayer: Replayer, saved_versions: SavedVersions) 
     return result
 
 
+def list_confirmed_passes(replayer: Replayer, history: History, lineage: Lineage) -> list[tuple[trace.Forward, bytes]]:
+    """Return for each confirmed batch the pass whose true gradient was counted last, and the recorded tags."""
+    passes = {replayer.get_batch(forward): forward for forward in history.corrections[Kind.FEEDBACK]}
+    records = (record for block in lineage.blocks for record in block.records)
+    pairs = (pair for record in records for pair in zip(record.fed_back, record.tags, strict=True))
+    return [(passes[batch], tags) for batch, tags in pairs if batch in passes]
+
+
 def _measure_error(replayed: Tensors, saved: Mapping[str, np.ndarray]) -> float:
     errors = [
         np.abs(replayed[name].astype(float) - tensor).max() / max(np.abs(tensor).max(), 1e-30)
@@ -87,12 +96,11 @@ def _compare_records(replayer: Replayer, history: History, lineage: Lineage) -> 
     steps = [list(map(replayer.get_batch, passes)) for passes in history.steps]
     if steps != [record.applied for record in records if record.applied]:
         yield "the steps summed other batches than their records name"
-    for kind, name in ((Kind.INTERIM, "interim"), (Kind.FEEDBACK, "fed_back")):
+    for kind, name in ((Kind.INTERIM, "interim"), (Kind.FEEDBACK, "provisional")):
         recorded_batches = [batch for record in records for batch in getattr(record, name)]
         if list(map(replayer.get_batch, history.corrections[kind])) != recorded_batches:
             yield f"the predictor was corrected by other batches than `{name}` names"
-    all_tags = [tags for record in records for tags in record.tags]
-    for forward, tags in zip(history.corrections[Kind.FEEDBACK], all_tags, strict=False):
+    for forward, tags in list_confirmed_passes(replayer, history, lineage):
         if not any(
             all(_is_tag_of(replayer, item.weights, *tag) for item, tag in zip(path, TAG.iter_unpack(tags), strict=True))
             for path in replayer.list_gradient_paths(forward)

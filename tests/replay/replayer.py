@@ -53,7 +53,6 @@ class Replayer:
             run.config, open_job_dataset(run.config), run.import_paths, run.job.model_profile
         )
         self._reducer = create_job_reducer(run.config)
-        # Without `expects_repeats`, so that a true pass which reused an early one is checked against a recomputation.
         self._stages = [self._model.create_stage(stage) for stage in range(plan.stage_count)]
         self._forwards: dict[str, trace.Forward] = {}  # by stash id
         self._backwards: dict[tuple[str, bool], trace.Backward] = {}  # by stash id and `is_interim`

@@ -17,7 +17,7 @@ def try_seed(seed):
     except Violation as error:
         return seed, Counter(), str(error).splitlines()[0]
     except Exception:
-        return seed, Counter(), f"exception: {traceback.format_exc(-1)}"
+        return seed, Counter(), f"exception: {' '.join(traceback.format_exc(-1).split()[5:])}"
 
 
 def main():

@@ -483,6 +483,8 @@ class Checkers:
     def find_leak(self):
         """Describe what a process still holds for a finished job, or return None."""
         for host in self._cluster.get_hosts():
+            if host.node is not host.process.node:
+                return f"{host.address} is still a guest of stage {host.stage}"
             report, usage = host.node.replica.create_report(has_leader=True), host.model.usage
             limits = {"versions": 1, "optimizers": int(host.node.leader is not None)}
             held = {name: count for name, count in usage.items() if count > limits.get(name, 0)}

@@ -56,6 +56,7 @@ class Cluster:
         self.registry = checkpoint.registry if checkpoint else Registry()
         self.is_resumed = False  # from the heads of release 0.2.0
         self.statistics = Counter()
+        self.guest_counts = Counter()  # by the stage that they joined
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
@@ -97,7 +98,7 @@ class Cluster:
     def get_leader(self, stage):
         """Return the machine that the stage's head names, if it still has that address."""
         address = self.heads[stage].leader.address if stage in self.heads else None
-        return next((machine for machine in self.get_machines(stage) if machine.address == address), None)
+        return next((machine for machine in self.machines if machine.address == address), None)
 
     def find_machine(self, stage, *, is_leader):
         leader = self.get_leader(stage)
@@ -166,6 +167,8 @@ class Cluster:
         stage, head = int(key.removeprefix(HEAD_PREFIX)), _HEAD_DECODER.decode(value)
         previous_head, self.heads[stage] = self.heads.get(stage), head
         self.terms_by_revision[self.store.records[key][1]] = head.term
+        if self.plan.is_guest(head.leader.slot) and previous_head and head.term > previous_head.term:
+            self.statistics["terms of guests"] += 1
         self.checkers.check_head(stage, previous_head, head)
         if head.commit and (not previous_head or head.commit != previous_head.commit):
             self.print_trace(f"head of stage {stage}", head.commit)

@@ -160,19 +160,29 @@ class Faults:
         self.stop_gracefully(machine, lambda: self.restart_machine(machine, seconds, is_power_loss=False))
 
     def inject_move(self, seconds):
-        """Move a machine, with its address and its disk, to a free slot of another stage."""
+        """Restart a machine, with its address and its disk, in a free slot of another stage if there is one."""
         cluster, machine, stage = self._cluster, self._choose_machine(), self._choose_machine().stage
 
         def restart_machine():
             self.restart_machine(machine, 0.2 * seconds, is_power_loss=False)
-            if len(cluster.get_machines(machine.stage)) > 1:
-                machine.stage, machine.slot = stage, self._find_free_slot(stage)
+            if len(cluster.get_machines(machine.stage)) > 1 and (slots := self._list_free_slots(stage)):
+                machine.stage, machine.slot = stage, min(slots)
 
         self.stop_gracefully(machine, restart_machine)
 
     def inject_join(self, seconds):
-        stage = self._choose_machine().stage
-        self.start_spare(stage, self._find_free_slot(stage))
+        for stage in range(self._cluster.plan.stage_count):
+            for slot in self._list_free_slots(stage):
+                self.start_spare(stage, slot)
+
+    def inject_loan(self, seconds):
+        """Lend followers to any stage, as a broker with outdated loads might."""
+        broker, stage = self._choose_machine().process, self._choose_machine().stage
+        for machine in self._choose_machines() if broker and self._cluster.plan.lends_workers else ():
+            if machine.stage != stage:
+                link = broker.open_link(machine.address)
+                link.send(messages.Lend(stage, self._random.choice([0.5, 1.0])))
+                self._call_at_end(2 * seconds, link.close)
 
     def inject_replacement(self, seconds):
         """Start a spare in the slot of a replica that is still running, and remove that replica later."""
@@ -219,6 +229,12 @@ class Faults:
         machine.slowdown, machine.is_contended = 10, self._random.random() < 0.7
         self._call_at_end(seconds, setattr, machine, "slowdown", 1)
 
+    def inject_slow_stage(self, seconds):
+        slowdown, is_contended = self._random.choice([2.5, 4, 10]), self._random.random() < 0.7
+        for machine in self._cluster.get_machines(self._choose_machine().stage):
+            machine.slowdown, machine.is_contended = slowdown, is_contended
+            self._call_at_end(seconds, setattr, machine, "slowdown", 1)
+
     def inject_store_outage(self, seconds):
         inside = {machine.address for machine in self._choose_machines()}
         is_total, share = self._random.random() < 0.5, self._random.choice([0.3, 1])
@@ -264,9 +280,9 @@ class Faults:
             machine.address += "'"
         self._call_at_end(seconds, self._cluster.start_process, machine)
 
-    def _find_free_slot(self, stage):
+    def _list_free_slots(self, stage):
         slots = {machine.slot for machine in self._cluster.get_machines(stage)}
-        return min(set(range(len(slots) + 1)) - slots)
+        return [slot for slot in range(self._cluster.plan.replica_count) if slot not in slots]
 
     def _choose_machine(self):
         machine = self._random.choice(self._cluster.machines)

@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.records import Member, ProcessLoad
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
@@ -88,10 +89,14 @@ class Process:
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
-        self.hosts = [NodeHost(cluster, self, machine.stage, self.member)]
-        self.node = self.hosts[0].node
+        self.node = NodeHost(cluster, self, machine.stage, self.member).node
+        self._group = NodeGroup(self.node, self._build_guest)
         self._tick_seconds = cluster.plan.tick_seconds / machine.clock_rate
         self.scheduler.call_later(self._tick_seconds * cluster.random.random(), self._tick)
+
+    @property
+    def hosts(self):
+        return [node.context.host for node in self._group.nodes]
 
     @property
     def now(self):
@@ -112,7 +117,7 @@ class Process:
             self.files.accept_link(link, message)
         else:
             link.stage = message.stage
-            self.node.accept_link(link, message)
+            self._group.accept_link(link, message)
 
     def draw_seconds(self, seconds):
         return seconds * self.machine.slowdown * (1 + self._scenario.jitter * self._random.uniform(-1, 1))
@@ -146,9 +151,14 @@ class Process:
         self._can_start_pass = False
         if self.is_blocked:
             return False
-        is_ready = self.node.prepare_exit()
+        is_ready = self._group.prepare_exit()
         self.queue_event(int)
         return is_ready
+
+    def _build_guest(self, stage, member):
+        self._cluster.guest_counts[stage] += 1
+        self.passes.add_work(1)
+        return NodeHost(self._cluster, self, stage, member).node
 
     def _resume(self):
         if self.is_paused and self.scheduler.now >= self._paused_until:
@@ -168,7 +178,7 @@ class Process:
                 function, arguments = events.popleft()
                 function(*arguments)
             function = arguments = None
-            self.node.advance(can_start_pass=self._can_start_pass)
+            self._group.advance(can_start_pass=self._can_start_pass)
         self._is_scheduled = False
 
     def _tick(self):
@@ -182,9 +192,9 @@ class Process:
         self._is_tick_queued = False
         self._tick_count += 1
         if self._tick_count % _INVARIANT_PERIOD_TICKS == 0:
-            self.node.check_invariants()
+            self._group.check_invariants()
             self._check_memory()
-        self.node.handle_tick()
+        self._group.handle_tick()
 
     def _check_memory(self):
         for host in self.hosts:

@@ -60,6 +60,7 @@ def run_with_faults(cluster):
     """Inject faults from a random subset of the fault types, and request checkpoints among them."""
     random, faults = cluster.random, Faults(cluster)
     names = random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES))) + ["crash"] * random.randint(0, 2)
+    names += ["loan"] * random.randint(0, 2) * cluster.plan.lends_workers
     scale = max(1.0, cluster.scenario.estimate_step_seconds())
     mean_gap_seconds, checkpoint_share = scale * random.choice([0.2, 0.6, 1.5]), random.choice([0, 0.3, 0.6])
     cluster.scheduler.run_for(random.choice([0, 1, 1.5]))
@@ -83,6 +84,26 @@ def run_with_long_faults(cluster):
         faults.inject_random_fault(LONG_FAULT_NAMES, random.choice([10, 40]) * cluster.plan.failure_timeout_seconds)
         await_recovery(cluster, faults)
     finish_job(cluster, faults)
+    cluster.statistics.update(faults.counts)
+
+
+def run_with_moving_lag(cluster):
+    """Slow one stage after another, so that followers are lent and recalled. In most runs, faults interrupt that."""
+    random, faults = cluster.random, Faults(start_training(cluster))
+    names = random.sample(FAULT_NAMES, random.choice([0, 1, 3, 10]))
+    scale = max(1.0, 10 * cluster.scenario.estimate_step_seconds())
+    cluster.scheduler.run_for(scale * random.random())
+    while not cluster.is_finished() and faults.counts.total() < 12:
+        seconds = scale * random.choice([0.5, 2, 5])
+        faults.inject_random_fault(["slow_stage"], seconds)
+        if random.random() < 0.2:
+            cluster.request_checkpoint()
+        cluster.scheduler.run_for(seconds * random.random())
+        if names:
+            faults.inject_random_fault([*names, "crash"])
+        cluster.scheduler.run_for(seconds * random.random())
+    finish_job(cluster, faults)
+    cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + faults.count_disruptions())
     cluster.statistics.update(faults.counts)
 
 
@@ -111,15 +132,21 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     alignment.is_exact &= get_max_forward_ratio(cluster) == 1
     if plan.rule == "delayed":  # terms of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
-    if not slow_machine.is_contended:  # else its stage lags during a handover
+    if not (
+        slow_machine.is_contended or (has_slow_replica and plan.lends_workers)
+    ):  # else its stage lags during a handover
         cluster.checkers.window.end_lag()
     if random.random() < 0.5:
         cluster.scheduler.run_for(2 * random.random())
         cluster.request_checkpoint()
         await_checkpoint(cluster)
     finish_job(cluster)
-    for stage, head in cluster.heads.items():
-        if head.term > 1 + (slow_machine.is_contended and stage == slow_machine.stage):
+    if cluster.guest_counts and not has_slow_replica:
+        raise Violation("election", f"stages {sorted(cluster.guest_counts)} borrowed workers without a slow replica")
+    for stage, head in cluster.heads.items():  # a guest may take over, and then hands back
+        if head.term > 1 + 2 * cluster.guest_counts[stage] + (
+            slow_machine.is_contended and stage == slow_machine.stage
+        ):
             raise Violation("election", f"stage {stage} reached term {head.term} without a failure")
     handover_count = sum(head.term - 1 for head in cluster.heads.values())
     if cluster.statistics["missed cuts"] > handover_count:
@@ -261,7 +288,7 @@ def start_run(scenario, random, is_tracing):
         return cluster, "runs with one long cutoff"
     if 0.2 <= draw < 0.24 and has_boundary:
         limits = {"buffer_bytes": UNLIMITED_BYTES, "max_staleness_steps": 1000, "max_unsaved_steps": 1000}
-        limits["microbatch_count"] = 3 * plan.microbatch_count
+        limits |= {"microbatch_count": 3 * plan.microbatch_count, "lends_workers": False}  # a lender slows itself
         baseline, cluster = create_cluster(**limits), create_cluster(**limits)
         run_with_slow_stage(baseline, cluster, random.randrange(1, plan.stage_count))
         return cluster, "runs with a slow stage"
@@ -276,6 +303,9 @@ def start_run(scenario, random, is_tracing):
         stage, fault_name = random.randrange(plan.stage_count), random.choice(REPLICA_FAULT_NAMES)
         run_with_broken_replica(cluster, stage, fault_name, is_leader=random.random() < 0.6)
         return cluster, "runs with a broken replica"
+    if 0.46 <= draw < 0.6 and plan.lends_workers and plan.stage_count > 1:
+        run_with_moving_lag(cluster := create_cluster(microbatch_count=3 * plan.microbatch_count))
+        return cluster, "runs with moving lag"
     cluster = create_cluster()
     if 0.42 <= draw < 0.46:
         run_with_long_faults(cluster)
@@ -304,6 +334,7 @@ def _run_job_and_restores(random, is_tracing):
     while True:
         check_audit(cluster)
         statistics.update(cluster.statistics)
+        statistics["guests"] += cluster.guest_counts.total()
         statistics["checkpoints"] += len(cluster.checkpoints)
         statistics["failovers"] += sum(head.term - 1 for head in cluster.heads.values())
         statistics["simulated seconds"] += round(cluster.scheduler.now)

@@ -146,4 +146,5 @@ def draw_scenario(random):
     step_count = _PROCESS_SECONDS_MAX / worker_count / seconds / (stage_count if is_tight else 1)
     batch_count = min(batch_count, max(3, round(step_count)) * batches_per_step - random.randrange(batches_per_step))
     count = scenario.plan.first_microbatch + batch_count * batch_microbatches - random.randrange(batch_microbatches)
-    return change_scenario(scenario, microbatch_count=count)
+    lends_workers = scenario.plan.has_predictor(0) and replica_count > 1 and random.random() < 0.8
+    return change_scenario(scenario, microbatch_count=count, lends_workers=lends_workers)
