@@ -152,7 +152,7 @@ class SyntheticRun:
                 record = WorkerRecord(member, stage, 100 * stage + member.slot, f"/data/{member.worker_id}")
                 self.write_record(WORKER_PREFIX + member.worker_id, record)
             fields = {field.name: 0 for field in msgspec.structs.fields(ReplicaReport) if field.required}
-            fields |= {"pause": None, "round_trips": {}, "load": ProcessLoad()}
+            fields |= {"pause": None, "forward_count": 1, "round_trips": {}, "load": ProcessLoad()}
             reports = tuple(ReplicaReport(**fields | {"member": member}) for member in members)
             self._heads[stage] = Head(1, members[0], commit, replicas=reports)
             self.change_head(stage, step=100, feedback_step=90, metrics={"loss": 1.5, "agreement": 0.5, "trust": 0.25})
@@ -175,8 +175,27 @@ class SyntheticRun:
         commit = self._heads[stage].commit
         self.change_head(stage, commit=replace(commit, state=replace(commit.state, **fields)))
 
-    def change_replicas(self, stage, **fields):
-        self.change_head(stage, replicas=tuple(replace(report, **fields) for report in self._heads[stage].replicas))
+    def change_replicas(self, stage, slots=None, **fields):
+        reports = [
+            replace(report, **fields) if slots is None or report.member.slot in slots else report
+            for report in self.get_reports(stage)
+        ]
+        self.change_head(stage, replicas=tuple(reports))
+
+    def save_batches(self, batch_count):
+        for stage in self._heads:
+            self.change_state(stage, applied=encode_ids(BitMap(range(batch_count))))
+
+    def pin_version(self, stage, batch_count):
+        applied = encode_ids(BitMap(range(batch_count)))
+        self.change_state(stage, applied=applied, pinned_cut=batch_count, checkpoint_request=1)
+        self.change_head(stage, pins=(self._heads[stage].commit,))
+
+    def lend_follower(self, lender, borrower):
+        self.change_replicas(lender, [1], time_share=0.5)
+        follower = self.get_reports(lender)[1]
+        guest = replace(follower, member=replace(follower.member, slot=1000 + lender))
+        self.change_head(borrower, replicas=(*self.get_reports(borrower), guest))
 
     def get_reports(self, stage):
         return self._heads[stage].replicas

@@ -1,6 +1,7 @@
 """The dashboard of real jobs, in Chromium."""
 
 import os
+import re
 import signal
 
 import pytest
@@ -37,6 +38,7 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
             page.goto(url)
             page.wait_for_selector("#state:text-is('running')")
             page.wait_for_selector("#checkpoints td:has-text('periodic-')")
+            page.wait_for_selector("#figures div:has-text('Time left') dd:text-matches('[0-9]:[0-9]')")
             page.click("#heat-map button[data-stage='1']")
 
             with stop_processes(job.get_pids(1)[1:]):
@@ -56,7 +58,10 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
 
             etcd.pause_member(0)
             page.wait_for_selector("#state:text-is('unknown')")
+            wait_for_event(page, "No status")
             etcd.resume_member(0)
+            wait_for_event(page, "The status is readable again")
+            page.wait_for_selector("#state:text-is('running')")
             job.wait_for_progress()
             api.stop_run(job.job_file)
             wait_for_event(page, "Run stopped")
@@ -75,11 +80,11 @@ def test_final_result_and_checkpoint_appear_when_training_ends(create_job, page)
         assert training.wait_for_exit() == 0, training.read_output()
         loss = api.evaluate_checkpoint(job.final_directory)["loss"]
         page.wait_for_selector(f"#figures div:has-text('Final held-out loss'):has-text('{loss:.3f}')")
-        page.wait_for_selector("#checkpoints tr:has-text('final'):has-text('400')")
+        page.wait_for_selector(f"#checkpoints tr:has-text('final'):has-text('400'):has-text('{loss:.3f}')")
         page.wait_for_selector("#state:text-is('complete')")
 
 
-def test_interrupted_training_leaves_an_event(create_job, page):
+def test_stop_resume_and_requested_checkpoint_leave_events(create_job, page):
     job = create_job({"cluster.replicas": 1} | THROTTLED)
     training = job.start_training()
     job.wait_for_progress()
@@ -89,3 +94,11 @@ def test_interrupted_training_leaves_an_event(create_job, page):
         page.goto(url)
         page.wait_for_selector("#state:text-is('stopped')")
         assert "Run stopped" in page.inner_text("#events")
+        job.start_training()
+        wait_for_event(page, "Run resumed")
+        page.wait_for_selector("#state:has-text('running')")
+        assert not re.search("stalled|unresponsive|elected", page.inner_text("#events").partition("Run resumed")[0])
+
+        loss = api.evaluate_checkpoint(job.export_checkpoint("requested"))["loss"]
+        wait_for_event(page, "Checkpoint requested")
+        page.wait_for_selector(f"#checkpoints tr:has-text('requested'):has-text('{loss:.3f}')")

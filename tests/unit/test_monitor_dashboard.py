@@ -1,5 +1,7 @@
 """The dashboard's server, and its page in Chromium."""
 
+import re
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -8,15 +10,22 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import ConfigError
-from kinetic.monitor.outputs import log
+from kinetic.monitor.outputs import dashboard, log
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
 from kinetic.monitor.status.observer import Observer
+from kinetic.monitor.units import format_duration
+from kinetic.protocol.records import CONTROL_KEY, Control
 from kinetic.runtime.run import Run
 from tests.browser import open_page
 from tests.monitor_support import SyntheticRun
 
 MARKUP = '<img src="x" id="injected"><b>text</b>'
 START_TIME = 1_700_000_000  # 2023-11-14 22:13:20 UTC
+
+
+@pytest.fixture(autouse=True)
+def sample_often(monkeypatch):
+    monkeypatch.setattr(dashboard, "_SAMPLE_SECONDS", 0.1)
 
 
 @pytest.fixture
@@ -96,8 +105,9 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
 
 
 def create_logged_entry(seconds, entry_type, **fields):
-    time = START_TIME + seconds
-    return Entry(format_version=1, run_id="run", time=time, type=entry_type, saved_microbatches=seconds, **fields)
+    return Entry(
+        format_version=1, run_id="run", time=START_TIME + seconds, type=entry_type, saved_microbatches=seconds, **fields
+    )
 
 
 def wait_for_redraw(page, run, step):
@@ -144,7 +154,7 @@ def test_selected_text_survives_redraws(run, url, page):
     page.click("h1")
     page.wait_for_selector("#replicas td:text-is('77')")
 
-    box = page.locator("#reasons li").bounding_box()  # a drag that spans a redraw
+    box = page.locator("#reasons li").first.bounding_box()  # a drag that spans a redraw
     page.mouse.move(box["x"] + 11, box["y"] + 8)
     page.mouse.down()
     wait_for_redraw(page, run, 102)
@@ -169,8 +179,8 @@ def test_bottleneck_and_slow_replica_are_found_among_48_stages_on_a_phone(tmp_pa
     page.set_viewport_size({"width": 375, "height": 667})
     with SyntheticRun(tmp_path / "large", 48, 20, failure_timeout_seconds=3600) as run:
         run.change_replicas(37, inbox_batches=50)
-        run.change_load(44, range(20), work_seconds=0.01)
-        run.change_load(44, [17], work_seconds=0.05)
+        run.change_replicas(44, range(20), capacity=100.0)
+        run.change_replicas(44, [17], capacity=20.0)
         with api.serve_dashboard(run.directory) as url:
             page.goto(url)
             card = page.wait_for_selector("#figures div:has-text('Stage 37')").bounding_box()
@@ -187,24 +197,122 @@ def test_bottleneck_and_slow_replica_are_found_among_48_stages_on_a_phone(tmp_pa
             assert page.inner_text("#heat-map [title^='Stage 44, trust']") == "0.25"
 
 
-def test_machine_move_is_an_event(run, url, page):
+def test_loan_is_shown_and_makes_one_event_at_each_end(run, url, page):
+    own_reports = run.get_reports(3)
     page.goto(url)
-    leader, follower = run.get_reports(1)
-    run.change_head(3, replicas=(*run.get_reports(3), replace(follower, member=replace(follower.member, slot=2))))
-    run.change_head(1, replicas=(leader,))
-    page.wait_for_selector("#events td:has-text('127.0.0.1:2 (host) moved from stage 1 to stage 3')")
+    for lender in (0, 1):
+        run.lend_follower(lender, 3)
+    page.wait_for_selector("#events td:text-is('Stage 3 borrows 2 workers from stages 0-1')")
     page.click("#heat-map button[data-stage='3']")
-    assert page.locator("#replicas tr[data-state=running]").count() == 3
+    assert "50% on loan from stage 1" in page.inner_text("#replicas") and "borrows" in page.inner_text("#reasons")
+    assert page.locator("#heat-map [title*=', replicas:']").all_inner_texts() == ["1.5", "1.5", "2", "3"]
+    run.change_head(3, replicas=own_reports)
+    page.wait_for_selector("#events td:has-text('Stage 3 has returned')")
+    assert page.locator("#events tr").count() == 2
 
 
-def test_boundary_that_sends_interim_gradients_is_shown(run, url, page):
+def test_page_says_how_late_gradients_are_and_that_the_loss_has_risen(run, url, page):
+    run.change_head(3, metrics={"loss": 1.58, "best_loss": 1.58, "loss_excess": 0.0})
     page.goto(url)
-    page.wait_for_selector("#heat-map [title='Stage 2, interim gradients: 0']")
+    page.wait_for_selector("#summary :text('near its best of 1.58')")
+    assert "up to 10 steps late; no stage has a backlog" in page.inner_text("#summary")
+    run.change_head(0, step=170)
+    run.change_replicas(1, outbox_batches=70)
+    run.change_head(3, metrics={"loss": 2.14, "best_loss": 1.58, "loss_excess": 0.56})
+    entries = [create_logged_entry(index, "held_out", metrics={"loss": loss}) for index, loss in enumerate([1.6, 2.2])]
+    append_entries(run.directory / LOG_NAME, [replace(entry, time=time.time() - 3600) for entry in entries])
+    page.wait_for_selector("#summary :text('held-out')")
+    assert page.locator("#summary p").all_inner_texts() == [
+        "True gradients are up to 80 steps late, behind stage 2, which has a backlog of 70 steps.",
+        "The training loss has stayed at 2.14, clearly above its best of 1.58.",
+        "The held-out loss of 2.200 is above its best of 1.600.",
+    ]
+    assert page.inner_text("#state[data-state=warning]") == "running · loss above its best"
+    assert re.search(r"1:0\d:\d\d ago", page.inner_text("#figures"))
+    assert "80" in page.locator("#staleness text").all_text_contents()
+    assert page.locator("#staleness").bounding_box()["y"] == page.locator("#loss").bounding_box()["y"]
+    terms = page.locator("#figures dt, #heat-map .label").all_inner_texts()
+    assert set(terms) - set(page.locator("#glossary dt").all_text_contents()) == {"Stage"}
+
+
+def test_backlog_is_named_by_its_queue_and_not_by_interim_gradients(run, url, page):
+    run.change_replicas(2, outbox_batches=70)
+    page.goto(url)
     for count in range(1, 1000):
-        run.change_replicas(2, interim_count=50 * count)
-        page.wait_for_timeout(200)
-        if "interim" in page.inner_text("#reasons"):
+        run.change_replicas(0, interim_count=50 * count)
+        page.wait_for_timeout(100)
+        if page.inner_text("#heat-map [title^='Stage 0, interim']")[0] in "123456789":
             break
-    assert page.inner_text("#reasons") == "Stage 2: backlogged output, interim gradients go upstream"
-    assert page.inner_text("#heat-map [title^='Stage 2, interim']") != "0"
-    assert page.inner_text("#heat-map [title^='Stage 1, interim']") == "0"
+    assert page.inner_text("#reasons") == "Stage 3: a backlog of 70 steps"
+
+
+def test_time_left_is_written_as_in_the_terminal(url, page):
+    snapshot = urllib3.request("GET", url + "snapshot.json").json()
+    page.route("**/snapshot.json", lambda route: route.fulfill(json=snapshot))
+    for seconds in (7.2, 599.7, 3599.9, 400_000):
+        snapshot["status"]["remaining_seconds"] = seconds
+        page.goto(url)
+        assert page.inner_text("#figures div:has-text('Time left') dd") == format_duration(seconds)
+
+
+def list_chart_heights(page, selector):
+    return [float(point.split(",")[1]) for point in page.get_attribute(selector, "points").split()]
+
+
+def test_goodput_is_zero_while_the_run_was_stopped(run, page):
+    entries = [
+        create_logged_entry(seconds, "training", metrics={"microbatches_per_second": 1}) for seconds in (0, 2, 4)
+    ]
+    append_entries(run.directory / LOG_NAME, [*entries[:2], replace(entries[2], time=START_TIME + 100_000)])
+    run.lock.close()
+    with api.serve_dashboard(run.directory) as url:
+        page.goto(url)
+        heights = list_chart_heights(page, "#goodput polyline")
+        zero_height = float(page.get_attribute("#goodput line", "y1"))
+        assert [abs(height - zero_height) < 1 for height in heights] == [False, False, True, True, False]
+
+
+def test_open_page_keeps_its_history_across_log_rotations(run, url, page, monkeypatch):
+    monkeypatch.setattr(log, "_LOG_BYTES_MAX", 100)
+    page.goto(url)
+    for count in range(1, 5):
+        append_entries(run.directory / LOG_NAME, [create_logged_entry(count, "held_out", metrics={"loss": 1 / count})])
+        page.wait_for_selector(f"#figures div:has-text('Held-out'):has-text('{1 / count:.3f}')")
+    assert len(list_chart_heights(page, "#loss polyline.held-out")) == 4
+    with api.serve_dashboard(run.directory) as second_url:
+        page.goto(second_url)
+        assert len(list_chart_heights(page, "#loss polyline.held-out")) == 4
+
+
+def test_healthy_run_keeps_a_phone_page_still(tmp_path, page):
+    page.set_viewport_size({"width": 375, "height": 667})
+    script = """[
+        document.querySelector("#heat-map .bottleneck").dataset.stage,
+        document.querySelector("#heat-map-viewport").scrollLeft,
+        document.querySelector("#stage").offsetTop,
+    ]"""
+    with SyntheticRun(tmp_path / "large", 48, failure_timeout_seconds=3600) as run:
+        for stage in range(48):
+            run.change_load(stage, [0, 1], utilization=0.6)
+        with api.serve_dashboard(run.directory) as url:
+            page.goto(url)
+            wait_for_redraw(page, run, 101)
+            expected = page.evaluate(script)
+            for stage, utilization in ((40, 0.65), (20, 0.7)):
+                run.change_load(stage, [0, 1], utilization=utilization)
+                run.change_replicas(stage - 1, pause="window")
+                wait_for_redraw(page, run, 100 + stage)
+                assert page.evaluate(script) == expected
+
+
+def test_requested_checkpoint_is_pending_until_every_stage_has_reached_it(run, url, page):
+    page.goto(url)
+    run.write_record(CONTROL_KEY, Control(checkpoint_request=1))
+    page.wait_for_selector("#checkpoints tr:has-text('pending'):has-text('waiting for stages 0-3')")
+    assert "Checkpoint requested" in page.inner_text("#events")
+    for stage in (0, 1, 2):
+        run.pin_version(stage, 210)
+    page.wait_for_selector("#checkpoints td:text-is('waiting for stage 3')")
+    run.pin_version(3, 210)
+    page.wait_for_selector("#events td:text-is('Checkpoint of 2,100 microbatches saved at every stage')")
+    assert "pending" not in page.inner_text("#checkpoints")

@@ -10,7 +10,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from kinetic.monitor.outputs import log
 from kinetic.monitor.outputs.dashboard import Curve
 from kinetic.monitor.outputs.tensorboard import EventFile
-from kinetic.monitor.status.rates import RateMeter
+from kinetic.monitor.status.meters import RateMeter
 from kinetic.training import retention
 
 

@@ -1,4 +1,5 @@
 import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -6,6 +7,7 @@ from kinetic.config import MonitorSettings
 from kinetic.errors import DataError
 from kinetic.training import retention
 from kinetic.training.scores import SCORES_NAME, Score, ScoreTable
+from kinetic.training.verdict import Comparison, judge_run
 
 
 def create_score(loss, example_count=10_000, name="final", microbatch_count=1, **metrics):
@@ -75,3 +77,23 @@ def test_retention_keeps_protected_checkpoints_and_the_newest(tmp_path, keep_cou
     create_table(tmp_path, [1] * 7)
     retention.delete_old_checkpoints(tmp_path, "run", keep_count, [tmp_path / "periodic-000002"])
     assert [int(path.name[-6:]) for path in retention.list_checkpoints(tmp_path, "run")] == expected_numbers
+
+
+@pytest.mark.parametrize(
+    ("loss_excess", "final_loss", "expected_failure"),
+    [
+        (0.0, 1.05, None),
+        (0.0, 1.5, False),
+        (0.3, 0.99, False),
+        (0.3, 1.05, True),
+        (0.3, math.nan, True),
+        (0.3, None, True),
+    ],
+    ids=["noise", "overfitting", "harder-data", "both-rose", "not-finite", "no-evaluation"],
+)
+def test_run_fails_only_if_the_held_out_loss_does_not_refute_a_risen_training_loss(
+    loss_excess, final_loss, expected_failure
+):
+    comparisons = [Comparison(create_score(final_loss), create_score(1.0))] if final_loss else []
+    verdict = judge_run(SimpleNamespace(best_loss=1.0, loss_excess=loss_excess), comparisons)
+    assert (verdict and verdict.is_failure) == expected_failure

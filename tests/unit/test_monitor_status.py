@@ -14,12 +14,14 @@ from kinetic.errors import KineticError
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.monitor.outputs.progress import describe_binding_limit
 from kinetic.monitor.outputs.prometheus import encode_metrics
+from kinetic.monitor.outputs.reasons import list_reasons
 from kinetic.monitor.outputs.terminal import render_status
-from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
 from kinetic.monitor.status import observer as observer_module
-from kinetic.monitor.status.observer import Observer, compute_percentile
+from kinetic.monitor.status.meters import compute_percentile
+from kinetic.monitor.status.observer import Observer
 from kinetic.protocol.ledger import encode_ids
-from kinetic.protocol.records import CONTROL_KEY, Control, Move, WorkerRecord
+from kinetic.protocol.records import CONTROL_KEY, Control, WorkerRecord
 from kinetic.runtime.run import Run
 from kinetic.training.aligned_versions import fetch_aligned_parameters
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
@@ -81,7 +83,7 @@ def test_pushback_is_attributed_to_the_slow_stage_and_not_to_a_paused_one(run):
     run.change_replicas(1, pause="buffer", buffer_bytes=BUFFER_BYTES, outbox_batches=100)
     status = read_status(run)
     assert [(stage.limit, stage.stage_at_fault) for stage in status.stages[:2]] == [("limits.buffer_bytes", 2)] * 2
-    assert (status.bottleneck_stage, status.bottleneck_reason) == (2, "has the longest queue (200 batches)")
+    assert (status.bottleneck_stage, status.bottleneck_reason) == (2, "has a backlog of 100 steps")
 
 
 def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
@@ -111,7 +113,6 @@ def test_heads_without_heartbeats_are_unresponsive(run):
 def test_single_status_finds_a_silent_stage_at_any_timeout(
     tmp_path, monkeypatch, failure_timeout_seconds, silent_stage
 ):
-    """The other stages send only heartbeats, as they do during a long pass or commit."""
     clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
     heartbeat_seconds = failure_timeout_seconds / 4
     with SyntheticRun(tmp_path / "run", failure_timeout_seconds=failure_timeout_seconds) as run:
@@ -120,7 +121,7 @@ def test_single_status_finds_a_silent_stage_at_any_timeout(
             previous_seconds, clock.seconds = clock.seconds, clock.seconds + max(seconds, heartbeat_seconds / 5)
             if clock.seconds // heartbeat_seconds > previous_seconds // heartbeat_seconds:
                 for stage in {0, 1, 2, 3} - {silent_stage}:
-                    run.change_head(stage)
+                    run.change_head(stage, step=100 + int(clock.seconds // heartbeat_seconds))
 
         clock.sleep = advance_clock
         monkeypatch.setattr(observer_module, "time", clock)
@@ -236,24 +237,23 @@ def test_stranded_replica_is_named_and_not_the_next_stage(run):
 @pytest.mark.parametrize(
     ("slots", "pass_seconds", "running_seconds", "expected"),
     [
-        ([0, 1], 0.0, 59.0, ("running", 0)),  # a first pass that compiles the model
-        ([0, 1], 10.0, 90.0, ("running", 0)),
-        ([1], 10.0, 101.0, ("running", 2)),
-        ([0, 1], 10.0, 101.0, ("stalled", 2)),
+        ([0, 1], 0.0, 59.0, ("running", False)),  # a pass that compiles the model
+        ([0, 1], 10.0, 90.0, ("running", False)),
+        ([1], 10.0, 101.0, ("running", True)),
+        ([0, 1], 10.0, 101.0, ("stalled", True)),
     ],
 )
 def test_long_pass_is_healthy_and_a_hung_one_is_not(run, slots, pass_seconds, running_seconds, expected):
-    run.change_load(2, slots, work_seconds=pass_seconds, running_seconds=running_seconds)
+    run.change_replicas(2, slots, capacity=pass_seconds and 1 / pass_seconds, running_seconds=running_seconds)
     status = read_status(run)
-    assert (status.state, status.bottleneck_stage) == expected
-    assert ("of stage 2 is hung" in render_text(status, 120)) == (status.bottleneck_stage == 2)
+    assert (status.state, "of stage 2 is hung" in render_text(status, 120)) == expected
 
 
 def test_stages_that_wait_for_a_loading_stage_are_not_unresponsive(run):
     for stage in range(4):
         run.change_head(stage, step=0, feedback_step=0)
         run.change_state(stage, step=0, feedback_step=0)
-        run.change_replicas(stage, downstream_silence_seconds=90.0 if stage < 3 else 0.0)
+        run.change_replicas(stage, forward_count=0, downstream_silence_seconds=90.0 if stage < 3 else 0.0)
     run.change_head(3, pause_reason="loading the model")
     status = read_status(run)
     assert (status.state, status.reason) == ("starting", "stage 3 is starting (loading the model)")
@@ -266,19 +266,9 @@ def test_stage_that_has_saved_everything_is_not_paused(run):
     assert read_status(run).stages[0].state == "running"
 
 
-def test_moved_worker_is_missing_only_at_its_new_stage(run):
-    leader, follower = run.get_reports(1)
-    run.write_record(CONTROL_KEY, Control(moves=(Move("1-1", 3, 2),)))
-    run.write_record("workers/1-1", WorkerRecord(replace(follower.member, slot=2), 3, 101, "/data/1-1"))
-    run.change_head(1, replicas=(leader,))
-    assert list_reasons(read_status(run)) == [("missing", "Stage 3: 1 missing replica")]
-    run.change_head(3, replicas=(*run.get_reports(3), replace(follower, member=replace(follower.member, slot=2))))
-    assert list_reasons(read_status(run)) == []
-
-
 def test_slow_replica_is_named(run):
-    run.change_load(2, [0], work_seconds=0.01)
-    run.change_load(2, [1], work_seconds=0.04)
+    run.change_replicas(2, [0], capacity=100.0)
+    run.change_replicas(2, [1], capacity=25.0)
     status = read_status(run)
     assert [replica.state for replica in status.stages[2].replicas] == ["running", "slow"]
     assert "Replica 127.0.0.1:2 (host) of stage 2 is slow: its passes take 4.0 times" in render_text(status, 120)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
+from kinetic.backends.models import select_evaluation_device
 from kinetic.config import JobConfig
 from kinetic.data.datasets import validate_dataset
 from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
@@ -24,7 +25,9 @@ class Evaluator:
     def __init__(self, config: JobConfig, import_paths: list[str], profile: ModelProfile | None = None) -> None:
         """`profile` is that of a job with the same model and data, and saves validating the model again."""
         config = replace(config, model=replace(config.model, initial_weights=None))
-        self._dataset, self._model = _create_cpu_model(config, import_paths, profile)
+        self._dataset, self._model = _create_model(
+            config, select_evaluation_device(config.model), import_paths, profile
+        )
 
     def evaluate_parameters(
         self,
@@ -57,13 +60,13 @@ def create_evaluator(config: JobConfig, import_paths: list[str]) -> Callable[[Te
 
 def create_initial_parameters(config: JobConfig, import_paths: list[str], profile: ModelProfile) -> Tensors:
     """Return the unsplit model's parameters at the start of a new run."""
-    _, model = _create_cpu_model(config, import_paths, profile)
+    _, model = _create_model(config, "cpu", import_paths, profile)
     return select_parameters(model.create_optimizer(stage, None).dump_state() for stage in range(model.stage_count))
 
 
-def _create_cpu_model(
-    config: JobConfig, import_paths: list[str], profile: ModelProfile | None
+def _create_model(
+    config: JobConfig, device: str, import_paths: list[str], profile: ModelProfile | None
 ) -> tuple[Dataset, Model]:
-    config = replace(config, model=replace(config.model, device="cpu"), data=validate_dataset(config.data))
+    config = replace(config, model=replace(config.model, device=device), data=validate_dataset(config.data))
     dataset = open_job_dataset(config)
     return dataset, create_job_model(config, dataset, import_paths, profile, is_validated=profile is not None)

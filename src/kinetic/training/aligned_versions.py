@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from kinetic.errors import KineticError
 from kinetic.interfaces import Tensors
+from kinetic.monitor.status.reports import select_newest_pins
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.runtime.run import Run, select_parameters
 
@@ -36,3 +37,12 @@ def fetch_aligned_parameters(run: Run, sleep: Callable[[float], None]) -> tuple[
             if stage not in versions and attempt_counts[stage] >= _FETCH_ATTEMPTS_MAX:
                 raise KineticError(f"no saved version is reachable for stage {stage}")
         sleep(max(_POLL_SECONDS_MIN, run.plan.commit_seconds))
+
+
+def fetch_pinned_parameters(run: Run, microbatch_count: int) -> Tensors | None:
+    """Return the parameters of the checkpoint after `microbatch_count`, unless a newer one has replaced it."""
+    pins = select_newest_pins(run.plan, run.read_heads())
+    if not pins or count_microbatches(run.plan, decode_ids(pins[0].state.applied)) != microbatch_count:
+        return None
+    versions = run.fetch_versions(pins)
+    return select_parameters(versions.values()) if len(versions) == len(pins) else None

@@ -1,6 +1,6 @@
 """The held-out scores of a run's initial weights and checkpoints, which select the best and the last healthy one.
 
-Every score is of the whole held-out set. They are saved beside the checkpoints, so a resumed run keeps them.
+They are of the whole held-out set, except `lowest_sample`. They are saved beside the checkpoints for a resumed run.
 """
 
 import json
@@ -13,9 +13,9 @@ from msgspec import Struct
 
 from kinetic.config import MonitorSettings
 from kinetic.errors import DataError
+from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
 from kinetic.runtime.storage.files import create_directory, write_file
 
-SCORES_NAME = "scores.json"
 BEST_NAME = "best"
 FINAL_NAME = "final"
 START_NAME = "start"  # of the initial weights' score, which has no directory
@@ -42,11 +42,17 @@ class Score(Struct, frozen=True):
         margin = max(relative_margin * abs(reference.loss), _ABSOLUTE_RISE_MIN)
         return self.loss > reference.loss + margin
 
+    def has_same_metrics(self, other: "Score") -> bool:
+        if (self.example_count, self.metrics.keys()) != (other.example_count, other.metrics.keys()):
+            return False
+        return all(math.isclose(value, other.metrics[name], rel_tol=1e-4) for name, value in self.metrics.items())
+
 
 class _ScoreFile(Struct):
     format_version: int
     run_id: str
     scores: list[Score]
+    lowest_sample: Score | None = None
 
 
 def read_metrics(checkpoint_directory: Path) -> Mapping[str, float]:
@@ -75,6 +81,7 @@ class ScoreTable:
         self._metric_name, self._sign = settings.best_metric, -1 if settings.is_best_highest else 1
         stored = _read_file(directory / SCORES_NAME) if (directory / SCORES_NAME).exists() else None
         self.scores = stored.scores if stored and stored.run_id == run_id else []  # in the order of training
+        self.lowest_sample = stored.lowest_sample if stored and stored.run_id == run_id else None
 
     def get_score(self, name: str) -> Score | None:
         return next((score for score in self.scores if score.name == name), None)
@@ -84,14 +91,20 @@ class ScoreTable:
         scores = [*(old for old in self.scores if old.name != score.name), score]
         scores.sort(key=lambda score: (score.name != START_NAME, score.microbatch_count))
         references = scores[0], min(scores, key=lambda score: score.loss), score
-        self.scores = [score for score in scores if score in references or self._has_directory(score)]
+        self.scores = [score for score in scores if score in references or self.has_directory(score)]
+
+    def add_sample(self, score: Score) -> None:
+        """Keep the lowest of the periodic evaluations. A resumed run may use a sample of another size."""
+        lowest = self.lowest_sample
+        if not lowest or score.loss < lowest.loss or score.example_count != lowest.example_count:
+            self.lowest_sample = score
 
     def remove_score(self, name: str) -> None:
         self.scores = [score for score in self.scores if score.name != name]
 
     def write_scores(self) -> None:
         create_directory(self._directory)
-        fields = msgspec.to_builtins(_ScoreFile(_FORMAT_VERSION, self._run_id, self.scores))
+        fields = msgspec.to_builtins(_ScoreFile(_FORMAT_VERSION, self._run_id, self.scores, self.lowest_sample))
         write_file(self._directory / SCORES_NAME, json.dumps(fields, indent=2).encode())
 
     def find_best(self) -> Score | None:
@@ -99,16 +112,16 @@ class ScoreTable:
         candidates = [
             score
             for score in self.scores
-            if math.isfinite(score.metrics.get(self._metric_name, math.nan)) and self._has_directory(score)
+            if math.isfinite(score.metrics.get(self._metric_name, math.nan)) and self.has_directory(score)
         ]
         return min(candidates, key=lambda score: self._sign * score.metrics[self._metric_name], default=None)
 
-    def find_last_healthy(self) -> Score | None:
+    def find_last_healthy(self, rejected_name: str | None = None) -> Score | None:
         """Return the newest existing checkpoint whose loss is not clearly higher than the lowest one of the run."""
-        scores = self.scores
+        scores = [score for score in self.scores if score.name != rejected_name]
         lowest = min(scores, key=lambda score: score.loss, default=None)
-        existing = (score for score in reversed(scores) if score.loss < math.inf and self._has_directory(score))
+        existing = (score for score in reversed(scores) if score.loss < math.inf and self.has_directory(score))
         return next((score for score in existing if lowest and not score.is_clearly_worse(lowest)), None)
 
-    def _has_directory(self, score: Score) -> bool:
+    def has_directory(self, score: Score) -> bool:
         return score.name != START_NAME and (self._directory / score.name).is_dir()

@@ -20,6 +20,7 @@ from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, MODEL_NAME
 from kinetic.training import retention
 from kinetic.training.scores import BEST_NAME, START_NAME, Score, ScoreTable
+from kinetic.training.verdict import Comparison
 
 
 class CheckpointSelector:
@@ -30,6 +31,7 @@ class CheckpointSelector:
         self.directory = output_directory / CHECKPOINTS_NAME
         self.table = ScoreTable(self.directory, run.job.run_id, self._settings)
         self._lock = threading.Lock()  # held while the table or the set of checkpoints changes
+        self.has_current_scores = not self.table.scores
         self._evaluated_path: Path | None = None
         for pattern in (".periodic-*.partial-*", ".final.partial-*"):  # left by a killed monitor
             for path in self.directory.glob(pattern):
@@ -48,12 +50,51 @@ class CheckpointSelector:
         export_checkpoint(self._run.location, path, on_wait=on_wait)
         with self._lock:
             retention.mark_checkpoint(path, run_id)
-            self._delete_old_checkpoints()
+            if self.has_current_scores:
+                self._delete_old_checkpoints()
         return path
 
     def list_unscored(self) -> list[Path]:
         paths = retention.list_checkpoints(self.directory, self._run.job.run_id)
         return [path for path in paths if not self.table.get_score(path.name)]
+
+    def refresh_scores(self, on_batch: Callable[[], None], thread_count: int | None) -> list[Score]:
+        """Evaluate a resumed run's checkpoints again if the held-out data or the metrics have changed."""
+        try:
+            return self._replace_changed_scores(on_batch, thread_count)
+        except Exception:  # Retention must continue, so the saved scores stay in use.
+            self.has_current_scores = True
+            raise
+
+    def _replace_changed_scores(self, on_batch: Callable[[], None], thread_count: int | None) -> list[Score]:
+        old_scores = [score for score in self.table.scores if self.table.has_directory(score)]
+        new_scores: list[Score] = []
+        for old in old_scores:
+            parameters = _read_parameters(self.directory / old.name)
+            new_scores.append(self.evaluate_parameters(old.name, *parameters, on_batch, thread_count))
+            if new_scores[0].has_same_metrics(old_scores[0]):
+                self.has_current_scores = True
+                return []
+        with self._lock:
+            self.table.scores, self.table.lowest_sample, self.has_current_scores = new_scores, None, True
+            self.table.write_scores()
+        return new_scores
+
+    def score_sample(self, microbatch_count: int, parameters: Tensors, on_batch: Callable[[], None]) -> Score:
+        score = self.evaluate_parameters("", microbatch_count, parameters, on_batch, 1, self._settings.evaluate_frames)
+        with self._lock:
+            self.table.add_sample(score)
+            self.table.write_scores()
+        return score
+
+    def list_comparisons(self, final: Score) -> list[Comparison]:
+        earlier = [score for score in self.table.scores if score.name not in (START_NAME, final.name)]
+        comparisons = [Comparison(final, min(earlier, key=lambda score: score.loss))] if earlier else []
+        if lowest := self.table.lowest_sample:
+            parameters = _read_parameters(self.directory / final.name)
+            sample = self.evaluate_parameters("", *parameters, lambda: None, None, self._settings.evaluate_frames)
+            comparisons += [Comparison(sample, lowest)] if sample.example_count == lowest.example_count else []
+        return comparisons
 
     def score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> Score:
         if restored_path := self._run.job.checkpoint_path:
@@ -72,6 +113,20 @@ class CheckpointSelector:
             return self._add_score(path.name, *_read_parameters(path), on_batch, thread_count)
         finally:
             self._evaluated_path = None
+
+    def evaluate_parameters(
+        self,
+        name: str,
+        microbatch_count: int,
+        parameters: Tensors,
+        on_batch: Callable[[], None],
+        thread_count: int | None,
+        frame_limit: int | None = None,
+    ) -> Score:
+        result = self.evaluator.evaluate_parameters(
+            parameters, frame_limit, thread_count=thread_count, on_batch=on_batch
+        )
+        return Score(name, microbatch_count, result.example_count, result.metrics)
 
     def link_best(self) -> Path | None:
         """Point the link `best` at the best checkpoint, and return that checkpoint if the link has changed."""
@@ -94,7 +149,7 @@ class CheckpointSelector:
 
     def get_early_stopping_reason(self) -> str | None:
         step_limit, best, name = self._settings.early_stopping_steps, self.table.find_best(), self._settings.best_metric
-        if not step_limit or not best:
+        if not step_limit or not best or not self.has_current_scores:
             return None
         microbatch_count = self.table.scores[-1].microbatch_count - best.microbatch_count
         step_count = microbatch_count // self._config.training.microbatches_per_step
@@ -104,18 +159,18 @@ class CheckpointSelector:
             f"Early stopping: the held-out {name} has not improved on {best.metrics[name]:.4f} in {step_count:,} steps"
         )
 
-    def find_healthy_checkpoint(self) -> tuple[Path, Score] | None:
+    def find_healthy_checkpoint(self, rejected_name: str | None) -> tuple[Path, Score] | None:
         """Return the last healthy checkpoint, which may be the one from which the run was restored."""
-        if score := self.table.find_last_healthy():
+        if score := self.table.find_last_healthy(rejected_name):
             return self.directory / score.name, score
         restored_path, start = self._run.job.checkpoint_path, self.table.get_score(START_NAME)
         if restored_path and start and self._has_restored_checkpoint():
             return Path(restored_path), start
         return None
 
-    def describe_recovery(self) -> str:
+    def describe_recovery(self, healthy: tuple[Path, Score] | None) -> str:
         lower_rate = f"training.learning_rate={self._config.training.learning_rate / 3:.2g}"
-        if not (healthy := self.find_healthy_checkpoint()):
+        if not healthy:
             return (
                 "There is no healthy checkpoint. If the loss diverged, restart training as a new run with a lower "
                 f"learning rate, such as {lower_rate}."
@@ -145,8 +200,7 @@ class CheckpointSelector:
         on_batch: Callable[[], None],
         thread_count: int | None,
     ) -> Score:
-        evaluation = self.evaluator.evaluate_parameters(parameters, thread_count=thread_count, on_batch=on_batch)
-        score = Score(name, microbatch_count, evaluation.example_count, evaluation.metrics)
+        score = self.evaluate_parameters(name, microbatch_count, parameters, on_batch, thread_count)
         with self._lock:
             self.table.add_score(score)
             self.table.write_scores()

@@ -16,16 +16,18 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import TrainingError
+from kinetic.monitor.outputs.checkpoint_list import REQUESTED_LABEL, list_checkpoints
 from kinetic.monitor.outputs.log import Entry, EntryType, create_entry, create_training_entry
 from kinetic.monitor.outputs.publisher import Publisher
-from kinetic.monitor.outputs.transitions import TransitionDetector
+from kinetic.monitor.outputs.transitions import TransitionDetector, describe_resume
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_metrics
 from kinetic.runtime.run import Run
-from kinetic.training.aligned_versions import fetch_aligned_parameters
+from kinetic.training.aligned_versions import fetch_aligned_parameters, fetch_pinned_parameters
 from kinetic.training.disk_use import describe_disk_use
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
 from kinetic.training.selection import CheckpointSelector
+from kinetic.training.verdict import judge_run
 
 _TRAINING_ENTRY_SECONDS = 2.0
 _POLL_SECONDS = 0.1
@@ -42,7 +44,8 @@ class MonitorService:
 
     def __init__(self, run: Run, config: JobConfig, output_directory: Path, publisher: Publisher) -> None:
         self._run, self._settings = run, config.monitor
-        self._publisher = publisher
+        self._publisher, self._is_rise_expected = publisher, not config.predictor.drift_monitor
+        self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()
         self._selector = CheckpointSelector(run, config, output_directory)
         self._entries: queue.SimpleQueue[Entry] = queue.SimpleQueue()
@@ -53,6 +56,8 @@ class MonitorService:
         self._newest_metrics: Mapping[str, float] | None = None
         self.status = self._observer.read_status()
         self._add_entry("transition", describe_disk_use(run.job, config, output_directory))
+        if self.status.resume_count and self.status.state == "starting":
+            self._add_entry("transition", describe_resume(self.status))
         # Separate threads, so that a slow evaluation never delays a checkpoint.
         self._threads = [
             threading.Thread(target=target, daemon=True) for target in (self._run_evaluations, self._run_checkpoints)
@@ -101,7 +106,7 @@ class MonitorService:
         return link if link.is_symlink() else self._selector.directory / best.name
 
     def conclude_run(self) -> None:
-        """Evaluate the final checkpoint. Raise `TrainingError` if it is clearly worse than the start."""
+        """Evaluate the final checkpoint. Raise `TrainingError` if it is clearly worse than the model has been."""
         self._score_remaining()
         path = self._selector.directory / FINAL_NAME
         score = self._selector.table.get_score(FINAL_NAME)
@@ -111,6 +116,10 @@ class MonitorService:
             self._selector.require_metric(score.metrics)
         self._link_best()
         self._require_no_regression(score)
+        if verdict := judge_run(self.status, self._selector.list_comparisons(score)):
+            if verdict.is_failure and not self._is_rise_expected:
+                raise self._create_error(f"the run ended worse than it had been, in {path}. {verdict.text}", FINAL_NAME)
+            self._add_entry("transition", f"Warning: {verdict.text}")
 
     def conclude_failure(self, failure: str) -> TrainingError:
         """Return the error for a failed job, which names the last healthy checkpoint."""
@@ -129,11 +138,11 @@ class MonitorService:
                 f"{self._selector.directory / result.name}."
             )
 
-    def _create_error(self, reason: str) -> TrainingError:
-        message = f"{reason}\n{self._selector.describe_recovery()}"
+    def _create_error(self, reason: str, rejected_name: str | None = None) -> TrainingError:
+        healthy = self._selector.find_healthy_checkpoint(rejected_name)
+        message = f"{reason}\n{self._selector.describe_recovery(healthy)}"
         self._publisher.publish_entries(self.status, self._drain_entries())
         self._publisher.write_entries(self.status, [create_entry(self.status, "error", message=message)])
-        healthy = self._selector.find_healthy_checkpoint()
         return TrainingError(message, healthy[0] if healthy else None)
 
     def _is_due(self, name: str, period_seconds: float) -> bool:
@@ -171,21 +180,26 @@ class MonitorService:
         while period_seconds and not self._closed.wait(period_seconds):
             if self.status.is_training and self.status.saved_microbatches != previous_count:
                 previous_count = self.status.saved_microbatches
+                self._is_taking_checkpoint = True
                 with self._report_errors("periodic checkpoint"):
                     path = self._selector.take_checkpoint(lambda _: self._sleep_while_open())
                     self._add_entry("checkpoint", f"Checkpoint {path}")
                     self._has_new_checkpoint.set()
+                self._is_taking_checkpoint = False
 
     def _run_evaluations(self) -> None:
         if self._settings.evaluate_seconds or self._settings.checkpoint_seconds:
             self._score_start(self._sleep_while_open, 1)
         period_seconds, previous_count = self._settings.evaluate_seconds or math.inf, self.status.saved_microbatches
-        sample_due_at = time.monotonic() + period_seconds
+        sample_due_at, pinned_count = time.monotonic() + period_seconds, self.status.checkpoint_microbatches
         while not self._closed.wait(_POLL_SECONDS):
             if self._has_new_checkpoint.is_set():
                 self._has_new_checkpoint.clear()
                 for path in self._selector.list_unscored()[-1:]:
                     self._score_checkpoint(path, self._sleep_while_open, 1)
+            if self.status.checkpoint_microbatches != pinned_count and not self._is_taking_checkpoint:
+                pinned_count = self.status.checkpoint_microbatches
+                self._score_requested_checkpoint(pinned_count)
             has_progressed = self.status.is_training and self.status.saved_microbatches != previous_count
             if has_progressed and time.monotonic() >= sample_due_at:
                 previous_count = self.status.saved_microbatches
@@ -203,11 +217,23 @@ class MonitorService:
 
         with self._report_errors("held-out evaluation"), Run(self._run.location) as run:
             microbatch_count, parameters = fetch_aligned_parameters(run, sleep)
-            evaluation = self._selector.evaluator.evaluate_parameters(
-                parameters, self._settings.evaluate_frames, on_batch=self._sleep_while_open
-            )
-            self._log_metrics(f"After {microbatch_count:,} microbatches", microbatch_count, evaluation.metrics)
+            score = self._selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
+            self._log_metrics(f"After {microbatch_count:,} microbatches", microbatch_count, score.metrics)
         return time.monotonic() - started_at - waited_seconds
+
+    def _score_requested_checkpoint(self, microbatch_count: int | None) -> None:
+        """Evaluate a checkpoint that another client has requested, from the versions that the workers hold for it."""
+        own_counts = [summary.microbatch_count for summary in list_checkpoints(self._selector.directory)]
+        if (
+            not self._settings.evaluate_seconds
+            or not microbatch_count
+            or microbatch_count <= max(own_counts, default=0)
+        ):
+            return
+        with self._report_errors("evaluation of a requested checkpoint"), Run(self._run.location) as run:
+            if parameters := fetch_pinned_parameters(run, microbatch_count):
+                score = self._selector.evaluate_parameters("", microbatch_count, parameters, self._sleep_while_open, 1)
+                self._log_metrics(REQUESTED_LABEL, microbatch_count, score.metrics)
 
     def _score_remaining(self) -> None:
         self.stop_tasks()
@@ -216,6 +242,11 @@ class MonitorService:
             self._score_checkpoint(path, lambda: None, None)
 
     def _score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> None:
+        if not self._selector.has_current_scores:
+            with self._report_errors("evaluation of the earlier checkpoints"):
+                for score in self._selector.refresh_scores(on_batch, thread_count):
+                    self._log_score(f"Checkpoint {score.name}, with changed held-out data or metrics", score)
+                self._link_best()
         if not self._selector.table.get_score(START_NAME):
             with self._report_errors("evaluation of the initial weights"):
                 on_batch()

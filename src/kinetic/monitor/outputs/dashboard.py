@@ -3,6 +3,7 @@
 import ipaddress
 import socket
 import threading
+import time
 from collections import deque
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
@@ -18,12 +19,19 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from kinetic.errors import ConfigError
-from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, CheckpointSummary, list_checkpoints
-from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, create_training_entry
+from kinetic.monitor.outputs.checkpoint_list import (
+    CHECKPOINTS_NAME,
+    REQUESTED_LABEL,
+    CheckpointSummary,
+    list_checkpoints,
+)
+from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, create_entry, create_training_entry
 from kinetic.monitor.outputs.prometheus import encode_metrics
-from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable, list_reasons
+from kinetic.monitor.outputs.reasons import list_reasons, name_stages
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
+from kinetic.monitor.status.summary import describe_gradient_delay, describe_loss
 from kinetic.runtime.network.addresses import format_address
 from kinetic.runtime.run import Run
 
@@ -45,13 +53,17 @@ _HEADERS = {
 
 class Snapshot(Struct, frozen=True):
     name: str
+    time: float
     status: RunStatus
     error: str | None  # why `status` is out of date
+    delay_summary: str | None
+    loss_summary: str | None
     reasons: list[tuple[str, str]]  # the state and description of each thing that holds the run back
     training: list[Entry]
     held_out: list[Entry]
     events: list[Entry]
     checkpoints: list[CheckpointSummary] | None  # None without a log directory
+    pending_checkpoint: str | None  # the stages that have yet to reach it
 
 
 class Curve:
@@ -78,15 +90,22 @@ class Sampler:
         self._reader = LogReader(log_directory / LOG_NAME, run.job.run_id) if log_directory else None
         self._curves = {"training": Curve(), "held_out": Curve()}
         self._events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)
+        self._requested: deque[CheckpointSummary] = deque(maxlen=_EVENT_COUNT_MAX)
         self._add_entries(self._reader.read_new_entries() if self._reader else [])
         self.snapshot = self._create_snapshot()
 
     def sample_until(self, stopped: threading.Event) -> None:
         while not stopped.wait(_SAMPLE_SECONDS):
             try:
-                self.snapshot = self._create_snapshot()
+                previous, self.snapshot = self.snapshot, self._create_snapshot()
+                if previous.error:
+                    self._events.append(
+                        create_entry(previous.status, "transition", message="The status is readable again")
+                    )
             except Exception as error:  # If this thread ended, the page would show the last state as current.
-                self.snapshot = replace(self.snapshot, error=str(error))
+                if not self.snapshot.error:
+                    self._events.append(create_entry(self.snapshot.status, "error", message=f"No status: {error}"))
+                self.snapshot = replace(self.snapshot, time=time.time(), error=str(error), events=self._list_events())
 
     def _create_snapshot(self) -> Snapshot:
         status = self._observer.read_status()
@@ -98,14 +117,36 @@ class Sampler:
         if status.is_training:
             self._add_entries([create_training_entry(status)])
         training, held_out = (list(curve.points) for curve in self._curves.values())
-        checkpoints = list_checkpoints(self._log_directory / CHECKPOINTS_NAME) if self._log_directory else None
-        events = sorted(self._events, key=lambda entry: entry.time)
-        return Snapshot(self._name, status, None, list_reasons(status), training, held_out, events, checkpoints)
+        pending_stages = status.checkpoint_pending_stages
+        return Snapshot(
+            name=self._name,
+            time=time.time(),
+            status=status,
+            error=None,
+            delay_summary=describe_gradient_delay(status),
+            loss_summary=describe_loss(status),
+            reasons=list_reasons(status),
+            training=training,
+            held_out=sorted(held_out, key=lambda entry: entry.saved_microbatches),
+            events=self._list_events(),
+            checkpoints=self._list_checkpoints(self._log_directory) if self._log_directory else None,
+            pending_checkpoint=name_stages(pending_stages).lower() if pending_stages else None,
+        )
+
+    def _list_events(self) -> list[Entry]:
+        return sorted(self._events, key=lambda entry: entry.time)
+
+    def _list_checkpoints(self, log_directory: Path) -> list[CheckpointSummary]:
+        summaries = [*list_checkpoints(log_directory / CHECKPOINTS_NAME), *self._requested]
+        return sorted(summaries, key=lambda summary: -summary.microbatch_count)
 
     def _add_entries(self, entries: list[Entry]) -> None:
         for entry in entries:
             if entry.type in self._curves:
                 self._curves[entry.type].add_point(entry)
+            if entry.type == "held_out" and (entry.message or "").startswith(REQUESTED_LABEL):
+                count, loss = entry.saved_microbatches, entry.metrics.get("loss")
+                self._requested.append(CheckpointSummary("requested", None, entry.time, count, None, loss))
             if entry.message and not entry.message.startswith(_SAMPLE_EVALUATION_PREFIX):
                 self._events.append(entry)
 

@@ -50,7 +50,7 @@ def create_training_entry(status: RunStatus) -> Entry:
     metrics = {
         "loss": status.loss,
         "microbatches_per_second": status.microbatches_per_second,
-        "staleness_steps": max(stage.staleness_steps for stage in status.stages),
+        "staleness_steps": status.gradient_delay_steps,
         "buffer_bytes": max(stage.buffer_bytes for stage in status.stages),
         "paused_stages": sum(stage.state == "paused" for stage in status.stages),
     }

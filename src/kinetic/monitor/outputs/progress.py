@@ -37,7 +37,7 @@ def describe_binding_limit(plan: Plan, footprints: Sequence[Footprint]) -> str:
 
 
 def describe_progress(status: RunStatus, elapsed_seconds: float) -> str:
-    remaining_count, rate = status.total_microbatches - status.saved_microbatches, status.microbatches_per_second
+    rate = status.microbatches_per_second
     parts = [
         f"{format_duration(elapsed_seconds)} {100 * status.saved_microbatches // status.total_microbatches:3d}%",
         f"{status.saved_microbatches:,}/{status.total_microbatches:,} microbatches",
@@ -47,9 +47,11 @@ def describe_progress(status: RunStatus, elapsed_seconds: float) -> str:
     elif rate is not None:
         parts.append(f"{rate:,.0f}/s")
     if status.loss is not None:
-        parts.append(f"loss {status.loss:.4f}")
-    if rate and remaining_count:
-        parts.append(f"{format_duration(remaining_count / rate)} left")
+        parts.append(
+            f"loss {status.loss:.4f}" + (f" (above its best, {status.best_loss:.4f})" if status.loss_excess else "")
+        )
+    if status.remaining_seconds:
+        parts.append(f"{format_duration(status.remaining_seconds)} left")
     for state in ("paused", "unresponsive"):
         if count := sum(stage.state == state for stage in status.stages):
             parts.append(f"{count} {state}")

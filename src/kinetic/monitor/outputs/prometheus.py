@@ -14,6 +14,9 @@ _RUN_GAUGES = {
     "completed_microbatches": "Microbatches that are applied and fed back at every stage.",
     "total_microbatches": "Microbatches in the job.",
     "loss": "Moving average of the training loss.",
+    "best_loss": "The lowest sustained training loss.",
+    "loss_excess": "0 unless the training loss has stayed clearly above its best.",
+    "idle_seconds": "Time since a step passed through the chain.",
     "max_staleness_steps": "The staleness limit K.",
     "buffer_bytes_max": "The buffer limit of each replica.",
     "bottleneck_stage": "The stage that limits the chain.",
@@ -26,13 +29,16 @@ _STAGE_GAUGES = {
     "staleness_steps": "Age of the newest true gradient in the predictor.",
     "oldest_feedback_steps": "Age of the oldest forward pass that awaits its true gradient.",
     "capacity_microbatches_per_second": "The rate if the replicas never waited; 0 when unknown.",
+    "is_lagging": "1 while the stage is far slower than usual.",
+    "is_shedding": "1 while a replica skips its optional passes.",
     "waiting_batches": "Batches queued for this stage.",
     "buffer_bytes": "Buffer use of the fullest replica.",
 }
 _REPLICA_GAUGES = {
     "buffer_bytes": "Buffer use.",
+    "time_share": "Fraction of the process that serves this stage.",
     "rss_bytes": "Resident memory.",
-    "pass_seconds": "Mean wall time of a pass.",
+    "pass_seconds": "Mean wall time of one batch's passes.",
     "utilization": "Fraction of the time spent in passes and steps.",
     "running_seconds": "Age of the pass that is running.",
 }

@@ -8,12 +8,15 @@ from rich.table import Table
 from rich.text import Text
 
 from kinetic.monitor.audit.report import AuditReport
-from kinetic.monitor.outputs.transitions import list_reasons
+from kinetic.monitor.outputs.reasons import list_reasons, name_stages
 from kinetic.monitor.status.schema import RunStatus, StageStatus
-from kinetic.monitor.units import format_bytes
+from kinetic.monitor.status.summary import describe_loss
+from kinetic.monitor.units import format_bytes, format_duration
 
-_STATE_STYLES = {"running": "green", "complete": "green", "starting": "cyan"}
-_STATE_STYLES |= dict.fromkeys(("paused", "stopped", "slow", "stranded", "missing"), "yellow")
+_STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green", "starting": "cyan", "loan": "cyan"}
+_STATE_STYLES |= dict.fromkeys(
+    ("paused", "stopped", "slow", "stranded", "missing", "overdue", "lagging", "shedding", "backlog"), "yellow"
+)
 _COLUMNS = ("stage", "state", "step", "mb/s", "stale", "buffer", "queue", "busy", "trust", "up")
 _TABLE_WIDTH = 76
 _REASON_LINES_MAX = 4
@@ -87,6 +90,7 @@ def _summarize_run(status: RunStatus) -> list[Text]:
         f"{status.saved_microbatches:,} of {status.total_microbatches:,} microbatches saved",
         *([f"{status.microbatches_per_second:,.0f}/s"] if status.microbatches_per_second is not None else []),
         *([f"loss {status.loss:.4f}"] if status.loss is not None else []),
+        *([f"{format_duration(status.remaining_seconds)} left"] if status.remaining_seconds else []),
     ]
     limits = [
         f"{len(status.stages)} x {status.replica_count} {status.rule}",
@@ -97,10 +101,14 @@ def _summarize_run(status: RunStatus) -> list[Text]:
     if status.round_trip_p50_ms is not None:
         limits.append(f"round trip p50 {status.round_trip_p50_ms:,.0f} p99 {status.round_trip_p99_ms:,.0f} ms")
     lines = [Text.assemble((status.state, _get_style(status.state)), ": ", ", ".join(figures)), Text(", ".join(limits))]
-    if status.reason and status.bottleneck_stage is None:  # otherwise the next line has the same text
-        lines.append(Text(status.reason, _get_style(status.state)))
+    if status.loss_excess:
+        lines.insert(1, Text(f"Warning: {describe_loss(status)}", "bold red"))
+    if status.reason not in (None, f"stage {status.bottleneck_stage} {status.bottleneck_reason}"):
+        lines.append(Text(str(status.reason), _get_style(status.state)))
     if status.bottleneck_stage is not None:
         lines.append(Text(f"Bottleneck: stage {status.bottleneck_stage} {status.bottleneck_reason}", "bold"))
+    if status.checkpoint_pending_stages:
+        lines.append(Text(f"A checkpoint is pending at {name_stages(status.checkpoint_pending_stages).lower()}"))
     return lines
 
 
@@ -132,9 +140,12 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
     for name in _COLUMNS:
         table.add_column(name, justify="left" if name == "state" else "right", no_wrap=True)
     for stage in stages:
+        state: str = stage.state
+        if state in ("running", "waiting") and stage.is_lagging:
+            state = "shedding" if stage.is_shedding else "lagging"
         table.add_row(
             str(stage.stage),
-            Text(stage.state, _get_style(stage.state)),
+            Text(state, _get_style(state)),
             str(stage.step),
             "-" if stage.microbatches_per_second is None else f"{stage.microbatches_per_second:.0f}",
             str(stage.staleness_steps),

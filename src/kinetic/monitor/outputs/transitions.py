@@ -1,112 +1,119 @@
-"""Turns successive statuses into events: changes of state, of leader, and of the replicas."""
+"""Turns successive statuses into events: changes of state, leader and replicas, lag, loans and checkpoints."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import groupby
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
 
 from kinetic.monitor.outputs.log import Entry, create_entry
+from kinetic.monitor.outputs.reasons import (
+    NAMED_REPLICA_COUNT_MAX,
+    describe_lag,
+    describe_loan,
+    describe_stages,
+    describe_state,
+    is_slow,
+    name_replica,
+    name_stages,
+)
+from kinetic.monitor.status.diagnosis import is_blocked
 from kinetic.monitor.status.schema import ReplicaStatus, RunStatus, StageStatus
+from kinetic.monitor.status.summary import describe_loss
 
-_NAMED_REPLICA_COUNT_MAX = 3
 # Sustained pushback pauses and resumes a stage every few steps, which is one event and not many.
 _PUSHBACK_END_READ_COUNT = 30
-_REPLICA_PROBLEMS = {
-    "hung": "one pass has been running for {0.running_seconds:,.0f} s",
-    "stranded": "it alone cannot reach the next stage, and has given its batches back",
-    "slow": "its passes take {0.slowdown:.1f} times as long as the others'",
-}
+_CONDITION_READ_COUNT = 3  # successive reads that begin or end a lag or a loan
 
 _Assignment = tuple[int, ReplicaStatus]  # a replica and its stage
 
 
-def _get_cause(stage: StageStatus) -> tuple[str, int | None, str]:
-    """Return a value that is equal for stages whose reasons differ only in their figures."""
-    stage_at_fault = None if stage.stage_at_fault == stage.stage else stage.stage_at_fault
-    return stage.state, stage_at_fault, stage.limit or re.sub(r"[0-9]+", "", stage.reason or "")
-
-
-def describe_stages(stages: Iterable[StageStatus]) -> Iterator[tuple[str, StageStatus]]:
-    """Yield a name such as "Stages 0-4, 7" and the first stage, for each set of stages with one cause."""
-    groups: dict[object, list[StageStatus]] = {}
-    for stage in stages:
-        groups.setdefault(_get_cause(stage), []).append(stage)
-    for group in groups.values():
-        yield _name_stages(stage.stage for stage in group), group[0]
-
-
-def _name_stages(stages: Iterable[int]) -> str:
-    ordered, ranges = sorted(set(stages)), []
-    for _, members in groupby(enumerate(ordered), lambda item: item[1] - item[0]):
-        indices = [stage for _, stage in members]
-        ranges.append(f"{indices[0]}-{indices[-1]}" if len(indices) > 1 else str(indices[0]))
-    return f"{'Stages' if len(ordered) > 1 else 'Stage'} {', '.join(ranges)}"
-
-
 def _describe_replicas(assignments: Sequence[_Assignment], predicate: str) -> list[str]:
     """Return a line for each replica, or one line for many. `predicate` has a field for the stages' name."""
-    if len(assignments) > _NAMED_REPLICA_COUNT_MAX:
-        stages = _name_stages(stage for stage, _ in assignments).lower()
+    if len(assignments) > NAMED_REPLICA_COUNT_MAX:
+        stages = name_stages(stage for stage, _ in assignments).lower()
         return [f"{len(assignments):,} replicas {predicate.format(stages)}"]
-    return [f"{_name_replica(replica)} {predicate.format(f'stage {stage}')}" for stage, replica in assignments]
+    return [f"{name_replica(replica)} {predicate.format(f'stage {stage}')}" for stage, replica in assignments]
 
 
-def _name_replica(replica: ReplicaStatus) -> str:
-    return f"Replica {replica.address} ({replica.host})"
-
-
-def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
-    """Return a state and a line for each thing that holds the run back. Causes come before their effects."""
-    groups = sorted(describe_stages(status.stages), key=lambda group: group[1].stage_at_fault != group[1].stage)
-    reasons = [(str(stage.state), describe_state(name, stage)) for name, stage in groups if stage.reason]
-    if status.is_training and (incomplete := [stage for stage in status.stages if stage.missing_replicas]):
-        count = sum(len(stage.missing_replicas) for stage in incomplete)
-        name = _name_stages(stage.stage for stage in incomplete)
-        reasons.append(("missing", f"{name}: {count:,} missing {'replica' if count == 1 else 'replicas'}"))
-    assignments = [(stage.stage, replica) for stage in status.stages for replica in stage.replicas]
-    assignments.sort(key=lambda assignment: -assignment[1].slowdown)
-    for state, template in _REPLICA_PROBLEMS.items():
-        affected = [(stage, replica) for stage, replica in assignments if replica.state == state]
-        reasons += [
-            (state, f"{_name_replica(replica)} of stage {stage} is {state}: {template.format(replica)}")
-            for stage, replica in affected[:_NAMED_REPLICA_COUNT_MAX]
-        ]
-        if others := affected[_NAMED_REPLICA_COUNT_MAX:]:
-            reasons.append((state, f"{_name_stages(stage for stage, _ in others)}: {len(others):,} more {state}"))
-    if interim_stages := [stage.stage for stage in status.stages if stage.interim_batches_per_second]:
-        reasons.append(("running", f"{_name_stages(interim_stages)}: backlogged output, interim gradients go upstream"))
-    return reasons
-
-
-def describe_state(name: str, stage: StageStatus) -> str:
-    return f"{name} {stage.state}" + (f": {stage.reason}" if stage.reason else "")
+def describe_resume(status: RunStatus) -> str:
+    return f"Run resumed after {status.saved_microbatches:,} microbatches"
 
 
 def is_detectable(entry: Entry) -> bool:
     """Return whether any process's `TransitionDetector` would make this entry. Other transitions are only logged."""
     return entry.type == "transition" and bool(
-        re.match(r"Run |Stages? \d|Replica |[\d,]+ replicas ", entry.message or "")
+        re.match(r"Run |Stages? \d|Replica |[\d,]+ replicas |Checkpoint ", entry.message or "")
     )
+
+
+class _Condition:
+    """Reports the beginning and the end of a condition of each stage, unless it is brief."""
+
+    def __init__(self, end_template: str) -> None:
+        self._end_template = end_template
+        self._active_stages: set[int] = set()
+        self._read_counts: dict[int, int] = {}  # successive reads that contradict `_active_stages`
+
+    def describe_change(self, stage: int, description: str | None) -> Iterator[str]:
+        has_changed = bool(description) != (stage in self._active_stages)
+        self._read_counts[stage] = self._read_counts.get(stage, 0) + 1 if has_changed else 0
+        if self._read_counts[stage] == _CONDITION_READ_COUNT:
+            self._read_counts[stage] = 0
+            self._active_stages ^= {stage}
+            yield description or self._end_template.format(stage)
 
 
 class TransitionDetector:
     def __init__(self) -> None:
         self._previous: RunStatus | None = None
+        self._lags = _Condition("Stage {} no longer lags")
+        self._loans = _Condition("Stage {} has returned the workers that it borrowed")
+        self._has_reported_stall = self._has_reported_excess = False
         self._reported: dict[int, StageStatus] = {}
         self._read_counts: dict[int, int] = {}  # successive reads in which each stage has had its current state
         self._assignments: dict[str, _Assignment] = {}  # the last seen, by worker id
         self._absence_counts: dict[str, int] = {}  # successive reads without the worker
 
     def detect_transitions(self, status: RunStatus) -> list[Entry]:
+        # Waiting for the window is part of healthy running.
+        stages = [
+            replace(stage, state="running", reason=None, limit=None, stage_at_fault=None)
+            if stage.state == "waiting"
+            else stage
+            for stage in status.stages
+        ]
+        status = replace(status, stages=stages)
         previous, self._previous = self._previous, status
         replica_messages = self._describe_replica_changes(status)
         if previous is None:
             return []
         messages: list[str] = []
-        if status.is_training and previous.is_training:  # the stage that causes a stall has its own event
-            messages += [*replica_messages, *self._describe_changes(previous, status)]
+        if status.resume_count > previous.resume_count:
+            messages.append(describe_resume(status))
+            self._reported.clear()
+        elif status.is_training and previous.is_training:
+            messages += [*replica_messages, *self._describe_changes(previous, status), *self._describe_stall(status)]
         elif status.state != previous.state:
             messages.append(f"Run {status.state}" + (f": {status.reason}" if status.reason else ""))
+        if status.checkpoint_request_count > previous.checkpoint_request_count:
+            messages.append("Checkpoint requested")
+        if (status.checkpoint_microbatches or 0) > (previous.checkpoint_microbatches or 0):
+            messages.append(f"Checkpoint of {status.checkpoint_microbatches:,} microbatches saved at every stage")
         return [create_entry(status, "transition", message=message) for message in messages]
+
+    def _describe_stall(self, status: RunStatus) -> Iterator[str]:
+        """A stage that causes a stall has its own event."""
+        if (
+            status.state == "stalled"
+            and not self._has_reported_stall
+            and not any(map(is_blocked, status.stages))
+            and not any(map(is_blocked, self._reported.values()))
+        ):
+            self._has_reported_stall = True
+            yield f"Run stalled: {status.reason}"
+        elif status.state == "running" and self._has_reported_stall:
+            self._has_reported_stall = False
+            yield "Run advances again"
 
     def _describe_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[str]:
         pairs = list(zip(status.stages, previous.stages, strict=True))
@@ -122,13 +129,20 @@ class TransitionDetector:
         for name, stage in describe_stages(changed):
             yield describe_state(name, stage)
         if elected := [stage.stage for stage, old in pairs if stage.term != old.term]:
-            yield f"{_name_stages(elected)} elected a new leader"
+            yield f"{name_stages(elected)} elected a new leader"
+        for stage in status.stages:
+            if not is_blocked(stage):
+                yield from self._lags.describe_change(stage.stage, describe_lag(stage) if is_slow(stage) else None)
+            yield from self._loans.describe_change(stage.stage, describe_loan(stage))
+        if bool(status.loss_excess) != self._has_reported_excess and status.best_loss is not None:
+            self._has_reported_excess = bool(status.loss_excess)
+            yield f"Run {'degraded' if status.loss_excess else 'recovered'}. {describe_loss(status)}"
 
     def _describe_replica_changes(self, status: RunStatus) -> list[str]:
         current: dict[str, _Assignment] = {}
         for stage in status.stages:
-            for replica in stage.replicas:
-                # A worker that is moving can be in two heads. It has moved once the old stage no longer lists it.
+            for replica in (replica for replica in stage.replicas if replica.lent_by_stage is None):
+                # A worker that restarts in another stage has moved once its old stage no longer lists it.
                 old_stage, _ = self._assignments.get(replica.worker_id, (None, None))
                 if replica.worker_id not in current or stage.stage == old_stage:
                     current[replica.worker_id] = stage.stage, replica

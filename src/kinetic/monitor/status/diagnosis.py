@@ -1,16 +1,20 @@
-"""Explains why stages are paused, and finds the bottleneck. Pure functions of the stages' status."""
+"""Explains why stages and the run do not advance, and finds the bottleneck."""
 
+import math
 import statistics
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
-from kinetic.monitor.status.schema import StageStatus
+from kinetic.monitor.status.schema import RunState, StageStatus
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Head
+from kinetic.runtime.job import Job
 
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"
+_WINDOW_LIMIT = "window"
 _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
@@ -18,33 +22,98 @@ _LOADING_REASON_PREFIX = "loading "
 _SLOW_REPLICA_RATIO = 2.0
 # A pass counts as hung once it exceeds both this time and this multiple of the replica's mean.
 _HUNG_PASS_SECONDS, _HUNG_PASS_RATIO = 60.0, 10.0
-_PREFETCH_BATCHES, _PREFETCH_STEPS = 32, 2  # a queue within their sum is no backlog
+_IDLE_NOTICE_SECONDS = 5.0
+_STALL_FACTOR = 4  # a run is stalled after this many times the longest time that a healthy step could take
+_UTILIZATION_WEIGHT, _UTILIZATION_MARGIN = 0.1, 0.15
 
 
-def diagnose_stages(
-    plan: Plan, stages: Sequence[StageStatus], heads: Mapping[int, Head], stale_heads: Mapping[int, float]
-) -> None:
-    """Set each stage's state, reason, limit and stage at fault, and its replicas' states.
+class Bottleneck(NamedTuple):
+    stage: int
+    predicate: str
 
-    `stale_heads` holds, for each head whose heartbeat is overdue, the seconds for which it has not changed.
-    """
-    for stage in stages:
-        upstream = stages[stage.stage - 1] if stage.stage else None
-        _classify_replicas(stage)
-        stage.stage_at_fault = stage.stage
-        if not _find_own_cause(plan, stage, upstream, heads.get(stage.stage), stale_heads.get(stage.stage)):
-            stage.stage_at_fault = None
-            _find_pushback(plan, stage, heads[stage.stage])
-    for stage in reversed(stages):
-        if stage.state != "running" and stage.stage_at_fault is None:
-            stage.stage_at_fault, cause = find_bottleneck(plan, stages[stage.stage + 1 :])
-            if cause:
+
+class Diagnoser:
+    def __init__(self) -> None:
+        self._blocked_at: dict[int, float] = {}
+        self._mean_utilizations: dict[int, float] = {}
+        self._busiest_stage: int | None = None
+
+    def diagnose_stages(
+        self,
+        plan: Plan,
+        stages: Sequence[StageStatus],
+        heads: Mapping[int, Head],
+        stale_heads: Mapping[int, float],
+        now: float,
+    ) -> Bottleneck:
+        """Set each stage's state, reason, limit and stage at fault, and its replicas' states.
+
+        `stale_heads` holds, for each head whose heartbeat is overdue, the seconds for which it has not changed.
+        """
+        silence_seconds = 0.0
+        for stage in stages:
+            _classify_replicas(stage)
+            stage.stage_at_fault = stage.stage
+            if not _find_own_cause(plan, stage, silence_seconds, heads.get(stage.stage), stale_heads.get(stage.stage)):
+                stage.stage_at_fault = None
+                _find_pushback(plan, stage)
+            # Silence that began while this stage was itself cut off or slow is no evidence against the next one.
+            if is_blocked(stage) or stage.is_lagging:
+                self._blocked_at[stage.stage] = now
+            silence_seconds = min(_get_silence_seconds(stage), now - self._blocked_at.get(stage.stage, -math.inf))
+        self._update_busiest_stage(stages)
+        for stage in reversed(stages[:-1]):
+            if stage.state != "running" and stage.stage_at_fault is None:
+                stage.stage_at_fault, cause = _find_bottleneck(stages[stage.stage + 1 :], self._busiest_stage)
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
+        return _find_bottleneck(stages, self._busiest_stage)
+
+    def _update_busiest_stage(self, stages: Sequence[StageStatus]) -> None:
+        """Equal stages take turns at the highest utilization, so only a clear and lasting lead changes the choice."""
+        means = self._mean_utilizations
+        for stage in stages:
+            mean = means.get(stage.stage, stage.utilization)
+            means[stage.stage] = mean + _UTILIZATION_WEIGHT * (stage.utilization - mean)
+        highest = max(means, key=means.__getitem__)
+        if self._busiest_stage is None or means[highest] > means[self._busiest_stage] + _UTILIZATION_MARGIN:
+            self._busiest_stage = highest
+
+
+def diagnose_run(
+    job: Job, stages: Sequence[StageStatus], heads: Mapping[int, Head], bottleneck: Bottleneck, idle_seconds: float
+) -> tuple[RunState, str | None]:
+    """Return the state and reason of a run that has not ended. `heads` are those written since the last resume."""
+    # Until a batch has passed through the chain, the stages load their weights for as long as that takes.
+    has_started = any(
+        report.round_trips or (stage == len(stages) - 1 and report.forward_count)
+        for stage, head in heads.items()
+        for report in head.replicas
+    )
+    if blocked_states := {stage.state for stage in stages if is_blocked(stage)}:
+        is_starting = not has_started and "starting" in blocked_states
+        return "starting" if is_starting else "stalled", f"stage {bottleneck.stage} {bottleneck.predicate}"
+    if not has_started:
+        return "starting", "no batch has reached the last stage yet"
+    is_stalled = idle_seconds > max(_IDLE_NOTICE_SECONDS, _STALL_FACTOR * _estimate_step_seconds(job, heads))
+    reason = None
+    if idle_seconds > _IDLE_NOTICE_SECONDS:
+        reason = f"no step has passed through the chain for {idle_seconds:,.0f} s"
+        seconds, index = max((replica.running_seconds, stage.stage) for stage in stages for replica in stage.replicas)
+        reason += f"; a pass of stage {index} has been running for {seconds:,.0f} s" if seconds >= 1 else ""
+    return "stalled" if is_stalled else "running", reason
+
+
+def _estimate_step_seconds(job: Job, heads: Mapping[int, Head]) -> float:
+    """Return the time for one step to pass forward and back through an empty chain, with a failover and a commit."""
+    plan = job.plan
+    longest = [max((report.longest_pass_seconds for report in head.replicas), default=0.0) for head in heads.values()]
+    pass_seconds = 2 * (sum(longest) + plan.get_share(plan.replica_count) * max(longest))
+    return pass_seconds + job.exit_seconds - plan.failure_timeout_seconds
 
 
 def discard_replica_figures(stage: StageStatus) -> None:
     """Without current reports, no replica is shown as working."""
-    stage.utilization = 0.0
+    stage.utilization, stage.is_lagging, stage.is_shedding = 0.0, False, False
     for replica in stage.replicas:
         replica.state, replica.utilization, replica.slowdown = "unknown", 0.0, 1.0
 
@@ -54,26 +123,20 @@ def is_blocked(stage: StageStatus) -> bool:
     return stage.stage_at_fault == stage.stage and not (stage.reason or "").startswith(_UNSAVED_REASON_PREFIX)
 
 
-def find_bottleneck(plan: Plan, stages: Sequence[StageStatus]) -> tuple[int | None, str | None]:
-    """Return the stage that limits `stages`, and a predicate that says how."""
+def _find_bottleneck(stages: Sequence[StageStatus], busiest_stage: int | None) -> Bottleneck:
     for stage in stages:
         if stage.state == "unresponsive":
-            return stage.stage, "does not answer"
+            return Bottleneck(stage.stage, "does not answer")
     for stage in sorted(stages, key=is_blocked, reverse=True):
         if stage.stage_at_fault == stage.stage:
-            return stage.stage, f"is {stage.state} ({stage.reason})"
-    for stage in stages:
-        if any(replica.state == "hung" for replica in stage.replicas):
-            return stage.stage, "has a hung replica"
-    # A queue in front of a stage that is paused by pushback is an effect, not a cause.
-    candidates = [stage for stage in stages if stage.state == "running"] or stages
-    if not candidates:
-        return None, None
-    longest = max(candidates, key=lambda stage: stage.waiting_batches)
-    if longest.waiting_batches > _PREFETCH_BATCHES + _PREFETCH_STEPS * plan.batches_per_step:
-        return longest.stage, f"has the longest queue ({longest.waiting_batches:,} batches)"
-    busiest = max(candidates, key=lambda stage: stage.utilization)
-    return busiest.stage, f"has the highest utilization ({busiest.utilization:.0%})"
+            return Bottleneck(stage.stage, f"is {stage.state} ({stage.reason})")
+    # A queue in front of a stage that is held by pushback is an effect, not a cause.
+    longest = max(stages, key=lambda stage: stage.backlog_steps if stage.state == "running" else 0)
+    if longest.backlog_steps and longest.state == "running":
+        verb = "lags, with" if longest.is_lagging else "has"
+        return Bottleneck(longest.stage, f"{verb} a backlog of {longest.backlog_steps:,} steps")
+    busiest = max(stages, key=lambda stage: (stage.stage == busiest_stage, stage.utilization))
+    return Bottleneck(busiest.stage, "is the busiest")
 
 
 def _classify_replicas(stage: StageStatus) -> None:
@@ -85,7 +148,7 @@ def _classify_replicas(stage: StageStatus) -> None:
             replica.state = "hung"
         elif replica.pause == "stranded":
             replica.state = "stranded"
-        elif replica.slowdown >= _SLOW_REPLICA_RATIO:
+        elif replica.state == "running" and replica.slowdown >= _SLOW_REPLICA_RATIO:
             replica.state = "slow"
 
 
@@ -100,12 +163,9 @@ def _awaits_next_stage(stage: StageStatus) -> bool:
 
 
 def _find_own_cause(
-    plan: Plan, stage: StageStatus, upstream: StageStatus | None, head: Head | None, stale_seconds: float | None
+    plan: Plan, stage: StageStatus, silence_seconds: float, head: Head | None, stale_seconds: float | None
 ) -> bool:
     """Set the stage's state and reason and return True, if the stage is itself why it does not advance."""
-    # A stage that is cut off also reports silence from the next stage, which is no evidence against that stage.
-    has_witness = upstream is not None and not is_blocked(upstream)
-    silence_seconds = _get_silence_seconds(upstream) if upstream and has_witness else 0.0
     is_silent = silence_seconds > plan.failure_timeout_seconds
     silence = f"no answer to stage {stage.stage - 1} for {silence_seconds:.0f} s"
     if head is None:
@@ -134,7 +194,7 @@ def _find_own_cause(
     return True
 
 
-def _find_pushback(plan: Plan, stage: StageStatus, head: Head) -> None:
+def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     """Set the state of a stage that is healthy itself: it runs, or a declared limit makes it wait for a later one."""
     pauses = Counter(replica.pause for replica in stage.replicas)
     has_work = stage.saved_microbatches < plan.microbatch_count
@@ -148,5 +208,8 @@ def _find_pushback(plan: Plan, stage: StageStatus, head: Head) -> None:
         stage.reason = (
             f"buffer holds {format_bytes(stage.buffer_bytes)}, buffer_bytes={format_bytes(plan.buffer_bytes)}"
         )
+    elif pauses["window"] and 2 * pauses["window"] >= len(stage.replicas) - pauses["stranded"]:
+        stage.state, stage.limit = "waiting", _WINDOW_LIMIT
+        stage.reason = "the window of work in flight is full"
     else:
-        stage.state, stage.reason = "running", head.warning
+        stage.state, stage.reason = "running", stage.notice

@@ -5,8 +5,10 @@ from typing import Literal
 from msgspec import Struct
 
 RunState = Literal["starting", "running", "stalled", "complete", "stopped", "failed", "dead"]
-StageActivity = Literal["starting", "running", "paused", "unresponsive", "complete", "stopped", "failed", "dead"]
-ReplicaActivity = Literal["running", "slow", "stranded", "hung", "unknown"]
+StageActivity = Literal[
+    "starting", "running", "waiting", "paused", "unresponsive", "complete", "stopped", "failed", "dead"
+]
+ReplicaActivity = Literal["running", "slow", "stranded", "overdue", "hung", "unknown"]
 
 
 class ReplicaStatus(Struct, kw_only=True):
@@ -21,6 +23,9 @@ class ReplicaStatus(Struct, kw_only=True):
     host: str
     state: ReplicaActivity = "running"  # `unknown` while its stage sends no heartbeats
     pause: str | None
+    batch_share: float | None  # of its stage's batches, in the routing table
+    time_share: float  # of its process that serves this stage; the rest is on loan, or serves its own stage
+    lent_by_stage: int | None  # its own stage, if it is here on loan
     inbox_batches: int
     outbox_batches: int
     oldest_feedback_steps: int
@@ -30,7 +35,7 @@ class ReplicaStatus(Struct, kw_only=True):
     recompute_count: int  # forward passes that were given up, and so are repeated
     replay_count: int
     utilization: float  # 0 in the state `unknown`
-    pass_seconds: float  # the mean wall time of a pass; 0 when unknown
+    pass_seconds: float  # the mean wall time of one batch's passes; 0 when unknown
     running_seconds: float  # the age of the pass that is running
     slowdown: float = 1.0  # `pass_seconds` over the median of the stage's other replicas
     rss_bytes: int
@@ -54,14 +59,18 @@ class StageStatus(Struct, kw_only=True):
     staleness_steps: int = 0  # 0 for a stage without a predictor
     state: StageActivity = "starting"
     reason: str | None = None
-    limit: str | None = None  # the setting that pauses the stage
+    limit: str | None = None  # the setting that pauses the stage, or "window" while it is waiting
     stage_at_fault: int | None = None
+    is_lagging: bool = False  # it is far slower than usual, so the earlier stages may run ahead of it
+    is_shedding: bool = False  # some replica skips its optional passes
+    notice: str | None = None  # about training examples that could not be used
     saved_microbatches: int = 0
     fed_back_microbatches: int = 0
     microbatches_per_second: float | None = None  # None until the observation is long enough
     interim_batches_per_second: float | None = None  # above 0 while its boundary sends interim gradients
     capacity_microbatches_per_second: float = 0.0  # 0 when unknown
     waiting_batches: int = 0  # in this stage's inboxes and in the previous stage's outboxes
+    backlog_steps: int = 0  # `waiting_batches` in steps, or 0 if a healthy chain may have that many
     buffer_bytes: int = 0  # of the fullest replica
     utilization: float = 0.0  # the mean over the replicas
     oldest_feedback_steps: int = 0
@@ -81,12 +90,21 @@ class RunStatus(Struct, kw_only=True):
     completed_microbatches: int  # applied and fed back at every stage
     saved_microbatches: int  # applied at every stage
     microbatches_per_second: float | None  # goodput: the rate of `saved_microbatches`
+    remaining_seconds: float | None  # at that rate
+    idle_seconds: float  # for how long the observer has seen no progress
     loss: float | None  # the last stage's moving average on training data
+    best_loss: float | None  # its lowest sustained level; None during the first steps
+    loss_excess: float  # 0 unless the training loss has stayed clearly above `best_loss`
+    gradient_delay_steps: int  # the greatest staleness or, under `delayed`, age of a forward pass
+    resume_count: int
+    checkpoint_request_count: int
+    checkpoint_pending_stages: list[int]  # those that have yet to reach the newest requested checkpoint
+    checkpoint_microbatches: int | None  # of the newest checkpoint that every stage has reached
     max_staleness_steps: int
     buffer_bytes_max: int
     bottleneck_stage: int | None
     bottleneck_reason: str | None
-    round_trip_p50_ms: float | None  # from the first stage's forward pass to the return of its true gradient
+    round_trip_p50_ms: float | None  # from the first stage's forward pass to its true gradient, over the last 10 s
     round_trip_p99_ms: float | None
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # workers whose latest registration has no stage

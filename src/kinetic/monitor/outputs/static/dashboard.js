@@ -5,7 +5,34 @@ const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const CELL_TEXT_WIDTH_MIN = 42;
 const NARROW_SCREEN = window.matchMedia("(max-width: 1100px)"); // as in dashboard.css
 const TIME_STEPS_SECONDS = [1, 5, 15, 30, 60, 300, 900, 1800, 3600, 10_800, 21_600, 43_200, 86_400];
-const STATE_SYMBOLS = { running: "", complete: "", starting: "…", paused: "‖", stopped: "‖" };
+const STATE_SYMBOLS = { running: "", waiting: "", complete: "", lagging: "▼", starting: "…", paused: "‖", stopped: "‖" };
+const HELD_OUT_RISE_MIN = 0.05;
+const GAP_SECONDS_MIN = 10;
+const GLOSSARY = {
+  "True gradient": "One that is backpropagated from the real loss. Until it returns, a stage trains on its predictor's estimate.",
+  "Saved at every stage": "Microbatches whose update is on disk at all stages.",
+  Goodput: "The rate at which microbatches are saved at every stage. It is 0 while any stage saves nothing.",
+  "Time left": "The unsaved microbatches over the present goodput.",
+  "Training loss": "The real loss at the last stage. Its best is the lowest level that it has held for 128 steps.",
+  "Held-out loss": "The loss of saved weights on data that is not trained on. It is not measured while a stage is cut off.",
+  "Round trip": "The median time from a batch's first forward pass to the return of its true gradient, over the last 10 s.",
+  Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one with a backlog, or else the busiest.",
+  State: "Green: running, or waiting for the window. ▼: lagging. ‖: paused at a limit. …: starting. ×: not working.",
+  Window: "The few steps of work that may wait between two stages. It opens to K only in front of a lagging stage.",
+  Lagging: "Far slower than the stage's own usual speed. Such a stage sheds optional passes and may borrow workers.",
+  Rate: "Microbatches a second that the stage saves.",
+  Queue: "Batches that wait for the stage. Far more than the window is a backlog.",
+  "Buffer fill": "The fullest replica's share of limits.buffer_bytes. At 100% the stage pauses.",
+  Staleness: "How many steps late the stage's newest true gradient is. At the limit K the stage pauses.",
+  Agreement: "How well the predictor's gradients have matched the true ones, from 0 (unrelated) to 1.",
+  Trust: "The weight that the stage gives to its predictor. It does not show that the loss is falling.",
+  "Interim gradients": "Estimates that a stage sends to earlier stages while its own output waits. They are not true gradients.",
+  "Slowest replica": "How much longer its passes take than those of the stage's other replicas.",
+  Replicas: "Workers that serve the stage. One on loan counts at each of its two stages by its share of time.",
+  "Missing replicas": "Workers of the stage that its leader does not hear.",
+  Overdue: "A replica whose pass or report is so late that its batches run on the others.",
+  Term: "Rises by one with each new leader of a stage.",
+};
 
 let snapshot = null;
 let errorText = null;
@@ -24,6 +51,13 @@ const formatSeconds = (seconds) =>
 // The Swedish locale writes local time as ISO 8601 does: 2027-01-31 23:59:00.
 const formatTime = (seconds) => new Date(1000 * seconds).toLocaleString("sv-SE");
 
+function formatDuration(seconds) {
+  if (seconds == null) return "–";
+  const [hours, rest] = [Math.floor(Math.round(seconds) / 3600), Math.round(seconds) % 3600];
+  const text = new Date(1000 * rest).toISOString().slice(14, 19);
+  return hours ? `${hours}:${text}` : text.replace(/^0/, "");
+}
+
 function formatBytes(count) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, count)) / 10));
   return `${Number((count / 1024 ** exponent).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
@@ -40,6 +74,10 @@ const createShape = (tag, attributes, ...children) =>
   fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 const createRow = (tag, values, attributes = {}) =>
   createElement("tr", attributes, ...values.map((value) => createElement(tag, {}, value)));
+
+const explainTerm = (term) => (term in GLOSSARY ? { title: GLOSSARY[term] } : {});
+const getDisplayState = (stage) => (stage.is_lagging && ["running", "waiting"].includes(stage.state) ? "lagging" : stage.state);
+const hasBacklog = (status) => status.stages.some((stage) => stage.backlog_steps);
 
 // Replacing a node would clear a selection in it, or lose the click or the drag that has begun on it.
 function updateElement(element, ...children) {
@@ -58,9 +96,11 @@ function setText(element, text) {
 
 function drawHeader({ name, status }) {
   const state = errorText ? "unknown" : status.state;
-  document.title = `${state} · ${name} · Kinetic`;
-  getElement("state").dataset.state = state;
-  setText(getElement("state"), state);
+  const hasWarning = !errorText && status.loss_excess > 0 && ["running", "complete"].includes(state);
+  const label = hasWarning ? `${state} · loss above its best` : state;
+  document.title = `${label} · ${name} · Kinetic`;
+  getElement("state").dataset.state = hasWarning ? "warning" : state;
+  setText(getElement("state"), label);
   setText(getElement("name"), name);
   setText(
     getElement("shape"),
@@ -69,10 +109,30 @@ function drawHeader({ name, status }) {
   );
 }
 
-function drawFigures({ status, held_out: heldOut }) {
+function drawSummary({ status, held_out: heldOut, delay_summary: delaySummary, loss_summary: lossSummary }) {
+  // The periodic sample and the whole held-out set have different losses.
+  const isSample = (entry) => entry.message?.startsWith("After ");
+  const comparable = heldOut.filter((entry) => isSample(entry) === isSample(heldOut.at(-1)));
+  const losses = comparable.map((entry) => entry.metrics?.loss ?? Infinity);
+  const [newestLoss, lowestLoss] = [losses.at(-1), Math.min(...losses)];
+  const hasRisen = newestLoss > lowestLoss + HELD_OUT_RISE_MIN * Math.abs(lowestLoss);
+  const isReasonRepeated = delaySummary && status.reason === `stage ${status.bottleneck_stage} ${status.bottleneck_reason}`;
+  const lines = [
+    [status.state === "running" ? "warning" : status.state, status.reason && !isReasonRepeated && `Run ${status.state}: ${status.reason}`],
+    [status.state === "stalled" ? "stalled" : hasBacklog(status) ? "warning" : "running", delaySummary],
+    [status.loss_excess ? "failed" : lossSummary ? "running" : "unknown", lossSummary ?? "The run has too few steps to judge its training loss."],
+    ["warning", hasRisen && `The held-out loss of ${formatNumber(newestLoss, 3)} is above its best of ${formatNumber(lowestLoss, 3)}.`],
+  ];
+  const shownLines = lines.filter(([, text]) => text);
+  updateElement(getElement("summary"), ...shownLines.map(([state, text]) => createElement("p", { "data-state": state }, text)));
+}
+
+function drawFigures({ status, time, held_out: heldOut }) {
   const { loss, ...others } = heldOut.at(-1)?.metrics ?? {};
   const otherMetrics = Object.entries(others).map(([name, value]) => `${name} ${formatNumber(value, 3)}`);
   const isFinal = heldOut.at(-1)?.message?.startsWith("Final");
+  const age = heldOut.length ? [`${formatDuration(Math.max(0, time - heldOut.at(-1).time))} ago`] : [];
+  const formatRoundTrip = (milliseconds) => (milliseconds == null ? "–" : formatSeconds(milliseconds / 1000));
   const figures = [
     [
       "Saved at every stage",
@@ -80,9 +140,10 @@ function drawFigures({ status, held_out: heldOut }) {
       `${formatNumber(status.saved_microbatches)} of ${formatNumber(status.total_microbatches)}`,
     ],
     ["Goodput", formatRate(status.microbatches_per_second), "microbatches a second"],
+    ["Time left", formatDuration(status.remaining_seconds), "at this goodput"],
     ["Training loss", formatNumber(status.loss, 3), "moving average"],
-    [isFinal ? "Final held-out loss" : "Held-out loss", formatNumber(loss, 3), otherMetrics.join(", ")],
-    ["Round trip p50", `${formatNumber(status.round_trip_p50_ms)} ms`, `p99 ${formatNumber(status.round_trip_p99_ms)} ms`],
+    [isFinal ? "Final held-out loss" : "Held-out loss", formatNumber(loss, 3), [...age, ...otherMetrics].join(", ")],
+    ["Round trip", formatRoundTrip(status.round_trip_p50_ms), `last 10 s; p99 ${formatRoundTrip(status.round_trip_p99_ms)}`],
     ["Bottleneck", status.bottleneck_stage == null ? "–" : `Stage ${status.bottleneck_stage}`, status.bottleneck_reason ?? ""],
   ];
   updateElement(
@@ -91,7 +152,7 @@ function drawFigures({ status, held_out: heldOut }) {
       createElement(
         "div",
         {},
-        createElement("dt", {}, label),
+        createElement("dt", explainTerm(label), label),
         createElement("dd", {}, value),
         createElement("dd", { class: "muted" }, detail),
       ),
@@ -100,12 +161,15 @@ function drawFigures({ status, held_out: heldOut }) {
 }
 
 function drawReasons({ status, reasons }) {
-  const items = status.reason && status.bottleneck_stage == null ? [[status.state, status.reason], ...reasons] : reasons;
+  // In a healthy chain, other stages wait for the window at each moment.
+  const items = reasons.filter(([state]) => state !== "waiting" || hasBacklog(status));
+  if (!items.length && status.state === "running") items.push(["running", "No stage lags, and no limit holds the run back."]);
   updateElement(getElement("reasons"), ...items.map(([state, text]) => createElement("li", { "data-state": state }, text)));
 }
 
 function drawOverview({ status }, currentStage) {
-  const createButton = ({ stage, state }) => {
+  const createButton = (stageStatus) => {
+    const [stage, state] = [stageStatus.stage, getDisplayState(stageStatus)];
     const attributes = { "data-stage": stage, "data-state": state, "aria-pressed": stage === currentStage };
     const className = stage === status.bottleneck_stage ? "bottleneck" : "";
     return createElement("button", { ...attributes, class: className, "aria-label": `Stage ${stage}: ${state}` }, stage);
@@ -121,10 +185,11 @@ function listHeatMapRows(status) {
     status.rule === "synthetic" && stage.stage < status.stages.length - 1 ? read(stage) : null;
   const formatFraction = (value) => formatNumber(value, 2);
   const readSlowdown = (stage) => Math.max(1, ...stage.replicas.map((replica) => replica.slowdown)) - 1;
-  const replicaLimit = Math.max(...status.stages.map((stage) => stage.replicas.length), status.replica_count);
+  const countReplicas = (stage) => stage.replicas.reduce((sum, replica) => sum + replica.time_share, 0);
+  const replicaLimit = Math.max(...status.stages.map(countReplicas), status.replica_count);
   const replicaRows = [
     ["Slowest replica", "orange", readSlowdown, 3, (value) => `+${formatPercent(value)}`, " pass time"],
-    ["Replicas", "blue", (stage) => stage.replicas.length, replicaLimit, formatNumber, ""],
+    ["Replicas", "blue", countReplicas, replicaLimit, formatCompact, ""],
     ["Missing replicas", "red", (stage) => stage.missing_replicas.length, Math.ceil(status.replica_count / 4), formatNumber, ""],
   ];
   return [
@@ -144,7 +209,7 @@ function drawHeatMap({ status }, currentStage) {
   const viewport = getElement("heat-map-viewport");
   const hasText = NARROW_SCREEN.matches || (viewport.clientWidth - 260) / status.stages.length >= CELL_TEXT_WIDTH_MIN;
   const createCells = (label, scale, createCell) => [
-    createElement("span", { class: "label" }, label),
+    createElement("span", { class: "label", ...explainTerm(label) }, label),
     ...status.stages.map((stage) => fillElement(createCell(stage), { "data-stage": stage.stage }, [])),
     createElement("span", { class: "scale" }, scale),
   ];
@@ -157,10 +222,10 @@ function drawHeatMap({ status }, currentStage) {
         "span",
         {
           class: stage.stage === status.bottleneck_stage ? "cell bottleneck" : "cell",
-          "data-state": stage.state,
-          title: `Stage ${stage.stage}: ${stage.reason ?? stage.state}`,
+          "data-state": getDisplayState(stage),
+          title: `Stage ${stage.stage}: ${stage.reason ?? getDisplayState(stage)}`,
         },
-        STATE_SYMBOLS[stage.state] ?? "×",
+        STATE_SYMBOLS[getDisplayState(stage)] ?? "×",
       ),
     ),
   ];
@@ -179,7 +244,8 @@ function drawHeatMap({ status }, currentStage) {
   }
   heatMap.style.setProperty("--stages", status.stages.length);
   updateElement(heatMap, ...cells);
-  if (centeredStage !== currentStage) {
+  // The map scrolls only when the page opens and when the user selects a stage.
+  if (centeredStage === null || (selectedStage !== null && centeredStage !== selectedStage)) {
     centeredStage = currentStage;
     const button = heatMap.querySelector(`button[data-stage="${currentStage}"]`);
     viewport.scrollLeft = button.offsetLeft - 0.6 * viewport.clientWidth;
@@ -226,7 +292,7 @@ function drawChart(svg, series, listXTicks, { isFromZero }) {
     shapes.push(createShape("line", { x1: left, x2: right, y1: scaleY(y), y2: scaleY(y) }));
     shapes.push(createShape("text", { x: left - 6, y: scaleY(y) + 4, "text-anchor": "end" }, label));
   }
-  for (const [x, label] of listXTicks(xLow, xHigh, Math.max(3, width / 130))) {
+  for (const [x, label] of listXTicks(xLow, xHigh, Math.max(3, width / (listXTicks === listTicks ? 70 : 130)))) {
     shapes.push(createShape("text", { x: scaleX(x), y: height - 4, "text-anchor": "middle" }, label));
   }
   for (const item of series) {
@@ -236,6 +302,18 @@ function drawChart(svg, series, listXTicks, { isFromZero }) {
     shapes.push(...markers.map(([cx, cy]) => createShape("circle", { class: item.name, cx, cy, r: 3 })));
   }
   updateElement(svg, ...shapes);
+}
+
+// Nothing is logged while a run is stopped. Such a gap is drawn at the rate that its two counts imply.
+function listGoodputPoints(training) {
+  const entries = training.filter((entry) => entry.metrics?.microbatches_per_second != null);
+  return entries.flatMap((entry, index) => {
+    const [previous, point] = [entries[index - 1] ?? entry, [entry.time, entry.metrics.microbatches_per_second]];
+    const seconds = entry.time - previous.time;
+    const rate = Math.max(0, entry.saved_microbatches - previous.saved_microbatches) / seconds;
+    const isGap = seconds > GAP_SECONDS_MIN && rate < Math.max(point[1], previous.metrics.microbatches_per_second) / 2;
+    return isGap ? [[previous.time, rate], [entry.time, rate], point] : [point];
+  });
 }
 
 function drawCharts({ training, held_out: heldOut }) {
@@ -248,20 +326,29 @@ function drawCharts({ training, held_out: heldOut }) {
     createSeries("held-out", heldOut, "saved_microbatches", "loss"),
   ];
   drawChart(getElement("loss"), losses, listTicks, { isFromZero: false });
-  const goodput = createSeries("training", training, "time", "microbatches_per_second");
+  const staleness = createSeries("staleness", training, "saved_microbatches", "staleness_steps");
+  drawChart(getElement("staleness"), [staleness], listTicks, { isFromZero: true });
+  const goodput = { name: "training", points: listGoodputPoints(training) };
   drawChart(getElement("goodput"), [goodput], listTimeTicks, { isFromZero: true });
+}
+
+function describeRole({ is_leader: isLeader, lent_by_stage: lender, time_share: timeShare }) {
+  const role = isLeader ? "leader" : "follower";
+  if (lender != null) return `${role}, ${formatPercent(timeShare)} on loan from stage ${lender}`;
+  return timeShare < 1 ? `${role}, lends ${formatPercent(1 - timeShare)}` : role;
 }
 
 function drawStage(stage) {
   const details =
-    `${stage.state} · replicas ${stage.replicas.length} · term ${stage.term} · step ${formatNumber(stage.step)} · ` +
+    `${getDisplayState(stage)} · replicas ${stage.replicas.length} · term ${stage.term} · step ${formatNumber(stage.step)} · ` +
     `saved ${formatNumber(stage.saved_step)} · staleness ${formatNumber(stage.staleness_steps)}` +
     (stage.metrics.trust == null ? "" : ` · trust ${formatNumber(stage.metrics.trust, 2)}`);
   updateElement(getElement("stage-title"), `Stage ${stage.stage} `, createElement("span", { class: "muted" }, details));
   const createReplicaRow = (replica, state, role, figures) =>
     createRow("td", [replica.address, state, role, replica.host, replica.pid ?? "–", ...figures], { "data-state": state });
-  const noFigures = Array(7).fill("–");
+  const noFigures = Array(8).fill("–");
   const listFigures = (replica) => [
+    replica.batch_share == null ? "–" : formatPercent(replica.batch_share),
     replica.pass_seconds ? formatSeconds(replica.pass_seconds) : "–",
     formatPercent(replica.utilization),
     replica.pause ?? "–",
@@ -274,11 +361,11 @@ function drawStage(stage) {
   const replicas = stage.replicas.toSorted((first, second) => (first.state === "running") - (second.state === "running"));
   updateElement(
     getElement("replicas"),
-    createRow("th", ["Address", "State", "Role", "Host", "PID", "Pass", "Busy", "Pause", "Memory", "Buffer", "Inbox", "Outbox"]),
+    createRow("th", ["Address", "State", "Role", "Host", "PID", "Share", "Batch time", "Busy", "Pause", "Memory", "Buffer", "Inbox", "Outbox"]),
     ...stage.missing_replicas.map((replica) => createReplicaRow(replica, "missing", "–", noFigures)),
     ...replicas.map((replica) => {
       const figures = replica.state === "unknown" ? noFigures : listFigures(replica);
-      return createReplicaRow(replica, replica.state, replica.is_leader ? "leader" : "follower", figures);
+      return createReplicaRow(replica, replica.state, describeRole(replica), figures);
     }),
   );
 }
@@ -288,11 +375,16 @@ function drawEvents({ events }) {
   updateElement(getElement("events"), ...(rows.length ? rows : [createRow("td", ["None yet", ""])]));
 }
 
-function drawCheckpoints({ checkpoints }) {
-  const rows = (checkpoints ?? []).map(({ name, target, time, microbatch_count: count, byte_count: byteCount }) =>
-    createRow("td", [target ? `${name} → ${target}` : name, formatTime(time), formatNumber(count), formatBytes(byteCount)]),
-  );
-  const header = rows.length ? ["Name", "Time", "Microbatches", "Size"] : [checkpoints ? "None yet" : "Needs --log-dir"];
+function drawCheckpoints({ checkpoints, pending_checkpoint: pendingStages }) {
+  const rows = (checkpoints ?? []).map(({ name, target, loss, time, microbatch_count: count, byte_count: byteCount }) => {
+    const size = byteCount == null ? "–" : formatBytes(byteCount);
+    return createRow("td", [target ? `${name} → ${target}` : name, formatNumber(loss, 3), formatNumber(count), formatTime(time), size]);
+  });
+  if (pendingStages) {
+    const cells = [createElement("td", {}, "pending"), createElement("td", { colspan: 4 }, `waiting for ${pendingStages}`)];
+    rows.unshift(createElement("tr", { "data-state": "starting" }, ...cells));
+  }
+  const header = rows.length ? ["Name", "Held-out loss", "Microbatches", "Time", "Size"] : [checkpoints ? "None yet" : "Needs --log-dir"];
   updateElement(getElement("checkpoints"), createRow("th", header), ...rows);
 }
 
@@ -302,6 +394,7 @@ function drawPage() {
   if (!snapshot) return;
   const currentStage = selectedStage ?? snapshot.status.bottleneck_stage ?? 0;
   drawHeader(snapshot);
+  drawSummary(snapshot);
   drawFigures(snapshot);
   drawReasons(snapshot);
   drawOverview(snapshot, currentStage);
@@ -334,5 +427,8 @@ for (const type of ["pointerup", "pointercancel", "contextmenu"]) {
   document.addEventListener(type, () => (pressedElement = null));
 }
 document.addEventListener("selectionchange", () => (getElement("selection-note").hidden = getSelection().isCollapsed));
+for (const [term, text] of Object.entries(GLOSSARY)) {
+  getElement("glossary").append(createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, text)));
+}
 window.addEventListener("resize", drawPage);
 pollSnapshot();

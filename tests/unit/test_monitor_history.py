@@ -1,0 +1,152 @@
+"""Figures and events that depend on successive reads of the store, with a clock that advances by 1 s for each read."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from kinetic import api
+from kinetic.monitor.outputs.reasons import list_reasons
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
+from kinetic.monitor.status import observer
+from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.runtime.run import Run
+from tests.monitor_support import SyntheticRun
+from tests.unit.test_monitor_status import render_text
+
+
+class Watcher:
+    def __init__(self, run, client):
+        self.run, self.seconds, self.silent_stages = run, 0.0, set()
+        self._observer, self._detector = observer.Observer(client), TransitionDetector()
+
+    def advance_clock(self, _=None):
+        self.seconds += 1
+        for stage in {0, 1, 2, 3} - self.silent_stages:
+            self.run.change_head(stage)
+
+    def read_events(self, read_count=1):
+        entries = []
+        for _ in range(read_count):
+            self.advance_clock()
+            self.status = self._observer.read_status()
+            entries += self._detector.detect_transitions(self.status)
+        assert all(map(is_detectable, entries))
+        return [entry.message for entry in entries]
+
+
+@pytest.fixture
+def run(tmp_path):
+    with SyntheticRun(tmp_path / "run") as synthetic_run:
+        yield synthetic_run
+
+
+@pytest.fixture
+def watcher(run, monkeypatch):
+    with Run(run.directory) as client:
+        watcher = Watcher(run, client)
+        clock = SimpleNamespace(monotonic=lambda: watcher.seconds, sleep=watcher.advance_clock)
+        monkeypatch.setattr(observer, "time", clock)
+        watcher.read_events()
+        yield watcher
+
+
+def test_run_with_heartbeats_and_no_progress_is_stalled(run, watcher):
+    assert watcher.read_events(10) == ["Run stalled: no step has passed through the chain for 7 s"]
+    assert api.get_status(run.directory).state == watcher.status.state == "stalled"
+    run.change_head(3, step=101)
+    assert watcher.read_events() == ["Run advances again"]
+
+
+def test_steps_that_are_rolled_back_repeatedly_are_no_progress(run, watcher):
+    for step in [100, 105] * 6:
+        run.change_head(3, step=step)
+        watcher.read_events()
+    assert watcher.status.state == "stalled"
+
+
+def test_long_passes_delay_a_stall_but_not_its_reason(run, watcher):
+    run.change_replicas(2, longest_pass_seconds=10.0, running_seconds=4.0)
+    status = api.get_status(run.directory)
+    assert status.state == "running"
+    assert "for 11 s; a pass of stage 2 has been running for 4 s" in render_text(status, 120)
+
+
+def test_window_is_a_reason_but_no_event(run, watcher):
+    for stage in (0, 1):
+        run.change_replicas(stage, pause="window")
+    run.change_replicas(1, outbox_batches=300)
+    assert watcher.read_events(4) == []
+    assert (watcher.status.stages[0].limit, watcher.status.stages[0].stage_at_fault) == ("window", 2)
+    assert list_reasons(watcher.status) == [
+        ("backlog", "Stage 2: a backlog of 300 steps"),
+        ("waiting", "Stages 0-1 waiting: the window of work in flight is full; stage 2 has a backlog of 300 steps"),
+    ]
+
+
+def test_slow_stage_is_no_witness_against_the_next_one(run, watcher):
+    run.change_head(1, is_lagging=True)
+    run.change_replicas(1, downstream_silence_seconds=5.0, is_shedding=True)
+    assert watcher.read_events(4) == ["Stage 1 lags: it is far slower than usual, and sheds its optional passes"]
+    assert "1 shedding" in render_text(watcher.status, 120)
+
+
+def test_silence_during_a_stages_own_outage_is_no_evidence(run, watcher):
+    watcher.silent_stages = {1}
+    watcher.read_events(3)
+    watcher.silent_stages = set()
+    run.change_replicas(1, downstream_silence_seconds=3.0)
+    watcher.read_events()
+    assert {stage.state for stage in watcher.status.stages} == {"running"}
+
+
+def test_resumed_run_is_starting_until_its_new_leaders_work(run, watcher):
+    run.write_record(CONTROL_KEY, Control(is_stopped=True))
+    watcher.silent_stages = {0, 1, 2, 3}
+    assert watcher.read_events(20) == ["Run stopped: `kinetic train` continues the run"]
+    run.write_record(CONTROL_KEY, Control(resume_count=1, resumed_terms=dict.fromkeys(range(4), 1)))
+    assert watcher.read_events(20) == ["Run resumed after 2,000 microbatches"]
+    assert api.get_status(run.directory).state == watcher.status.state == "starting"
+    watcher.silent_stages = set()
+    for stage in range(4):
+        run.change_head(stage, term=2)
+    assert watcher.read_events(3) == ["Run running"]
+
+
+def test_goodput_and_round_trips_are_current(run, watcher):
+    for second in range(1, 30):
+        run.save_batches(200 + second)
+        run.change_replicas(0, round_trips={40: 1000 * min(second, 15), 80: max(0, second - 15)})
+        watcher.read_events()
+    assert (watcher.status.microbatches_per_second, watcher.status.remaining_seconds) == (10, 771)
+    assert watcher.status.round_trip_p50_ms == pytest.approx(1024, rel=0.05)
+    watcher.read_events(3)
+    assert (watcher.status.microbatches_per_second, watcher.status.remaining_seconds) == (0, None)
+    watcher.read_events(10)
+    assert watcher.status.round_trip_p50_ms is None
+
+
+def test_bottleneck_changes_only_for_a_lasting_lead(run, watcher):
+    bottlenecks = []
+    for busy_stage in [0, 1, 2, 3] * 5 + [2] * 10:
+        for stage in range(4):
+            run.change_load(stage, [0, 1], utilization=0.9 if stage == busy_stage else 0.5)
+        watcher.read_events()
+        bottlenecks.append(watcher.status.bottleneck_stage)
+    assert set(bottlenecks[:20]) == {0} and bottlenecks[-1] == 2
+
+
+def test_overdue_replica_is_named(run, watcher):
+    run.change_head(2, overdue=("127.0.0.1:2",), shares=(1.0, 0.0))
+    watcher.read_events()
+    assert [(item.state, item.batch_share) for item in watcher.status.stages[2].replicas] == [
+        ("running", 1),
+        ("overdue", 0),
+    ]
+    assert "127.0.0.1:2 (host) of stage 2 is overdue" in render_text(watcher.status, 120)
+
+
+def test_loss_above_its_best_is_a_warning_and_an_event(run, watcher):
+    run.change_head(3, metrics={"loss": 2.1, "best_loss": 1.58, "loss_excess": 0.56})
+    text = "The training loss has stayed at 2.14, clearly above its best of 1.58."
+    assert watcher.read_events(2) == [f"Run degraded. {text}"]
+    assert f"Warning: {text}" in render_text(watcher.status, 120)
