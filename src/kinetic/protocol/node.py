@@ -106,7 +106,6 @@ class Node:
         if self.leader and self.leader.should_resign():
             self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
-        self._election.pass_seconds = replica.longest_pass_seconds
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
@@ -206,6 +205,7 @@ class Node:
         self._leader_link = self._sync = None
 
     def _handle_leader_close(self) -> None:
+        self._election.suspected_term = self._leader_term
         self._close_leader_link()
         if not self.leader:  # after a handover, the store already names the successor
             self._election.poll_store(is_leader_heard=False)
@@ -217,6 +217,7 @@ class Node:
                 self._close_leader_link()
             case Sync():
                 self._sync, self._leader_term, self.synced_at = message, message.term, self._host.now
+                self._election.suspected_term = message.term if message.is_store_silent else 0
                 if self._relay and self._relay.sync.term != message.term:
                     self._relay.close()
                     self._relay = None

@@ -30,7 +30,8 @@ class Election:
         self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
-        self.pass_seconds = 0.0  # this replica's longest; the leader's may hold its interpreter lock for as long
+        # A leader whose pass holds the interpreter lock writes no heartbeat, but its links and new dials stay open.
+        self.suspected_term = 0  # the term whose leader's link has closed, or who says that it cannot reach the store
         self._is_busy = self.is_claiming = self.is_closed = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
@@ -52,7 +53,7 @@ class Election:
             return
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
         if is_leader_heard:
-            timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds + OVERDUE_PASS_COUNT * self.pass_seconds
+            timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
         self._host.read_records([self._key, CONTROL_KEY], lambda records: self._handle_records(records, timeout))
 
@@ -74,7 +75,8 @@ class Election:
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
         is_own, is_dead = head.leader.worker_id == member.worker_id, self._polled_at - self._unchanged_since > timeout
-        has_failed = not is_guest and (is_dead or self._is_isolated(head))  # a guest leads only when it is asked to
+        is_suspected = head.term == self.suspected_term and not is_guest  # a guest leads only when it is asked to
+        has_failed = is_suspected and (is_dead or self._is_isolated(head))
         if may_claim and (is_own or has_failed or head.term == self.offered_term):
             # The new leader waits for the listed replicas, and the previous stage dials them.
             replicas = tuple(report for report in head.replicas if not (is_dead and report.member == head.leader))

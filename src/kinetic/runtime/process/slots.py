@@ -1,5 +1,6 @@
 """Assigns a cluster's workers to (stage, slot) pairs. Safety does not depend on it: a surplus replica is harmless."""
 
+import asyncio
 import random
 import time
 from typing import NamedTuple
@@ -8,6 +9,7 @@ import msgspec
 
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import HEAD_PREFIX, Head, get_head_key
+from kinetic.runtime.network.admission import probe_stall
 from kinetic.runtime.storage.store import Record, Store
 
 _SLOT_PREFIX = "slots/"
@@ -77,4 +79,9 @@ class SlotFinder:
         self._head_revisions = {key: record.revision for key, record in records.items()}
         self._absent_since = {item: self._absent_since.get(item, now) for item in absent}
         timeout = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
-        return [item for item, since in self._absent_since.items() if now - since > timeout]
+        overdue = [item for item, since in self._absent_since.items() if now - since > timeout]
+        return [item for item in overdue if not self._is_leader_busy(heads.get(get_head_key(item[0].stage)))]
+
+    def _is_leader_busy(self, head: Head | None) -> bool:
+        """A leader whose pass holds the interpreter lock leaves its head unchanged, although it is running."""
+        return head is not None and asyncio.run(probe_stall(head.leader.address, self._plan.failure_timeout_seconds))
