@@ -7,6 +7,7 @@ import recipe
 import torch
 from lhotse import CutSet, fix_random_seed
 from lhotse.dataset import DynamicBucketingSampler
+from rapidfuzz.distance import Levenshtein
 from safetensors.torch import save_file
 from tokenizers import Tokenizer
 from torch import Tensor, nn
@@ -38,22 +39,14 @@ def compute_loss(model: nn.Module, batch: dict, tokenizer: Tokenizer) -> Tensor:
     return loss_sum / token_counts.sum()
 
 
-def count_edits(hypothesis: list[str], reference: list[str]) -> int:
-    row = list(range(len(reference) + 1))
-    for row_index, word in enumerate(hypothesis, 1):
-        previous, row = row, [row_index]
-        for index, expected in enumerate(reference):
-            row.append(min(previous[index] + (word != expected), previous[index + 1] + 1, row[index] + 1))
-    return row[-1]
-
-
 @torch.no_grad()
 def measure_word_error_rate(model: nn.Module, batches: list[dict], tokenizer: Tokenizer) -> float:
     edit_count = word_count = 0
     for batch in batches:
         for logits, length, text in zip(*run_model(model, batch), batch["supervisions"]["text"], strict=True):
             token_ids = logits[:length].argmax(-1).unique_consecutive().tolist()
-            edit_count += count_edits(tokenizer.decode(token_ids).split(), text.split())  # `decode` drops the blank
+            words = tokenizer.decode(token_ids).split()  # `decode` drops the blank
+            edit_count += Levenshtein.distance(words, text.split())
             word_count += len(text.split())
     return edit_count / word_count
 

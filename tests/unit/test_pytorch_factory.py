@@ -117,7 +117,44 @@ class SelfModifyingLinear(nn.Linear):
         return super().forward(values)
 
 
+class AnnealedLinear(nn.Linear):
+    temperature = 1.0
+
+    def forward(self, values):
+        self.temperature *= 0.9
+        return super().forward(values) / self.temperature
+
+
+def build_with_hook(register_hook):
+    model = nn.Sequential(*build_stages())
+    register_hook(model)
+    return split_sequential(model, 2)
+
+
+def build_with_groups_by_identity():
+    stages = build_stages()
+
+    def create_optimizer(parameters, learning_rate):
+        encoder = set(stages[0].parameters())
+        slow, fast = ([item for item in parameters.values() if (item in encoder) == flag] for flag in (True, False))
+        return torch.optim.SGD([{"params": slow, "lr": learning_rate / 10}, {"params": fast}], learning_rate)
+
+    return Pipeline(stages, create_optimizer=create_optimizer)
+
+
+def test_a_gradient_hook_that_masks_a_parameter_takes_effect():
+    mask = torch.arange(4) % 2
+    chain = Chain(lambda: build_with_hook(lambda model: model[1].bias.register_hook(lambda values: values * mask)))
+    initial = chain.get_parameters()["1.bias"]
+    np.testing.assert_array_equal(chain.train_steps(range(2)).get_parameters()["1.bias"] != initial, mask)
+
+
 INVALID_FRAME_MODELS = [
+    (lambda: [nn.Linear(6, 6), AnnealedLinear(6, 4)], "stage 1 returns other values when a forward pass is repeated"),
+    (lambda: build_with_hook(lambda model: model.register_forward_hook(print)), "hooks of an nn.Sequential"),
+    (lambda: build_with_hook(lambda model: model[0].bias.register_hook(torch.tanh)), "'0.bias' has a gradient hook"),
+    (lambda: build_with_hook(lambda model: model[0].bias.register_post_accumulate_grad_hook(id)), "would never run"),
+    (build_with_groups_by_identity, "select by name"),
     (lambda: [SelfModifyingLinear(6, 4)], "stage 0.*modified parameter 'bias'"),
     (lambda: build_tied(lambda weight: weight), r"stages 0 and 1 share '0.weight' and '1.weight'"),
     (lambda: build_tied(lambda weight: nn.Parameter(weight.t())), r"stages 0 and 1 share '0.weight' and '1.weight'"),

@@ -1,13 +1,11 @@
 """A dry run of the whole chain on real batches, which finds shape errors before any worker starts."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
-from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.boundary import (
     Targets,
@@ -24,11 +22,13 @@ from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signatu
 from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
 from kinetic.backends.pytorch.profile import ChainProfile
+from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.splitting import measure_layer
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 
 _SEARCHED_MICROBATCH_COUNT_MAX = 8
+_REPEAT_TOLERANCE = 0.01  # relative; above the rounding errors of nondeterministic kernels in bfloat16
 
 
 class DryRun(NamedTuple):
@@ -79,13 +79,25 @@ def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device])
             ]
             run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
             named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
-            tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
+            with seed_generators(stage, device, find_module_generators(module)):
+                tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
             sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
             compute_gradients(outputs, [torch.ones_like(output) for output in outputs], sources)
         run.outputs.append([tensor.detach().cpu().requires_grad_(tensor.requires_grad) for tensor in tensors])
     return run
+
+
+def require_equal_outputs(first: DryRun, repeated: DryRun) -> None:
+    """A late gradient is backpropagated through a repeated forward pass, which must equal the first one."""
+    for stage, outputs in enumerate(zip(first.outputs, repeated.outputs, strict=True)):
+        expected, actual = (tensors[0].detach().float() for tensors in outputs)
+        if expected.shape != actual.shape or (expected - actual).norm() > _REPEAT_TOLERANCE * expected.norm():
+            raise ConfigError(
+                f"stage {stage} returns other values when a forward pass is repeated: keep its state in buffers "
+                "instead of plain attributes, and create its random generators in __init__"
+            )
 
 
 def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
@@ -125,32 +137,6 @@ def require_own_parameters(outputs: Sequence[Tensor], module: nn.Module, remedy:
         leaf = getattr(node, "variable", None)
         if isinstance(leaf, nn.Parameter) and id(leaf) not in own_ids:
             raise ConfigError(f"it uses a parameter of shape {tuple(leaf.shape)} that it would not train: {remedy}")
-
-
-def check_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
-    """Make a trial step of each optimizer that has hooks, and refuse one that uses a tensor of `model`."""
-    for optimizer in optimizers:
-        if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
-            for parameter in (item for group in optimizer.param_groups for item in group["params"]):
-                parameter.grad = torch.ones_like(parameter)
-            with _ModelAccessGuard(model):
-                optimizer.step()
-
-
-class _ModelAccessGuard(TorchFunctionMode):
-    def __init__(self, model: nn.Module) -> None:
-        self._names = {id(tensor): name for name, tensor in model.state_dict(keep_vars=True).items()}
-
-    def __torch_function__(
-        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        for value in tree_leaves((args, kwargs)):
-            if id(value) in self._names:
-                raise ConfigError(
-                    f"a step hook uses {self._names[id(value)]!r} of the model, but the optimizer steps a copy of "
-                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving average"
-                )
-        return func(*args, **kwargs or {})
 
 
 def measure_layers(

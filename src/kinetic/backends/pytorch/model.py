@@ -32,6 +32,7 @@ from kinetic.backends.pytorch.losses import FrameHeadLoss, Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.metrics import MetricTotals
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
+from kinetic.backends.pytorch.optimizer_checks import check_updater
 from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.pipeline import HeadFactory, Pipeline, get_layers, get_unsplit_model, split_sequential
 from kinetic.backends.pytorch.profile import ChainProfile
@@ -86,6 +87,7 @@ class PytorchModel:
         if profile is None and isinstance(pipeline.stages, nn.Sequential) and pipeline.create_head is None:
             self._unused = self._measure_split(self._unused, pipeline.stages, batches)
         self._validate_pipeline(self._unused, batches)
+        torch.cuda.empty_cache()  # the workers need the memory of the dry run
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)
         self.profile = replace(self.profile, has_random_weights=is_random)
 
@@ -225,6 +227,7 @@ class PytorchModel:
         names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
         with seed_generators(self._training.seed, CPU):
             runs = [run_chain(pipeline, batch, self._devices) for batch in batches]
+            checks.require_equal_outputs(runs[-1], run_chain(pipeline, batches[-1], self._devices))
             loss_module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
             with checks.borrow_module(loss_module, self._devices[-1]):
                 runs = self._check_loss(pipeline, runs)
@@ -239,8 +242,7 @@ class PytorchModel:
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
                     # The zero pages of these buffers are never touched, so they take no memory.
                     updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
-                    checks.check_step_hooks(updater.optimizers, get_unsplit_model(pipeline))
-                    updater.dump_state()
+                    check_updater(updater, trainable, get_unsplit_model(pipeline))
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)

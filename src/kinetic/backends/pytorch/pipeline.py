@@ -103,6 +103,8 @@ def split_sequential(model: nn.Sequential, stages: int | Sequence[int]) -> list[
     """
     if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
         raise ConfigError(f"split_sequential needs an nn.Sequential with its usual forward, not {type(model).__name__}")
+    if model._forward_pre_hooks or model._forward_hooks or model._backward_pre_hooks or model._backward_hooks:
+        raise ConfigError("the hooks of an nn.Sequential do not run once it is split: register them on its layers")
     layers = get_layers(model)
     if isinstance(stages, int):
         stages = split_by_parameters(layers, stages)

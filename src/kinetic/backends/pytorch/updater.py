@@ -4,6 +4,7 @@ import inspect
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -51,8 +52,10 @@ class TorchUpdater:
         )
         for name, parameter in parameters.items():  # attributes such as `_no_weight_decay` select parameter groups
             vars(parameter).update(vars(model_parameters[name]))
+        self.parameters = parameters
+        self.create_optimizers = partial(_call_optimizer_factory, create_optimizer, training, self._step_count)
         with _capture_schedulers() as schedulers:
-            self.optimizers = _call_optimizer_factory(create_optimizer, parameters, training, self._step_count)
+            self.optimizers = self.create_optimizers(dict(parameters))
             for optimizer in self.optimizers:
                 if create_scheduler:
                     _require_scheduler(create_scheduler(optimizer, self._step_count))
@@ -109,9 +112,9 @@ def _step_optimizer(optimizer: torch.optim.Optimizer, rate_factor: float) -> Non
 
 def _call_optimizer_factory(
     create_optimizer: OptimizerFactory | None,
-    parameters: dict[str, nn.Parameter],
     training: TrainingSettings,
     step_count: int,
+    parameters: dict[str, nn.Parameter],
 ) -> list[torch.optim.Optimizer]:
     if create_optimizer is None:
         groups = [

@@ -1,0 +1,55 @@
+"""The part of the dry run that checks the optimizers, which get copies of the model's parameters."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import torch
+from torch import nn
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
+
+from kinetic.backends.pytorch.updater import TorchUpdater
+from kinetic.errors import ConfigError
+
+
+def check_updater(updater: TorchUpdater, model_parameters: Mapping[str, nn.Parameter], model: nn.Module) -> None:
+    """Refuse optimizers that would behave differently on `model_parameters`, or whose state cannot be saved."""
+    expected = _list_groups(updater.create_optimizers(dict(model_parameters)), model_parameters)
+    if _list_groups(updater.optimizers, updater.parameters) != expected:
+        raise ConfigError(
+            "its parameter groups depend on the identity of the model's parameters, but it gets copies: select by name"
+        )
+    _check_step_hooks(updater.optimizers, model)
+    updater.dump_state()
+
+
+def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mapping[str, nn.Parameter]) -> list[set[str]]:
+    names = {id(parameter): name for name, parameter in parameters.items()}
+    groups = [group["params"] for optimizer in optimizers for group in optimizer.param_groups]
+    return [{names[id(parameter)] for parameter in group} for group in groups]
+
+
+def _check_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
+    """Make a trial step of each optimizer that has hooks, and refuse one that uses a tensor of `model`."""
+    for optimizer in optimizers:
+        if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+            for parameter in (item for group in optimizer.param_groups for item in group["params"]):
+                parameter.grad = torch.ones_like(parameter)
+            with _ModelAccessGuard(model):
+                optimizer.step()
+
+
+class _ModelAccessGuard(TorchFunctionMode):
+    def __init__(self, model: nn.Module) -> None:
+        self._names = {id(tensor): name for name, tensor in model.state_dict(keep_vars=True).items()}
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        for value in tree_leaves((args, kwargs)):
+            if id(value) in self._names:
+                raise ConfigError(
+                    f"a step hook uses {self._names[id(value)]!r} of the model, but the optimizer steps a copy of "
+                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving average"
+                )
+        return func(*args, **kwargs or {})
