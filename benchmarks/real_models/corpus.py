@@ -6,9 +6,11 @@ between seeds. Strings with noise keep the loss away from zero. No recording is 
 
 import io
 import json
+import string
 import tarfile
 from collections import defaultdict
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 import soundfile
@@ -21,6 +23,8 @@ UTTERANCE_SAMPLES_MAX = 12_800
 SPLIT_TAKES = {"test": range(5), "validation": range(5, 10), "train": range(10, 50)}
 
 Recording = tuple[str, np.ndarray]  # the word and its samples
+UtteranceKind = Literal["digit", "string", "padded_string"]
+WORD_COUNT_BOUNDS = {"digit": (1, 2), "string": (2, 4), "padded_string": (2, 6)}  # the upper bound is exclusive
 
 
 def read_recordings(archive_path: Path, takes: range) -> list[list[Recording]]:
@@ -38,36 +42,45 @@ def read_recordings(archive_path: Path, takes: range) -> list[list[Recording]]:
 
 
 def compose_utterance(
-    recordings: list[Recording], generator: np.random.Generator, is_padded: bool
+    recordings: list[Recording], generator: np.random.Generator, kind: UtteranceKind
 ) -> tuple[str, np.ndarray]:
-    """Join 2 or 3 recordings at 0.9 to 1.1 times their speed, and add white noise 0 to 20 dB below them.
+    """Join recordings at 0.9 to 1.1 times their speed, and add white noise 0 to 20 dB below them.
 
-    With `is_padded`, up to 5 recordings fill at least 90% of the longest duration, and noise fills the rest.
+    In a padded string they fill at least 90% of the longest duration, and noise fills the rest. The transcript of a
+    single digit is one letter, which stands for its class.
     """
+    is_padded = kind == "padded_string"
     while True:
         chosen = [
             recordings[index]
-            for index in generator.choice(len(recordings), generator.integers(2, 6 if is_padded else 4))
+            for index in generator.choice(len(recordings), generator.integers(*WORD_COUNT_BOUNDS[kind]))
         ]
-        parts = [np.pad(samples, generator.integers(0, SAMPLE_RATE // 20, 2)) for _, samples in chosen]
-        samples = soxr.resample(np.concatenate(parts), SAMPLE_RATE * generator.uniform(0.9, 1.1), SAMPLE_RATE)
-        if (0.9 * UTTERANCE_SAMPLES_MAX if is_padded else 0) <= len(samples) <= UTTERANCE_SAMPLES_MAX:
+        parts = [(samples, generator.integers(0, SAMPLE_RATE // 20, 2)) for _, samples in chosen]
+        speed = generator.uniform(0.9, 1.1)
+        length = round(sum(len(samples) + sum(padding) for samples, padding in parts) / speed)
+        if (0.9 * UTTERANCE_SAMPLES_MAX if is_padded else 0) <= length <= UTTERANCE_SAMPLES_MAX:
             break
+    samples = soxr.resample(np.concatenate([np.pad(*part) for part in parts]), SAMPLE_RATE * speed, SAMPLE_RATE)[
+        :length
+    ]
     if is_padded:
         samples = np.pad(samples, (0, UTTERANCE_SAMPLES_MAX - len(samples)))
     samples = samples + generator.normal(0, 10 ** (-generator.uniform(0, 20) / 20), len(samples))
-    return " ".join(word for word, _ in chosen), 0.5 * samples / np.abs(samples).max()
+    text = " ".join(word for word, _ in chosen)
+    return string.ascii_uppercase[DIGIT_WORDS.index(text)] if kind == "digit" else text, 0.5 * samples / np.abs(
+        samples
+    ).max()
 
 
 def write_corpus(
-    archive_path: Path, directory: Path, utterance_counts: dict[str, int], *, is_padded: bool
+    archive_path: Path, directory: Path, utterance_counts: dict[str, int], kind: UtteranceKind
 ) -> list[dict[str, str]]:
     """Write WAV files to `directory` and return their manifest rows. A larger count only appends utterances."""
     rows = []
     for split_index, (split, takes) in enumerate(SPLIT_TAKES.items()):
         speakers, generator = read_recordings(archive_path, takes), np.random.default_rng(split_index)
         for index in range(utterance_counts[split]):
-            text, samples = compose_utterance(speakers[index % len(speakers)], generator, is_padded)
+            text, samples = compose_utterance(speakers[index % len(speakers)], generator, kind)
             rows.append({"audio": f"{split}-{index}.wav", "text": text, "split": split})
             soundfile.write(directory / rows[-1]["audio"], samples, SAMPLE_RATE)
     return rows

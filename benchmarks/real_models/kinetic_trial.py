@@ -1,24 +1,29 @@
-"""A timed trial of a Kinetic cluster job, with one worker for each stage. Each worker is its own failure domain.
+"""A timed trial of a Kinetic job, on one machine or on a cluster.
 
-The clock runs from the last status without a step to the first complete one, so it overstates the time by up to 2 s.
+The clock starts when every stage has saved its initial weights, and stops when every batch is saved at every stage.
 """
 
 import json
 import os
+import statistics
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, suppress
+from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 import torch.distributed as dist
 from safetensors.torch import load_file
 
+from benchmarks.kinetic_trial import get_pids, get_workers, read_cpu_seconds, wait_for_start
+from benchmarks.multi_machine.timeline import open_run
 from benchmarks.real_models.placement import Placement
 from benchmarks.real_models.plain import PlainModel
 from kinetic import api
-from kinetic.errors import KineticError
+from kinetic.runtime.process.launcher import launch_local_run
+from kinetic.runtime.run import Run
 
 POLL_SECONDS = 0.2
 
@@ -33,56 +38,83 @@ def write_job_file(config: api.JobConfig, path: Path) -> None:
     path.write_text("".join(line for name, table in tables.items() for line in list_lines(name, table)))
 
 
-def wait_for_first_step(job_file: Path) -> tuple[float, api.RunStatus]:
-    """Return the last Unix time at which no stage had made a step, and a status that lists every worker."""
-    start_time = time.time()
-    while True:
-        request_time, status = time.time(), None
-        with suppress(KineticError):  # the job is not registered yet
-            status = api.get_status(job_file)
-        if status is None or not any(stage.step for stage in status.stages):
-            start_time = request_time
-        elif all(stage.replicas for stage in status.stages):
-            return start_time, status
+def observe_run(run: Run, check_health: Callable[[], None], start_time: float) -> dict[str, float]:
+    """Wait until the job is complete. The delay is the age of the first stage's oldest outstanding batch."""
+    delays = [0]
+    while not run.is_complete(heads := run.read_heads()):
+        check_health()
+        delays += [replica.oldest_feedback_steps for replica in heads[0].replicas]
         time.sleep(POLL_SECONDS)
+    return {
+        "seconds": time.time() - start_time,
+        "mean_delay_steps": statistics.fmean(delays),
+        "leader_changes": sum(head.term - 1 for head in heads.values()),
+    }
 
 
-def observe_job(job_file: Path, plain: PlainModel, start_time: float) -> dict[str, float]:
-    statuses = []
-    while not (status := api.get_status(job_file)).is_complete:
-        if status.state in ("failed", "stopped"):
-            raise SystemExit(f"the job is {status.state}: {status.reason}")
-        statuses.append(status)
-        time.sleep(POLL_SECONDS)
-    seconds = time.time() - start_time
-    api.export_checkpoint(job_file, job_file.with_name("final"), is_final=True)
-    plain.model.load_state_dict(load_file(job_file.with_name("final") / "model.safetensors"))
-    if not (audit := api.audit_run(job_file)).is_verified:
+def load_audited_weights(run: Run, plain: PlainModel, checkpoint_directory: Path) -> None:
+    api.export_checkpoint(run.location, checkpoint_directory, is_final=True)
+    plain.model.load_state_dict(load_file(checkpoint_directory / "model.safetensors"))
+    if not (audit := api.audit_run(run.location)).is_verified:
         raise SystemExit(f"the audit failed: {audit}")
-    delays = [status.stages[0].oldest_feedback_steps for status in statuses]
-    return {"seconds": seconds, "mean_delay_steps": round(sum(delays) / len(delays), 1)}
 
 
-def run_trial(
-    config: api.JobConfig, placement: Placement, store: dist.TCPStore, plain: PlainModel, directory: Path
+def run_local_trial(
+    config: api.JobConfig, placement: Placement, plain: PlainModel, directory: Path
 ) -> dict[str, float]:
-    """On the first machine, return the training time and the delay, and give `plain` the trained weights."""
-    job_file = directory / "job.toml"
-    write_job_file(config, job_file)
+    """Return the measurements, and give `plain` the trained weights. `cpu_seconds` is that of all workers."""
+    with launch_local_run(config, directory / "run", sys.path, None) as (run, check_health):
+        start_time = wait_for_start(run, check_health)
+        while len(pids := get_pids(run)) < placement.world_size:
+            check_health()
+        start_cpu_seconds = sum(read_cpu_seconds(pids).values())
+        with placement.run_injector(pids, start_time):
+            result = observe_run(run, check_health, start_time)
+        result["cpu_seconds"] = sum(read_cpu_seconds(pids).values()) - start_cpu_seconds
+        load_audited_weights(run, plain, directory / "final")
+    return result
+
+
+def observe_cluster_trial(
+    config: api.JobConfig, store: dist.TCPStore, plain: PlainModel, directory: Path
+) -> dict[str, float]:
+    """Like `run_local_trial`, for workers that `serve_ranks` runs on other machines."""
+    write_job_file(config, job_file := directory / "job.toml")
+    store.set("observer_ready", "")
+    with open_run(job_file) as run:
+
+        def check_health() -> None:
+            if failure := run.read_control().failure:
+                raise SystemExit(f"the job failed at {failure}")
+
+        try:
+            store.set("start_time", str(start_time := wait_for_start(run, check_health)))
+            result = observe_run(run, check_health, start_time)
+            print(f"trained in {result['seconds']:.1f} s; exporting the weights", file=sys.stderr)
+            load_audited_weights(run, plain, directory / "final")
+            return result
+        finally:
+            api.stop_run(job_file)
+
+
+def serve_ranks(config: api.JobConfig, placement: Placement, store: dist.TCPStore, directory: Path) -> None:
+    """Run `kinetic worker` for each of this machine's ranks. Each is its own failure domain."""
+    write_job_file(config, job_file := directory / "job.toml")
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    store.wait(["observer_ready"])
     with ExitStack() as stack:
-        for stage in placement.stages:
-            options = [f"--data-dir={directory / str(stage)}", f"--stage={stage}", f"--failure-domain=stage-{stage}"]
+        workers = {}
+        for rank in placement.ranks:
+            host, stage = f"rank-{rank}", placement.get_slot(rank)[0]
+            options = [f"--data-dir={directory / host}", f"--stage={stage}", f"--failure-domain={host}"]
             command = [sys.executable, "-m", "kinetic", "worker", job_file, *options]
-            stack.enter_context(subprocess.Popen(command, env=environment, stdout=sys.stderr))
-        if placement.machine_index == 0:
-            stack.callback(api.stop_run, job_file)
-            stack.callback(store.set, "stop", "")
-            start_time, status = wait_for_first_step(job_file)
-            store.set("start", json.dumps([start_time, [stage.replicas[0].pid for stage in status.stages]]))
-        start_time, pids = json.loads(store.get("start"))
-        with placement.run_injector(dict(enumerate(pids)), start_time):
-            if placement.machine_index == 0:
-                return observe_job(job_file, plain, start_time)
-            store.wait(["stop"])
-            return {}
+            workers[host] = stack.enter_context(subprocess.Popen(command, env=environment, stdout=sys.stderr))
+        start_time, pids = float(store.get("start_time")), {}
+        with open_run(job_file) as run:
+            while len(pids) < len(workers):
+                time.sleep(POLL_SECONDS)
+                records = get_workers(run, run.read_heads())
+                pids = {slot: record.pid for slot, record in records.items() if record.member.host in workers}
+        with placement.run_injector(pids, start_time):
+            for worker in workers.values():
+                worker.wait()

@@ -1,45 +1,52 @@
-"""One machine's part of a timed trial: its stages, the store through which the machines meet, and its lag."""
+"""One machine's part of a trial: its ranks, the store through which the machines meet, and its lag."""
 
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import timedelta
 
 import torch.distributed as dist
 
+from benchmarks.lag import LagMethod, Slot
+
 TRIAL_TIMEOUT = timedelta(hours=1)
 
 
 @dataclass(frozen=True)
 class Placement:
-    machine_index: int
-    machine_count: int
-    first_host: str  # the machine of index 0, which serves the store and reports the result
+    ranks: Sequence[int]  # of this machine; rank r is replica r % replica_count of stage r // replica_count
+    is_observer: bool  # whether this machine serves the store and reports the result
+    observer_host: str
     port: int
     stage_count: int
+    replica_count: int
     lag: str
+    lag_method: LagMethod
     seed: int
 
     @property
-    def stages(self) -> list[int]:
-        return [
-            stage
-            for stage in range(self.stage_count)
-            if stage * self.machine_count // self.stage_count == self.machine_index
-        ]
+    def world_size(self) -> int:
+        return self.stage_count * self.replica_count
+
+    def get_slot(self, rank: int) -> Slot:
+        return divmod(rank, self.replica_count)
 
     def open_store(self, *, is_server: bool = False) -> dist.TCPStore:
-        return dist.TCPStore(self.first_host, self.port, is_master=is_server, timeout=TRIAL_TIMEOUT)
+        return dist.TCPStore(self.observer_host, self.port, is_master=is_server, timeout=TRIAL_TIMEOUT)
 
     @contextmanager
-    def run_injector(self, pids: Mapping[int, int], start_time: float) -> Iterator[None]:
-        """Apply the lag schedule to this machine's stages. `pids` maps a stage to its process id."""
-        processes = [f"{stage}:0:{pids[stage]}" for stage in self.stages]
-        options = [f"--stages={self.stage_count}", f"--seed={self.seed}", f"--start-time={start_time}"]
-        options.append(f"--duration-s={TRIAL_TIMEOUT.total_seconds()}")
-        with subprocess.Popen([sys.executable, "-m", "benchmarks.lag", self.lag, *processes, *options]) as injector:
+    def run_injector(self, pids: Mapping[Slot, int], start_time: float) -> Iterator[None]:
+        """Apply the lag schedule to the processes `pids` of this machine."""
+        if not pids:
+            yield
+            return
+        command = [sys.executable, "-m", "benchmarks.lag", self.lag]
+        command += [f"{stage}:{replica}:{pid}" for (stage, replica), pid in pids.items()]
+        command += [f"--stages={self.stage_count}", f"--replicas={self.replica_count}", f"--seed={self.seed}"]
+        command += [f"--start-time={start_time}", f"--duration-s={TRIAL_TIMEOUT.total_seconds()}"]
+        with subprocess.Popen([*command, f"--method={self.lag_method}"]) as injector:
             try:
                 yield
             finally:

@@ -1,5 +1,6 @@
 """Train and evaluate a job's model in one ordinary PyTorch process, on the microbatches that Kinetic reads."""
 
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -41,28 +42,29 @@ class PlainModel:
     """The factory's module must be importable."""
 
     def __init__(self, config: JobConfig) -> None:
-        self._config, self._dataset = config, open_job_dataset(config)
+        self._config, self.dataset = config, open_job_dataset(config)
         torch.manual_seed(config.training.seed)
-        pipeline = call_factory(config.model, self._dataset)
+        pipeline = call_factory(config.model, self.dataset)
         is_split = not isinstance(pipeline.stages, nn.Sequential)
         self.stages = nn.ModuleList(
             pipeline.stages if is_split else split_sequential(pipeline.stages, config.model.stages)
         )
         self.model = get_unsplit_model(pipeline)
-        self.step_count = self._dataset.microbatch_count // config.training.microbatches_per_step
+        self.step_count = self.dataset.microbatch_count // config.training.microbatches_per_step
 
-    def read_step(self, step: int) -> Batch:
-        size = self._config.training.microbatches_per_step
-        return self._dataset.read_microbatches(range(step * size, (step + 1) * size))
+    def count_frames(self) -> int:
+        return sum(int(self._read_step(step).lengths.sum()) for step in range(self.step_count))
 
-    def train_model(self) -> None:
+    def train_model(self) -> dict[str, float]:
         optimizer, scheduler = create_optimizer(self.model.parameters(), self._config.training, self.step_count)
+        start_time, start_cpu_seconds = time.monotonic(), time.process_time()
         for step in range(self.step_count):
-            self._run_forward(self.read_step(step))[0].backward()
+            self._run_forward(self._read_step(step))[0].backward()
             nn.utils.clip_grad_norm_(self.model.parameters(), 1.0)
             optimizer.step()
             optimizer.zero_grad()
             scheduler.step()
+        return {"seconds": time.monotonic() - start_time, "cpu_seconds": time.process_time() - start_cpu_seconds}
 
     def evaluate_splits(self) -> dict[str, dict[str, float]]:
         results = {}
@@ -72,6 +74,10 @@ class PlainModel:
                 open_job_dataset(replace(self._config, data=data)).iterate_validation()
             )
         return results
+
+    def _read_step(self, step: int) -> Batch:
+        size = self._config.training.microbatches_per_step
+        return self.dataset.read_microbatches(range(step * size, (step + 1) * size))
 
     @torch.no_grad()
     def _evaluate_batches(self, batches: Iterable[Batch]) -> dict[str, float]:

@@ -8,7 +8,8 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.real_models.corpus import write_corpus, write_manifest
+from benchmarks.real_models.corpus import UtteranceKind, write_corpus, write_manifest
+from kinetic import api
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 HELD_OUT_COUNTS = {"validation": 300, "test": 600}  # settings are chosen on "validation" and reported on "test"
@@ -20,12 +21,19 @@ class Task:
     utterance_count: int  # of the training split
     has_waveforms: bool  # or else log-mel frames
     overrides: tuple[str, ...] = ()
-    is_padded: bool = False  # all utterances last 1.6 s, because torch.distributed.pipelining needs one shape
+    kind: UtteranceKind = "string"  # torch.distributed.pipelining needs one shape, and so padded strings
 
 
 TASKS = {
-    "wav2vec2": Task(EXAMPLES_DIRECTORY / "wav2vec2/job.toml", 1200, has_waveforms=True),
+    "wav2vec2": Task(EXAMPLES_DIRECTORY / "wav2vec2/job.toml", 1200, has_waveforms=True, overrides=("model.stages=7",)),
     "whisper": Task(Path(__file__).with_name("whisper.toml"), 2400, has_waveforms=True),
+    "whisper_digits": Task(
+        Path(__file__).with_name("whisper.toml"),
+        8000,
+        has_waveforms=True,
+        overrides=("model.arguments.is_pooled=true",),
+        kind="digit",
+    ),
     "conformer": Task(
         EXAMPLES_DIRECTORY / "ctc/job.toml",
         12_000,
@@ -36,7 +44,12 @@ TASKS = {
             "training.learning_rate=5e-4",
         ),
     ),
-    "deep_conformer": Task(Path(__file__).with_name("deep_conformer.toml"), 8000, has_waveforms=False, is_padded=True),
+    "deep_conformer": Task(
+        Path(__file__).with_name("deep_conformer.toml"), 24_000, has_waveforms=False, kind="padded_string"
+    ),
+    "large_conformer": Task(
+        Path(__file__).with_name("large_conformer.toml"), 4096, has_waveforms=False, kind="padded_string"
+    ),
 }
 
 
@@ -45,9 +58,7 @@ def prepare_task(task: Task, archive_path: Path, directory: Path) -> None:
     if directory.exists():
         return
     with tempfile.TemporaryDirectory(dir=directory.parent) as name:
-        rows = write_corpus(
-            archive_path, Path(name), HELD_OUT_COUNTS | {"train": task.utterance_count}, is_padded=task.is_padded
-        )
+        rows = write_corpus(archive_path, Path(name), HELD_OUT_COUNTS | {"train": task.utterance_count}, task.kind)
         for split in HELD_OUT_COUNTS:
             manifest_path, shard_directory = Path(name, f"{split}.jsonl"), Path(name, "shards", split)
             write_manifest(manifest_path, rows, split)
@@ -67,8 +78,8 @@ def add_job_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--directory", type=Path, default=Path("runs/real-models"), help="holds the shards and the run")
 
 
-def prepare_job(options: argparse.Namespace) -> tuple[Path, list[str]]:
-    """Prepare the task's shards and make its factory importable. Return its job file and overrides."""
+def prepare_job(options: argparse.Namespace) -> api.JobConfig:
+    """Prepare the task's shards and make its factory importable."""
     task, data_directory = TASKS[options.task], options.directory / options.task
     options.directory.mkdir(parents=True, exist_ok=True)
     with data_directory.with_suffix(".lock").open("w") as lock_file:
@@ -76,4 +87,4 @@ def prepare_job(options: argparse.Namespace) -> tuple[Path, list[str]]:
         prepare_task(task, options.archive_path, data_directory)
     sys.path.insert(0, str(task.job_file.parent))
     overrides = [f"data.path={data_directory / 'validation'}", f"training.seed={options.seed}"]
-    return task.job_file, [*task.overrides, *overrides, *options.overrides]
+    return api.load_config(task.job_file, [*task.overrides, *overrides, *options.overrides])

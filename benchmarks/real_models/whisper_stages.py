@@ -4,15 +4,13 @@ import torch
 from torch import Tensor, nn
 from transformers import WhisperFeatureExtractor, WhisperModel
 
-MODEL_NAME = "openai/whisper-base"
-
 
 class FrontEnd(nn.Module):
     """Whisper's log-mel features, convolutions and positions. It gives one frame for each 320 samples."""
 
-    def __init__(self, encoder: nn.Module) -> None:
+    def __init__(self, encoder: nn.Module, model_name: str) -> None:
         super().__init__()
-        self.extractor = WhisperFeatureExtractor.from_pretrained(MODEL_NAME)
+        self.extractor = WhisperFeatureExtractor.from_pretrained(model_name)
         self.convolutions = nn.Sequential(encoder.conv1, nn.GELU(), encoder.conv2, nn.GELU())
         self.positions = encoder.embed_positions.requires_grad_(False)
 
@@ -35,8 +33,25 @@ class Layer(nn.Module):
         return self.output(values), lengths
 
 
-def build_stages(class_count: int) -> list[nn.Module]:
-    encoder = WhisperModel.from_pretrained(MODEL_NAME, attn_implementation="sdpa", use_kernels=False).encoder.train()
+class MeanPooling(nn.Module):
+    """Gives one frame for each clip. The CTC loss of one frame and one token is the cross-entropy."""
+
+    def forward(self, values: Tensor, lengths: Tensor) -> tuple[Tensor, Tensor]:
+        weights = (torch.arange(values.shape[1]) < lengths[:, None]) / lengths[:, None]
+        return weights[:, None] @ values, torch.ones_like(lengths)
+
+
+class Chain(nn.ModuleList):
+    def forward(self, values: Tensor, lengths: Tensor) -> tuple[Tensor, Tensor]:
+        for module in self:
+            values, lengths = module(values, lengths)
+        return values, lengths
+
+
+def build_stages(class_count: int, model_name: str = "openai/whisper-tiny", is_pooled: bool = False) -> list[nn.Module]:
+    """Return one stage for each layer. The first also has the front end."""
+    encoder = WhisperModel.from_pretrained(model_name, attn_implementation="sdpa", use_kernels=False).encoder.train()
     layers = [Layer(layer) for layer in encoder.layers]
     layers[-1].output.extend([encoder.layer_norm, nn.Linear(encoder.config.d_model, class_count)])
-    return [FrontEnd(encoder), *layers]
+    last_stage = Chain([layers[-1], MeanPooling()]) if is_pooled else layers[-1]
+    return [Chain([FrontEnd(encoder, model_name), layers[0]]), *layers[1:-1], last_stage]
