@@ -34,11 +34,11 @@ class Layer(nn.Module):
 
 
 class MeanPooling(nn.Module):
-    """Gives one frame for each clip. The CTC loss of one frame and one token is the cross-entropy."""
+    """Splits each clip's mean into two frames, for a letter and the word delimiter. CTC is then a cross-entropy."""
 
     def forward(self, values: Tensor, lengths: Tensor) -> tuple[Tensor, Tensor]:
         weights = (torch.arange(values.shape[1]) < lengths[:, None]) / lengths[:, None]
-        return weights[:, None] @ values, torch.ones_like(lengths)
+        return (weights[:, None] @ values).view(len(values), 2, -1), torch.full_like(lengths, 2)
 
 
 class Chain(nn.ModuleList):
@@ -52,6 +52,6 @@ def build_stages(class_count: int, model_name: str = "openai/whisper-tiny", is_p
     """Return one stage for each layer. The first also has the front end."""
     encoder = WhisperModel.from_pretrained(model_name, attn_implementation="sdpa", use_kernels=False).encoder.train()
     layers = [Layer(layer) for layer in encoder.layers]
-    layers[-1].output.extend([encoder.layer_norm, nn.Linear(encoder.config.d_model, class_count)])
+    layers[-1].output.extend([encoder.layer_norm, nn.Linear(encoder.config.d_model, (1 + is_pooled) * class_count)])
     last_stage = Chain([layers[-1], MeanPooling()]) if is_pooled else layers[-1]
     return [Chain([FrontEnd(encoder, model_name), layers[0]]), *layers[1:-1], last_stage]
