@@ -9,6 +9,7 @@ import torch
 from kinetic.backends.pytorch.model import PytorchModel
 from kinetic.interfaces import Arrival, Batch
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.learning.terms import view_terms
 
 FEATURE_COUNT, CLASS_COUNT = 6, 4
 _PROTOTYPES = 2 * np.random.default_rng(0).standard_normal((CLASS_COUNT, FEATURE_COUNT)).astype(np.float32)
@@ -113,6 +114,13 @@ class Chain:
                 self.run_backward(*outstanding.pop(0))
             self.apply_terms(step)
         return self
+
+    def measure_head_loss(self):
+        """Return the loss of the first stage's head."""
+        weights = self.weights[0]._replace(needs_head=True)
+        self.stages[0].forward(weights, range(3), b"", accumulate=True, is_backlogged=False)
+        statistics = view_terms(self.stages[0].take_update(is_remote=False)).statistics
+        return statistics.loss_sum / statistics.row_count
 
     def dump_states(self):
         return [{name: value.copy() for name, value in leader.dump_state().items()} for leader in self.leaders]

@@ -190,7 +190,6 @@ class ModelProfile(Struct, frozen=True):
     """What validating a model has measured. The job record keeps it, so that workers and resumed runs agree."""
 
     split_indices: list[int] | None = None  # the layers of an `nn.Sequential` that start the second and later stages
-    frame_shapes: list[tuple[int, ...]] | None = None  # of one frame of each PyTorch stage's output
     has_random_weights: bool = False  # whether the initial weights of a PyTorch model all depend on the seed
     parameter_counts: list[int] | None = None  # the results of `Model.count_parameters`
     state_bytes: int = 0  # an estimated upper bound of the largest `StageOptimizer.dump_state` result

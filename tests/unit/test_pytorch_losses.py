@@ -208,8 +208,9 @@ def test_the_built_in_head_learns_each_recipe(name):
     kind, transform, options, _ = RECIPES[name]
     chain = Chain(create_factory(**options), kind, transform=transform)
     initial_loss = chain.evaluate_model()["loss"]
+    initial_head_loss = Chain(create_factory(**options), kind, transform=transform).measure_head_loss()
     assert chain.train_steps(range(50), delay=2).evaluate_model()["loss"] < initial_loss - 0.2 * abs(initial_loss)
-    assert chain.leaders[0].get_metrics()["loss"] < initial_loss
+    assert chain.measure_head_loss() < min(initial_loss, initial_head_loss)
 
 
 def build_with_closure_parameter():

@@ -33,7 +33,7 @@ class Weights(NamedTuple):
     """Views of one result of `FlatOptimizer.dump_weights`."""
 
     items: Array  # the encoded parameters of the stage and then of the head
-    trust: float  # the weight of synthetic gradients in the stage's next step
+    needs_head: bool  # false while synthetic gradients would weigh less in a step than late ones
     interim_trust: float  # the weight of this version's interim gradients
     trailer: memoryview
 
@@ -104,8 +104,8 @@ class TermAccumulator:
     def load_weights(self, data: bytes) -> Weights:
         items, scalars = view_items(data, 0, self._wire_dtype, self._size + 2), np.empty(2, np.float32)
         read_items(items[self._size :], scalars)
-        trust, interim_trust = scalars.tolist()
-        return Weights(items[: self._size], trust, interim_trust, memoryview(data)[items.nbytes :])
+        needs_head, interim_trust = scalars.tolist()
+        return Weights(items[: self._size], bool(needs_head), interim_trust, memoryview(data)[items.nbytes :])
 
     def add_update(self, gradients: Gradients, row_count: float, loss: float) -> None:
         """Add the true gradient of a stage without a head. `loss` is the mean over rows."""
@@ -126,11 +126,10 @@ class TermAccumulator:
         self._update.add_gradients(self._no_gradients, Statistics(row_count, shed_rows=row_count))
         return Estimate()
 
-    def add_interim(self, estimate: Estimate, gradients: Gradients | None, row_count: float, trust: float) -> None:
+    def add_interim(self, estimate: Estimate, gradients: Gradients, row_count: float, trust: float) -> None:
         """Replace the share `trust` of a batch's synthetic gradient."""
-        if gradients is not None:
-            comparison = (trust * value for value in self._compare_gradients(estimate, gradients, row_count))
-            self._interim.add_gradients(gradients, Statistics(trust * row_count, 0.0, 0.0, *comparison), trust)
+        comparison = (trust * value for value in self._compare_gradients(estimate, gradients, row_count))
+        self._interim.add_gradients(gradients, Statistics(trust * row_count, 0.0, 0.0, *comparison), trust)
 
     def add_feedback(self, estimate: Estimate, gradients: Gradients, row_count: float, loss: float) -> None:
         comparison = self._compare_gradients(estimate, gradients, row_count)

@@ -13,7 +13,7 @@ from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
-from kinetic.learning.rule import SyntheticRule, get_delay_steps
+from kinetic.learning.rule import SyntheticRule, compute_late_weight, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
     StepRate,
@@ -220,8 +220,11 @@ class FlatOptimizer:
         else:
             write_items(self._weights, items[:size])
         write_items(self._head_weights, items[size:-2])
-        trusts = np.array([self._rule.trust, self._rule.interim_trust] if self._rule else [0, 0], np.float32)
-        write_items(trusts * self._averages.release_factor, items[-2:])
+        scalars, averages = np.zeros(2, np.float32), self._averages
+        if rule := self._rule:
+            needs_head = averages.release_factor < 1 or rule.trust >= compute_late_weight(averages.delay_steps)
+            scalars[:] = needs_head, needs_head * rule.interim_trust * averages.release_factor
+        write_items(scalars, items[-2:])
 
     def _split_late_items(self, items: Array) -> Array:
         """Record the flags of feedback or interim terms, and return their gradient."""
@@ -267,6 +270,9 @@ class FlatOptimizer:
     def _get_head_views(self) -> Tensors:
         return self._stage.head_layout.split_buffer(self._head_weights, "predictor/")
 
+    def _has_saved_head(self, state: Tensors) -> bool:
+        return all(name in state and state[name].shape == view.shape for name, view in self._get_head_views().items())
+
     def _load_state(self, state: Tensors) -> None:
         version, *averages = state.get(_AVERAGES_NAME, np.ones(1)).tolist()
         if version == 4:
@@ -282,7 +288,10 @@ class FlatOptimizer:
         saved, items = state.get(_LOOKAHEAD_NAME), self._lookahead_items
         if saved is not None and (saved.shape, saved.dtype) == (items.shape, items.dtype):
             items[:], self._has_lookahead = saved, True
-        if self._rule:
+        if self._rule and version == 5 and not self._has_saved_head(state):  # the built-in PyTorch head had other sizes
+            self._averages.release_factor = 0.0
+            self._rule.first_agreement.prior_trust = self._rule.true_agreement.prior_trust = 0.0
+        elif self._rule:
             flags = np.array(self._late_flags)
             copy_tensors(state, self._get_head_views() | {_FLAGS_NAME: flags})
             self._late_flags = flags.tolist()
@@ -299,7 +308,7 @@ class FlatOptimizer:
             state = state | {f"{prefix}counts": np.full(len(layout.shapes), update_count)}
         self._updater.load_state(state)
         views = self._get_head_views()
-        has_head = all(name in state and state[name].shape == view.shape for name, view in views.items())
+        has_head = self._has_saved_head(state)
         is_trained = has_head and update_count >= HEAD_WARMUP_STEPS
         is_trusted = is_trained or (has_head and not self._stage.is_held)
         self._averages.release_factor = float(is_trusted or not self._rule)

@@ -193,7 +193,12 @@ class SyntheticRule:
         add_items(self._arrival_sum, items, weight * row_count / statistics.row_count)
         self._first.count_arrival(row_count, weight, delay_steps)
         self._arrivals.row_count += weight * row_count
-        self._arrivals.weighted_rows += weight * row_count / math.sqrt(1 + 4 * delay_steps)
+        self._arrivals.weighted_rows += weight * row_count * compute_late_weight(delay_steps)
+
+
+def compute_late_weight(delay_steps: float) -> float:
+    """Return c."""
+    return 1 / math.sqrt(1 + 4 * delay_steps)
 
 
 def get_delay_steps(arrival: Arrival) -> float:

@@ -15,8 +15,8 @@ from kinetic.backends.pytorch.boundary import (
     get_input_time,
 )
 from kinetic.backends.pytorch.factory import report_user_errors
+from kinetic.backends.pytorch.frame_head import get_frame_shape
 from kinetic.backends.pytorch.frames import arrange_frames, find_frame_axes
-from kinetic.backends.pytorch.heads import get_frame_shape
 from kinetic.backends.pytorch.losses import convert_to_clips, select_label_kind
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
 from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients

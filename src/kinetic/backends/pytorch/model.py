@@ -25,8 +25,8 @@ from kinetic.backends.pytorch.factory import (
     name_stage_tensors,
     report_user_errors,
 )
-from kinetic.backends.pytorch.frames import arrange_frames
-from kinetic.backends.pytorch.heads import FrameHead, Head, get_frame_shape
+from kinetic.backends.pytorch.frame_head import FrameHead, compute_parameter_budget, find_head_inputs
+from kinetic.backends.pytorch.heads import Head
 from kinetic.backends.pytorch.loss_checks import check_loss
 from kinetic.backends.pytorch.losses import FrameHeadLoss, Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
@@ -77,7 +77,6 @@ class PytorchModel:
         self._create_optimizer, self._create_scheduler = pipeline.create_optimizer, pipeline.create_scheduler
         self._average_decay = pipeline.average_decay
         self._devices = _select_devices(model.device, self.stage_count)
-        self._frame_shapes = self.profile.frame_shapes or []
         if is_validated and is_lazy(pipeline):
             return
         self._unused = self._complete_pipeline(pipeline, training.seed)
@@ -110,7 +109,6 @@ class PytorchModel:
             *(self._definitions[stage], self._training, self._dataset),
             loss=Loss(pipeline, self._chain),
             pass_lengths=self._pass_lengths,
-            has_frame_head=pipeline.create_head is None,
         )
 
     @convert_memory_errors()
@@ -196,10 +194,10 @@ class PytorchModel:
         else:
             loss = FrameHeadLoss(pipeline, self._chain, stage, self._dataset.class_count)
             module = FrameHead(
-                self._frame_shapes[stage],
+                self._chain.head_inputs[stage],
                 loss.output_shape,
                 hidden_width=self._predictor.hidden_width,
-                stage_parameter_count=sum(parameter.numel() for parameter in pipeline.stages[stage].parameters()),
+                parameter_budget=compute_parameter_budget(pipeline.stages[stage]),
                 seed=self._training.seed,
             )
         return Head(module, loss, self._devices[stage])
@@ -247,9 +245,7 @@ class PytorchModel:
             tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
-        self.profile = replace(
-            self.profile, frame_shapes=self._frame_shapes, parameter_counts=counts, state_bytes=state_bytes
-        )
+        self.profile = replace(self.profile, parameter_counts=counts, state_bytes=state_bytes)
 
     def _check_loss(self, pipeline: Pipeline, runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
@@ -257,13 +253,11 @@ class PytorchModel:
         chain, runs = checks.create_chain_profile(pipeline, runs)
         samples = [([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets) for run in runs]
         chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
+        stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]
+        chain = replace(chain, head_inputs=list(map(find_head_inputs, stage_samples)))
         self.profile, loss = replace(self.profile, chain=msgspec.to_builtins(chain)), Loss(pipeline, chain)
         runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
-        outputs, targets, _ = runs[0]
-        self._frame_shapes = [
-            get_frame_shape(arrange_frames(tensors[0], axes, targets), targets)
-            for tensors, axes in zip(outputs, chain.frame_axes, strict=True)
-        ]
+        targets = runs[0].targets
         with torch.no_grad():
             MetricTotals(pipeline, loss, self._dataset).add_batch(samples[0][0], targets)
         # These two reach the model as its lengths.
@@ -279,10 +273,7 @@ class PytorchModel:
             if (head := self._create_head(pipeline, stage)) is None:
                 return 0
             for outputs, targets, _ in runs:
-                tensors = [tensor.to(self._devices[stage]) for tensor in outputs[stage]]
-                if pipeline.create_head is None:
-                    tensors[0] = arrange_frames(tensors[0], self._chain.frame_axes[stage], targets)
-                head.predict_gradient(tensors, targets, 0)
+                head.predict_gradients([tensor.to(self._devices[stage]) for tensor in outputs[stage]], targets, 0)
             return head.layout.size
 
 

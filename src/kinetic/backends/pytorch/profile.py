@@ -10,6 +10,14 @@ FrameAxes = tuple[int, int] | None  # the axes of clips and of time; None for fr
 Denominator = Literal["labels", "clips", "labels_and_end", "labels_after_first", "input_frames", "class_weights"]
 
 
+class HeadInput(Struct, frozen=True):
+    """An output of a stage that its built-in head reads."""
+
+    index: int
+    axes: FrameAxes
+    frame_shape: tuple[int, ...]
+
+
 class ChainProfile(Struct, frozen=True, kw_only=True):
     input_names: list[list[str]]  # the named inputs of each stage, and then those of the loss
     has_clips: bool
@@ -20,3 +28,4 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_ctc: bool  # whether the loss aligns the last stage's frames by CTC
     denominator: Denominator  # what the loss divides its sum by
     reference_class: int = 0  # the class whose weight counts as 1
+    head_inputs: list[list[HeadInput]] = []  # of each stage

@@ -35,6 +35,10 @@ from kinetic.interfaces import Dataset
 from kinetic.learning.accumulator import Estimate, Gradients, TermAccumulator, Weights
 from kinetic.learning.settings import TrainingSettings
 
+# A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
+# stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
+HEAD_SAMPLE_STEPS = 8
+
 
 @dataclass(slots=True)
 class ForwardPass:
@@ -66,7 +70,7 @@ class PytorchStash:
 
 
 class PytorchStage:
-    """A `StageModel`. `has_frame_head` means that the head, if there is one, is the built-in one."""
+    """A `StageModel`."""
 
     def __init__(
         self,
@@ -76,11 +80,13 @@ class PytorchStage:
         *,
         loss: Loss,
         pass_lengths: bool,
-        has_frame_head: bool,
     ) -> None:
         self._index, self._head, self._device = definition.index, definition.head, definition.device
         self._dataset, self._loss, self._pass_lengths, self._seed = dataset, loss, pass_lengths, training.seed
-        self._is_last, self._has_frame_head = self._index == len(loss.profile.frame_axes) - 1, has_frame_head
+        self._is_last, self._step_microbatches = (
+            self._index == len(loss.profile.frame_axes) - 1,
+            training.microbatches_per_step,
+        )
         self._axes, self._input_names = loss.profile.frame_axes[self._index], loss.profile.input_names[self._index]
         self._forwarded_names = {name for names in loss.profile.input_names[self._index + 1 :] for name in names}
         self._generators = find_module_generators(definition.module)
@@ -134,8 +140,13 @@ class PytorchStage:
             forward_pass.outputs, forward_pass.targets, self._wire_dtype, self._forwarded_names
         )
         needs_interim = needs_interim and self._index > 0 and weights.interim_trust > 0
-        if self._head is not None and (accumulate or needs_interim):
+        is_sampled = (ids.start // self._step_microbatches + self._index) % HEAD_SAMPLE_STEPS == 0
+        needs_synthetic = accumulate and not is_shedding and (weights.needs_head or is_sampled)
+        if self._head is not None and (needs_synthetic or needs_interim):
             self._backpropagate_head(self._head, forward_pass, stash, accumulate, needs_interim)
+        elif self._head is not None and accumulate:
+            stash.estimate = self._terms.add_shed(forward_pass.targets.label_count)
+            self._side_terms.add_buffers(forward_pass.buffer_terms)
         if saved_sizes is not None:
             for tensor in (*forward_pass.inputs, *forward_pass.outputs, forward_pass.targets.labels):
                 _record_size(saved_sizes, tensor)
@@ -150,8 +161,6 @@ class PytorchStage:
         forward_pass = stash.forward_pass
         if not is_interim:
             stash.forward_pass = None
-        if is_interim and not accumulate:
-            self._terms.add_interim(stash.estimate, None, 0, loss_or_trust)
         if self._index == 0 and not accumulate:
             return b""
         self._activate_weights(stash.weights)
@@ -213,15 +222,14 @@ class PytorchStage:
     def _backpropagate_head(
         self, head: Head, forward_pass: ForwardPass, stash: PytorchStash, accumulate: bool, needs_interim: bool
     ) -> None:
-        """One backward pass yields both the update term and the interim gradient. Only the first output has a head."""
+        """One backward pass yields both the update term and the interim gradient."""
         weights, targets = stash.weights, forward_pass.targets
         if weights is not self._head_weights:
             head.parameters.load_items(weights.items[self._size :])
             self._head_weights = weights
-        outputs = self._arrange_outputs(forward_pass) if self._has_frame_head else forward_pass.outputs
-        loss, synthetic, head_gradients = head.predict_gradient(outputs, targets, forward_pass.seed)
-        inputs = forward_pass.inputs if needs_interim else []
-        stash.interim, arrays = self._backpropagate(inputs, outputs[:1], [synthetic], weights.interim_trust, accumulate)
+        loss, synthetic, head_gradients = head.predict_gradients(forward_pass.outputs, targets, forward_pass.seed)
+        inputs, outputs = forward_pass.inputs if needs_interim else [], get_differentiable(forward_pass.outputs)
+        stash.interim, arrays = self._backpropagate(inputs, outputs, synthetic, weights.interim_trust, accumulate)
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
             stash.estimate = self._terms.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
@@ -250,14 +258,12 @@ class PytorchStage:
             item.numpy() if item is not None and self._is_on_host else item for item in flatten_gradients(gradients)
         ]
 
-    def _arrange_outputs(self, forward_pass: ForwardPass) -> list[Tensor]:
-        return [arrange_frames(forward_pass.outputs[0], self._axes, forward_pass.targets), *forward_pass.outputs[1:]]
-
     def _record_skipped_clips(self, ids: range, forward_pass: ForwardPass) -> None:
         """Names do not travel with a batch, so the first few are looked up by reading its examples again."""
         targets, names = forward_pass.targets, []
         assert targets.label_lengths is not None
-        lengths = find_lengths(self._arrange_outputs(forward_pass), targets)
+        first, *others = forward_pass.outputs
+        lengths = find_lengths([arrange_frames(first, self._axes, targets), *others], targets)
         indices = list_unalignable_clips(targets.labels, lengths, targets.label_lengths)
         if indices and self._named_clip_count < NAMED_CLIP_COUNT_MAX:
             known = self._dataset.read_microbatches(ids).names
