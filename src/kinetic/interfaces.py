@@ -72,6 +72,10 @@ class Stash(Protocol):
         It is largest right after `forward`.
         """
 
+    @property
+    def is_head_unused(self) -> bool:
+        """Whether the weights did not need their head, so that `forward` skipped it even without `is_shedding`."""
+
     def take_interim(self) -> bytes:
         """Return the interim gradient that `forward` computed for `needs_interim`, and release it.
 

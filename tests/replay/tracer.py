@@ -56,6 +56,10 @@ class _TracedStash:
     def nbytes(self) -> int:
         return self.stash.nbytes
 
+    @property
+    def is_head_unused(self) -> bool:
+        return self.stash.is_head_unused
+
     def take_interim(self) -> bytes:
         output = self.stash.take_interim()
         _write_call(trace.TakeInterim(self.id, compute_digest(output)))

@@ -126,6 +126,8 @@ class Gradient:
 class Stash:
     """Counts itself and its version in the model for as long as the protocol holds a reference to it."""
 
+    is_head_unused = False
+
     def __init__(self, model, weights, payload, output, interim):
         self._model, self.weights, self.payload, self.output, self._interim = model, weights, payload, output, interim
         self.nbytes, self.is_consumed = STASH_BYTES, False

@@ -75,6 +75,7 @@ class DenseStash:
     interim: bytes = b""
     projection: bytes = b""  # the first stage's labels and block input, encoded like a payload
     features: Array | None = None  # at the first stage
+    is_head_unused: bool = False
 
     @property
     def nbytes(self) -> int:

@@ -1,9 +1,15 @@
-"""Conversion of PyTorch's out-of-memory errors, which are `RuntimeError`s, to `MemoryError`."""
+"""Conversion of PyTorch's out-of-memory errors and device faults, which are `RuntimeError`s, to their own types."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import torch
+
+from kinetic.errors import DeviceError
+
+# A device-side assert is a fault of the model or the data, such as a label out of range, and would recur.
+_DEVICE_FAULT = re.compile(r"CUDA (driver )?error: (?!device-side assert)|CUDNN_STATUS_(EXECUTION_FAILED|INTERNAL)")
 
 
 def is_out_of_memory(error: Exception) -> bool:
@@ -19,4 +25,6 @@ def convert_memory_errors() -> Iterator[None]:
     except RuntimeError as error:
         if is_out_of_memory(error):
             raise MemoryError(str(error)) from error
+        if _DEVICE_FAULT.search(str(error)):
+            raise DeviceError(str(error)) from error
         raise

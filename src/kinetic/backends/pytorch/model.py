@@ -94,15 +94,11 @@ class PytorchModel:
         assert self.profile.parameter_counts is not None
         return self.profile.parameter_counts[stage]
 
-    @property
-    def can_repeat_gradients(self) -> bool:
-        return False
-
     def is_brief(self, stage: int, frame_count: int) -> bool:
         return False
 
     @convert_memory_errors()
-    def create_stage(self, stage: int, *, expects_repeats: bool = False) -> PytorchStage:
+    def create_stage(self, stage: int) -> PytorchStage:
         pipeline = self._take_pipeline({stage})
         self._definitions[stage] = self._create_definition(pipeline, stage)
         return PytorchStage(

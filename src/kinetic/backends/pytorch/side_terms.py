@@ -6,8 +6,7 @@ import msgspec
 import numpy as np
 
 from kinetic.backends.pytorch.buffers import BufferTerms
-from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX as NAMED_CLIP_COUNT_MAX
-from kinetic.backends.pytorch.skipped_clips import SkippedClips as SkippedClips
+from kinetic.backends.pytorch.skipped_clips import SkippedClips
 
 _decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], SkippedClips])
 

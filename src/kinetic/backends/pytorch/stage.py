@@ -30,7 +30,8 @@ from kinetic.backends.pytorch.parameters import (
     flatten_gradients,
 )
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
-from kinetic.backends.pytorch.side_terms import NAMED_CLIP_COUNT_MAX, SideTerms, SkippedClips
+from kinetic.backends.pytorch.side_terms import SideTerms
+from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
 from kinetic.interfaces import Dataset
 from kinetic.learning.accumulator import Estimate, Gradients, TermAccumulator, Weights
 from kinetic.learning.settings import TrainingSettings
@@ -59,6 +60,7 @@ class PytorchStash:
     graph_bytes: int = 0
     estimate: Estimate = field(default_factory=Estimate)
     interim: bytes = b""
+    is_head_unused: bool = False
 
     @property
     def nbytes(self) -> int:
@@ -145,6 +147,7 @@ class PytorchStage:
         if self._head is not None and (needs_synthetic or needs_interim):
             self._backpropagate_head(self._head, forward_pass, stash, accumulate, needs_interim)
         elif self._head is not None and accumulate:
+            stash.is_head_unused = not weights.needs_head
             stash.estimate = self._terms.add_shed(forward_pass.targets.label_count)
             self._side_terms.add_buffers(forward_pass.buffer_terms)
         if saved_sizes is not None:

@@ -289,7 +289,9 @@ class Replica:
         self._passes.run_forward(attempt, version, accumulate, is_shedding, on_result)
 
     def _finish_forward(self, attempt: Attempt, version: Version, is_whole: bool, result: ForwardResult) -> None:
-        self._meter.finish_pass(self._meter.forward if is_whole else None)
+        meter, stash = self._meter, result[2]
+        times = meter.headless_forward if stash is not None and stash.is_head_unused else meter.forward
+        meter.finish_pass(times if is_whole else None)
         self.forward_count += 1
         self._has_ticked &= not self._updates_on_forward
         if attempt.is_dropped:

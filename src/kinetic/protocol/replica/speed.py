@@ -48,6 +48,8 @@ class SpeedMeter:
     def __init__(self, context: Context) -> None:
         self._host, self._average_seconds = context.host, context.plan.heartbeat_seconds
         self.forward, self.backward = PassTimes(), PassTimes()
+        self.headless_forward = PassTimes()  # see `Stash.is_head_unused`
+        self._kinds = self.forward, self.headless_forward, self.backward
         self.slowdown = self._finished_slowdown = 1.0
         self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
         self._started_at: float | None = None
@@ -78,7 +80,7 @@ class SpeedMeter:
 
     def take_sample(self, step: int | None) -> None:
         """`step` is that of the newest weights."""
-        now, overhead_seconds, kinds = self._host.now, self._host.overhead_seconds, (self.forward, self.backward)
+        now, overhead_seconds, kinds = self._host.now, self._host.overhead_seconds, self._kinds
         step_count, elapsed_seconds = max(0, (step or 0) - self._step), now - self._sampled_at
         progress = max(step_count, self._pass_count) / _AVERAGE_PASSES
         retention = math.exp(-min(elapsed_seconds / self._average_seconds, progress))
@@ -92,7 +94,10 @@ class SpeedMeter:
         expected_seconds = sum(times.count * times.usual_seconds for times in kinds)
         if self._pass_count and expected_seconds > 1e-9:
             self._finished_slowdown = sum(times.seconds for times in kinds) / expected_seconds
-        if batch_seconds := sum(times.usual_seconds for times in kinds):
+        headless, forward = self.headless_forward, self.forward
+        headless_share = headless.count and headless.count / (headless.count + forward.count)
+        forward_seconds = forward.usual_seconds + headless_share * (headless.usual_seconds - forward.usual_seconds)
+        if batch_seconds := forward_seconds + self.backward.usual_seconds:
             running_slowdown = self.running_seconds / max(batch_seconds, self._average_seconds / 2)
             self.slowdown = max(self._finished_slowdown, running_slowdown)
             self.capacity = 1 / (batch_seconds * self.slowdown)
@@ -101,7 +106,7 @@ class SpeedMeter:
         self._pass_count, self._pass_seconds = 0, 0.0
 
     def _compute_onset_retention(self) -> float:
-        kinds = self.forward, self.backward
+        kinds = self._kinds
         expected_seconds = self._finished_slowdown * sum(len(times.durations) * times.usual_seconds for times in kinds)
         if sum(sum(times.durations) for times in kinds) <= LAG_SLOWDOWN * expected_seconds:
             return 1.0
