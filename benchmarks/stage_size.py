@@ -3,7 +3,8 @@
     python -m benchmarks.stage_size --parameters 20e6 --replicas 4 --frames 2048 --steps 40
 
 The workers get one core each. It prints one line of JSON; `pass_share` is the time that the first stage's forward and
-backward passes take in one process, over the time of a saved step.
+backward passes take in one process, over the time of a saved step. `busy_share` is the share of their time that the
+first stage's replicas spend in those passes, which does not depend on how much busy cores slow each other.
 """
 
 import argparse
@@ -60,32 +61,41 @@ def time_bare_passes(job: Job) -> float:
     return statistics.median(durations)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def add_job_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--parameters", type=float, default=20e6, help="of each stage's hidden layers")
     parser.add_argument("--stages", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=4)
     parser.add_argument("--frames", type=int, default=2048, help="of each replica and step")
-    parser.add_argument("--steps", type=int, default=40)
     parser.add_argument("--set", action="append", default=[], dest="overrides", metavar="TABLE.KEY=VALUE")
-    options = parser.parse_args()
-    overrides = [
+
+
+def list_overrides(options: argparse.Namespace, step_count: int) -> list[str]:
+    return [
         "model.factory=benchmarks.stage_size:build_model",
         f"model.arguments.width={8 * int(math.sqrt(options.parameters / LAYER_COUNT) / 8)}",
         f"model.stages={options.stages}",
         f"cluster.replicas={options.replicas}",
         f"data.microbatch_frames={options.frames}",
         f"training.microbatches_per_step={options.replicas}",
-        f"training.total_frames={options.steps * options.replicas * options.frames}",
+        f"training.total_frames={step_count * options.replicas * options.frames}",
         "training.learning_rate=2e-4",
-        "monitor.evaluate_seconds=none",
         *options.overrides,
     ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add_job_options(parser)
+    parser.add_argument("--steps", type=int, default=40)
+    options = parser.parse_args()
     saved_at: dict[int, float] = {}  # when each step was first seen saved at every stage
-    peak_bytes, restart_counts = [0], {}
+    peak_bytes, restart_counts, busy_shares = [0], {}, []
 
     def record_heads(run: Run) -> None:
-        heads = run.read_heads().values()
+        heads_by_stage = run.read_heads()
+        heads, first_head = heads_by_stage.values(), heads_by_stage.get(0)
+        if first_head and options.steps // 2 <= first_head.step < options.steps - 1:  # the reports are moving averages
+            busy_shares.extend(report.pass_share for report in first_head.replicas)
         saved_at.setdefault(
             min((head.commit.state.step if head.commit else 0 for head in heads), default=0), time.time()
         )
@@ -99,7 +109,7 @@ def main() -> None:
         checkpoint = api.train_model(
             None,
             Path(directory, "run"),
-            overrides=overrides,
+            overrides=["monitor.evaluate_seconds=none", *list_overrides(options, options.steps)],
             on_start=lambda _: os.sched_setaffinity(0, all_cores),
             on_poll=record_heads,
         )
@@ -113,6 +123,7 @@ def main() -> None:
         "step_seconds": round(step_seconds, 4),
         "pass_seconds": round(pass_seconds, 4),
         "pass_share": round(pass_seconds / step_seconds, 3) if step_seconds else None,
+        "busy_share": round(statistics.mean(busy_shares), 3) if busy_shares else None,
         "elections": sum(terms) - len(terms),
         "restarts": sum(restart_counts.values()),
         "peak_rss_mib": peak_bytes[0] >> 20,

@@ -80,10 +80,6 @@ class Replica:
         return self._meter.slowdown >= LAG_SLOWDOWN
 
     @property
-    def longest_pass_seconds(self) -> float:
-        return self._meter.longest_seconds
-
-    @property
     def is_busy(self) -> bool:
         return self._meter.is_running
 

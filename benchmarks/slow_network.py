@@ -1,0 +1,131 @@
+"""Train PyTorch stages over an emulated slow network without any fault, and count elections and closed links.
+
+    python -m benchmarks.slow_network --parameters 21e6 --seconds 300
+
+Each worker, and etcd with the observer, has a network namespace whose packets pass through `relay_packets`. It needs
+root, `ip` and `etcd`, and changes no existing namespace. It prints one line of JSON.
+"""
+
+import argparse
+import ctypes
+import fcntl
+import heapq
+import json
+import multiprocessing
+import os
+import random
+import select
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from benchmarks.multi_machine.timeline import open_run
+from benchmarks.stage_size import add_job_options, list_overrides
+from kinetic.errors import StoreUnavailableError
+from kinetic.protocol.records import Head
+from kinetic.runtime.network.credentials import create_credentials
+
+_CLONE_NEWNET, _TUNSETIFF, _IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
+_SUBNET = "10.0.0."  # host i has the address i + 1
+_DESTINATION_OFFSET = 19  # of the last byte of an IPv4 packet's destination
+
+
+def enter_new_host(index: int, options: argparse.Namespace) -> int:
+    """Move this thread to a new network namespace, and return the descriptor of its only interface."""
+    if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET):
+        raise OSError(ctypes.get_errno(), "cannot create a network namespace")
+    descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", b"tun0", _IFF_TUN_NO_PI))
+    commands = f"link set lo up\naddress add {_SUBNET}{index + 1}/24 dev tun0\nlink set tun0 up mtu {options.mtu}\n"
+    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+    return descriptor
+
+
+def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
+    """Pass each packet through its sender's queue, the delay and its receiver's queue. A full queue drops it."""
+    generator, count = random.Random(0), len(descriptors)
+    free_at = [0.0] * (2 * count)  # the sending queues, then the receiving ones
+    events: list[tuple[float, bool, bytes]] = []  # the time, whether the packet has passed both queues, and the packet
+
+    def enqueue_packet(queue: int, now: float, packet: bytes, delay_seconds: float) -> None:
+        if free_at[queue] - now < options.queue_ms / 1000:
+            free_at[queue] = max(free_at[queue], now) + 8e-6 * len(packet) / options.mbit
+            heapq.heappush(events, (free_at[queue] + delay_seconds, queue >= count, packet))
+
+    while True:
+        timeout = max(0.0, events[0][0] - time.monotonic()) if events else None
+        for descriptor in select.select(descriptors, [], [], timeout)[0]:
+            with suppress(BlockingIOError):
+                while packet := os.read(descriptor, 1 << 16):
+                    if packet[0] >> 4 == 4 and 100 * generator.random() >= options.loss_percent:
+                        sender = descriptors.index(descriptor)
+                        enqueue_packet(sender, time.monotonic(), packet, options.round_trip_ms / 2000)
+        while events and events[0][0] <= time.monotonic():
+            due_at, has_arrived, packet = heapq.heappop(events)
+            receiver = packet[_DESTINATION_OFFSET] - 1
+            if has_arrived:
+                os.write(descriptors[receiver], packet)
+            else:
+                enqueue_packet(count + receiver, due_at, packet, 0.0)
+
+
+def run_job(directory: Path, options: argparse.Namespace) -> list[Head]:
+    worker_count, job_file = options.stages * options.replicas, directory / "job.toml"
+    store_address = f"{_SUBNET}{worker_count + 1}:2379"
+    create_credentials(directory / "credentials")
+    overrides = [f"cluster.store=etcd://{store_address}/job", "cluster.credentials=credentials"]
+    settings = (override.split("=", 1) for override in overrides + list_overrides(options, 10_000))
+    job_file.write_text("".join(f"{key} = {value if value[0].isdigit() else repr(value)}\n" for key, value in settings))
+    worker_command = [sys.executable, "-m", "kinetic", "worker", str(job_file)]
+    commands = [
+        [*worker_command, f"--data-dir={directory}/{index}", f"--stage={index // options.replicas}"]
+        for index in range(worker_count)
+    ]
+    urls = [f"--{kind}-client-urls=http://{store_address}" for kind in ("listen", "advertise")]
+    commands.append(["etcd", f"--data-dir={directory}/etcd", *urls])
+    with ExitStack() as stack:
+        descriptors = []
+        for index, command in enumerate(commands):
+            descriptors.append(enter_new_host(index, options))
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        relay = multiprocessing.get_context("fork").Process(target=relay_packets, args=(descriptors, options))
+        relay.start()
+        stack.callback(relay.kill)
+        run = stack.enter_context(open_run(job_file))
+        time.sleep(options.seconds)
+        while True:
+            with suppress(StoreUnavailableError):
+                return [head for _, head in sorted(run.read_heads().items())]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add_job_options(parser)
+    parser.set_defaults(stages=3, replicas=2, frames=256)
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--mbit", type=float, default=100, help="of each host, each way")
+    parser.add_argument("--round-trip-ms", type=float, default=30)
+    parser.add_argument("--loss-percent", type=float, default=1, help="each way")
+    parser.add_argument("--queue-ms", type=float, default=200, help="the capacity of each queue")
+    parser.add_argument("--mtu", type=int, default=9000)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        heads = run_job(Path(directory), options)
+        log = "".join(path.read_text() for path in sorted(Path(directory).rglob("log.jsonl")))
+    result = {
+        "steps": [head.step for head in heads],
+        "saved_steps": [head.commit.state.step if head.commit else None for head in heads],
+        "elections": sum(head.term - 1 for head in heads),
+        "logged_link_timeouts": log.count("no answer for failure_timeout_seconds"),
+        "store_errors": log.count("is unavailable"),
+        "restarts": sum(report.restart_count for head in heads for report in head.replicas),
+    }
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
