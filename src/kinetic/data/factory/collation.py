@@ -19,6 +19,8 @@ FIELD_KEYS = {
     "lengths": ("lengths", "input_lengths"),
     "label_lengths": ("label_lengths", "target_lengths"),
 }
+_REQUIRED_FIELDS = ("features", "labels")
+_DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
 
@@ -26,14 +28,18 @@ _EXTRA_LENGTHS_KEY = "extras.lengths"
 def _select_fields(value: Any, description: str) -> tuple[dict[str, Any], dict[str, Any]]:
     """Return the fields of `FIELD_KEYS` that are present, and the other items by key."""
     if isinstance(value, tuple | list) and 2 <= len(value) <= len(FIELD_KEYS):
-        value = dict(zip(FIELD_KEYS, value, strict=False))
-    elif not isinstance(value, Mapping):
+        return {
+            name: item
+            for name, item in zip(FIELD_KEYS, value, strict=False)
+            if item is not None or name in _REQUIRED_FIELDS
+        }, {}
+    if not isinstance(value, Mapping):
         raise ConfigError(f"{description} has the type {type(value).__name__}; expected (features, labels) or a dict")
     fields, extras = {}, {key: item for key, item in value.items() if item is not None}
     for name, keys in FIELD_KEYS.items():
         if key := next((key for key in keys if key in extras), None):
             fields[name] = extras.pop(key)
-        elif name in ("features", "labels"):
+        elif name in _REQUIRED_FIELDS:
             raise ConfigError(f"{description} has no {name}; expected one of the keys {', '.join(keys)}")
     return fields, extras
 
@@ -42,14 +48,15 @@ def _convert_array(value: Any, *, keeps_bool: bool = False) -> NDArray[Any]:
     if hasattr(value, "is_floating_point"):  # a PyTorch tensor, whose dtype NumPy may lack
         value = (value.float() if value.is_floating_point() else value).numpy(force=True)
     array = np.asarray(value)
-    dtypes = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.bool_ if keeps_bool else np.int64}
-    if array.dtype.kind not in dtypes:
+    if (kind := array.dtype.kind) not in _DTYPES_BY_KIND:
         raise ConfigError(f"expected numbers, but got {value!r:.80}; convert the examples in Corpus.collate")
-    return array.astype(dtypes[array.dtype.kind], "C", copy=False)
+    return array.astype(bool if keeps_bool and kind == "b" else _DTYPES_BY_KIND[kind], "C", copy=False)
 
 
 def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding: int = 0) -> NDArray[Any]:
     """Stack along a new first dimension, after padding the end of `axis`, or of every axis if that is None."""
+    if len({array.shape for array in arrays}) == 1:
+        return np.array(arrays)
     nonempty = [array for array in arrays if array.size] or arrays[:1]  # an empty list has no meaningful dtype or shape
     sizes = list(zip(*(array.shape for array in nonempty), strict=True))
     if axis is not None and any(len(set(item)) > 1 for index, item in enumerate(sizes) if index != axis % len(sizes)):
