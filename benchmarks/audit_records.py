@@ -53,7 +53,8 @@ def iterate_blocks(plan: Plan, forward_steps: np.ndarray, stage: int) -> Iterato
                 if index % 1000 < 300 and index < plan.step_count:
                     records[-1].interim = step_batches[index - _INTERIM_DELAY_STEPS].tolist()
                 counted_step = feedback_step + _CONFIRMATION_DELAY_STEPS
-                for counted in step_batches[counted_step if feedback_step else 0 : counted_step + 1]:
+                is_first = not feedback_step or index % term_steps[stage] == 0  # a new leader counts them again
+                for counted in step_batches[feedback_step if is_first else counted_step : counted_step + 1]:
                     records[-1].provisional += counted.tolist()
                 provisional = (provisional | BitMap(records[-1].provisional)) - BitMap(batches)
                 fed_back.update(batches)

@@ -7,6 +7,7 @@ Other processes serve the 960 disks over TLS, with each block on three of them. 
 import argparse
 import asyncio
 import multiprocessing
+import os
 import resource
 import time
 from functools import partial
@@ -107,6 +108,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=50_000)
     parser.add_argument("--link-megabytes", type=float, default=40)
     parser.add_argument("--processes", type=int, default=4, help="that generate the records")
+    parser.add_argument("--cores", type=int, default=8, help="of the client")
     arguments = parser.parse_args()
     directory = arguments.directory.absolute()
     directory.mkdir(parents=True)
@@ -121,6 +123,7 @@ def main() -> None:
         server_arguments = directory, job, range(index, _STAGE_COUNT, _SERVER_COUNT), create_service, barrier
         multiprocessing.Process(target=serve_disks, args=server_arguments, daemon=True).start()
     barrier.wait()
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
     with Run(directory) as run:
         run.access, started_at = Access(job.config.cluster), time.monotonic()
         report = audit_run(run)

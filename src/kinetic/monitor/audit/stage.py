@@ -53,15 +53,16 @@ class _Ledger:
         self._batches = BitMap()
         self.recorded_count = 0  # of microbatches
 
-    def add_batches(self, batches: list[int], commit_id: CommitId) -> None:
+    def add_batches(self, batches: list[int], commit_id: CommitId) -> BitMap:
         if not batches:
-            return
+            return BitMap()
         added = _create_bitmap(batches)
         if len(added) != len(batches) or added.intersect(self._batches):
             repeated = (added & self._batches) | BitMap(batch for batch, n in Counter(batches).items() if n > 1)
             self.report_batches(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
         self._batches |= added
         self.recorded_count += count_microbatches(self._plan, added) - self._plan.first_microbatch
+        return added
 
     def check_saved(self, data: bytes, step: int, *, is_exact: bool) -> None:
         """Compare with a saved ledger and adopt it. After missing records, it need only be a superset."""
@@ -73,16 +74,15 @@ class _Ledger:
                 self.report_batches(unrecorded, f"in the ledger of step {step}, but {self._verb} by no record")
         self._batches = saved
 
-    def contains_any(self, batches: list[int]) -> bool:
-        return self._batches.intersect(BitMap(batches))
+    def select_batches(self, batches: BitMap) -> BitMap:
+        return self._batches & batches
 
     def update_batches(self, added: BitMap, removed: BitMap) -> None:
         """Unlike `add_batches`, allow repeats."""
         self._batches = (self._batches | added) - removed
 
-    def remove_batches(self, batches: Iterable[int]) -> None:
-        if self._batches:
-            self._batches -= BitMap(batches)
+    def remove_batches(self, batches: BitMap) -> None:
+        self._batches -= batches
 
     def report_batches(self, batches: BitMap, text: str) -> None:
         self._findings.add_violation(self._promise, self._stage, f"{describe_batches(self._plan, batches)}: {text}")
@@ -126,13 +126,6 @@ class _StageAuditor:
 
     def add_block(self, block: StoredBlock, format_version: int) -> None:
         self._check_state(block.parent, block.before)
-        applied: list[int] = []
-        fed_back: list[int] = []
-        interim: list[int] = []
-        provisional: list[int] = []
-        excess_key = format_version, block.buffer_bytes
-        if self._last_id and self._last_id.term != block.id.term:
-            self._confirmable.clear()
         for record in block.records:
             expected = self._step + bool(record.applied), self._sequence + 1
             self._step, self._sequence = record.step, record.sequence
@@ -142,32 +135,8 @@ class _StageAuditor:
             if record.applied:
                 self._weights_term = block.id.term
                 self._versions.set_term(record.step, block.id.term)
-                applied += record.applied
-            if record.interim:
-                self._check_order(record.interim, fed_back, "given an interim gradient after the true one")
-                interim += record.interim
-            if record.provisional:
-                self._check_order(record.provisional, fed_back, "counted again after its confirmation")
-                provisional += record.provisional
-            fed_back += record.fed_back
-            if record.buffer_bytes > self._result.peak_buffer_bytes:
-                self._result.peak_buffer_bytes = record.buffer_bytes
-            if record.buffer_bytes > block.buffer_bytes:
-                excess = self._buffer_excesses.setdefault(excess_key, BufferExcess(self._stage, format_version))
-                if (byte_count := record.buffer_bytes - block.buffer_bytes) > excess.byte_count:
-                    excess.byte_count, excess.limit, excess.step = byte_count, block.buffer_bytes, record.step
-            if (
-                format_version == 1
-                and (legacy_excess := self._buffer_excesses.get(excess_key))
-                and not legacy_excess.has_awaited_batches
-            ):
-                legacy_excess.has_awaited_batches = self._is_any_fed_back(record.applied, fed_back)
-        if format_version >= _PROVISIONAL_FORMAT_VERSION:
-            self._check_confirmations(_create_bitmap(provisional), _create_bitmap(fed_back))
-        self._interim.add_batches(interim, block.id)
-        self._interim.remove_batches(fed_back)
-        self._applied.add_batches(applied, block.id)
-        self._fed_back.add_batches(fed_back, block.id)
+        self._measure_buffers(block, format_version)
+        self._update_ledgers(block, format_version)
         self._last_id = block.id
         self._result.record_count += len(block.records)
         if feedback := self._feedback:
@@ -190,14 +159,50 @@ class _StageAuditor:
         excesses = list(self._buffer_excesses.values())
         return StageReplay(self._result, self._findings, self._versions, self._tag_ranges, excesses, damaged_count)
 
-    def _is_any_fed_back(self, batches: list[int], fed_back_in_block: list[int]) -> bool:
-        return not set(batches).isdisjoint(fed_back_in_block) or self._fed_back.contains_any(batches)
+    def _measure_buffers(self, block: StoredBlock, format_version: int) -> None:
+        peak_bytes, step = max(((record.buffer_bytes, record.step) for record in block.records), default=(0, 0))
+        self._result.peak_buffer_bytes = max(self._result.peak_buffer_bytes, peak_bytes)
+        key = format_version, block.buffer_bytes
+        if (byte_count := peak_bytes - block.buffer_bytes) > 0:
+            excess = self._buffer_excesses.setdefault(key, BufferExcess(self._stage, format_version))
+            if byte_count > excess.byte_count:
+                excess.byte_count, excess.limit, excess.step = byte_count, block.buffer_bytes, step
+        if format_version == 1 and key in self._buffer_excesses:
+            fed_back = BitMap()
+            for record in block.records:
+                fed_back.update(record.fed_back)
+                if (applied := BitMap(record.applied)).intersect(fed_back) or self._fed_back.select_batches(applied):
+                    self._buffer_excesses[key].has_awaited_batches = True
 
-    def _check_order(self, batches: list[int], fed_back_in_block: list[int], text: str) -> None:
-        """Report those of `batches` that an earlier record has fed back. A record does not order its own changes."""
-        if self._is_any_fed_back(batches, fed_back_in_block):
-            late = BitMap(batch for batch in batches if self._is_any_fed_back([batch], fed_back_in_block))
-            self._fed_back.report_batches(late, text)
+    def _update_ledgers(self, block: StoredBlock, format_version: int) -> None:
+        """A record does not order its own changes, so a batch may have every kind of gradient in one."""
+        applied: list[int] = []
+        interim: list[int] = []
+        provisional: list[int] = []
+        fed_back: list[int] = []
+        confirmed: set[int] = set()
+        late_interim, late_provisional = BitMap(), BitMap()
+        for record in block.records:
+            applied += record.applied
+            if record.interim or record.provisional or record.fed_back:
+                late_interim.update(confirmed.intersection(record.interim))
+                late_provisional.update(confirmed.intersection(record.provisional))
+                confirmed.update(record.fed_back)
+                interim += record.interim
+                provisional += record.provisional
+                fed_back += record.fed_back
+        self._applied.add_batches(applied, block.id)
+        counted = _create_bitmap(provisional)
+        if late := late_interim | self._fed_back.select_batches(self._interim.add_batches(interim, block.id)):
+            self._fed_back.report_batches(late, "given an interim gradient after the true one")
+        if late := late_provisional | self._fed_back.select_batches(counted):
+            self._fed_back.report_batches(late, "counted again after its confirmation")
+        added = self._fed_back.add_batches(fed_back, block.id)
+        self._interim.remove_batches(added)
+        if self._last_id and self._last_id.term != block.id.term:
+            self._confirmable.clear()
+        if format_version >= _PROVISIONAL_FORMAT_VERSION:
+            self._check_confirmations(counted, added)
 
     def _check_confirmations(self, counted: BitMap, confirmed: BitMap) -> None:
         """A replay's gradient replaces an unconfirmed one, and a leader confirms only what it has counted itself."""
