@@ -40,7 +40,11 @@ def estimate_own_capacity(replicas: list[ReplicaSpeed]) -> float:
     """A replica that runs no passes has no current measurement, so it counts as the mean of the others."""
     replicas = [replica for replica in replicas if not replica.is_guest]
     capacities = [replica.capacity for replica in replicas if replica.capacity and replica.time_share]
-    return len(replicas) * statistics.fmean(capacities) if capacities else 0.0
+    return (
+        len(replicas) * statistics.fmean(capacities)
+        if 2 * len(capacities) >= max(1, sum(replica.time_share > 0 for replica in replicas))
+        else 0.0
+    )
 
 
 class Allocation:

@@ -15,6 +15,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Head, get_head_key
 from kinetic.protocol.stage.leader import Leader
 
+_WARM_UP_PASSES = 16  # earlier ones compete with the opening of links, and define no usual speed
 _URGENT_RATIO = 1.2  # a stage whose capacity has changed by this factor reports at once
 
 
@@ -38,7 +39,7 @@ class LoadReporter:
         replicas = [
             ReplicaSpeed(
                 report.member.address,
-                report.capacity,
+                report.capacity if report.forward_count >= _WARM_UP_PASSES else 0.0,
                 report.slowdown,
                 report.time_share,
                 is_guest=plan.is_guest(report.member.slot),

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
-from kinetic.protocol.records import CONTROL_KEY, Control, Head, get_head_key
+from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, Control, Head, get_head_key
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
@@ -51,7 +51,8 @@ class Election:
         # In an outage of the store every replica of the job polls, so those whose leader answers do it slowly.
         if self._is_busy or now - self._polled_at < plan.heartbeat_seconds * (3 if is_leader_heard else 0.5):
             return
-        timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
+        is_slow = self._host.load.slowdown >= LAG_SLOWDOWN  # then it lets the others claim the term first
+        timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now

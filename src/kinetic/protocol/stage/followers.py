@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -13,6 +14,7 @@ from kinetic.protocol.records import ReplicaReport
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
+_RELAY_SLOWDOWN_RATIO = 4.0
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
@@ -23,6 +25,7 @@ class Follower:
     held: BitMap  # at the first stage, the incomplete batches that it has
     reported_at: float
     rank: int = 0  # its slot, or for a guest the first number from the replica count on that was free
+    is_relay: bool = False
     is_silent: bool = False  # its reports are late, although its link is still open
     routed_at: float = -math.inf  # when the routing table last gave it batches
 
@@ -63,27 +66,47 @@ class Followers:
             if follower.report.member != self.leader:
                 round_number, offset = divmod(follower.rank, plan.replica_count)
                 groups.setdefault((round_number, offset // math.ceil(math.sqrt(plan.replica_count))), []).append(index)
-        return [group for group in groups.values() if len(group) > 1]
+        return [self._order_group(group) for group in groups.values() if len(group) > 1]
 
-    def find_successor(self) -> Follower | None:
-        """Return a much faster guest, or the fastest follower once it has been much faster in several reports."""
+    def _order_group(self, group: list[int]) -> list[int]:
+        """Put the relay first. A change delays the group's terms, so only a relay that is far slower is replaced."""
+        capacities = {
+            index: self.members[index].is_present * (self.members[index].report.capacity or math.inf) for index in group
+        }
+        median = statistics.median_high([value for value in capacities.values() if value < math.inf] or [0.0])
+        relay = max(
+            group, key=lambda index: (_RELAY_SLOWDOWN_RATIO * capacities[index] >= median, self.members[index].is_relay)
+        )
+        for index in group:
+            self.members[index].is_relay = index == relay
+        return sorted(group, key=lambda index: index != relay)
+
+    def select_successor(self) -> Follower | None:
+        """Return the best leader among the others: one of the stage's own, which is not lent, and the fastest."""
+        return max(
+            self.list_others(),
+            key=lambda item: (
+                item.is_present,
+                not self._context.plan.is_guest(item.rank),
+                item.report.time_share,
+                item.report.capacity,
+            ),
+            default=None,
+        )
+
+    def find_faster_leader(self) -> Follower | None:
+        """Return a follower that has been much faster in several reports, or at once if the stage has guests."""
         own = next((report for report in self.get_reports() if report.member == self.leader), None)
-        others = [follower for follower in self.list_others() if follower.is_present]
-        guests = [item for item in others if self._context.plan.is_guest(item.rank) and item.report.time_share]
-        if own and guests and not self._context.plan.is_guest(self.leader.slot):
-            guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity))
-            capacity = guest.report.capacity or own.capacity * own.slowdown
-            return guest if capacity > SLOWDOWN_RATIO * own.capacity else None
-        others = [
-            item for item in others if item not in guests and item.report.time_share == 1 and item.report.capacity
-        ]
-        now = self._context.host.now
-        slowdowns = [follower.report.load.slowdown for follower in others]
-        if own and others and own.load.slowdown >= SLOWDOWN_RATIO * min(slowdowns):
+        plan, best = self._context.plan, self.select_successor()
+        if not (own and best and best.is_present):
+            return None
+        guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
+        guests.sort(key=lambda item: (item.report.time_share, item.report.capacity), reverse=True)
+        for follower in [best, guests[0]] if guests and own.capacity else ():
+            if (follower.report.capacity or own.capacity * own.slowdown) > SLOWDOWN_RATIO * own.capacity:
+                return follower
+        if best.report.capacity and own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown:
             self._slow_counts.add(own.forward_count)
         else:
             self._slow_counts.clear()
-            self._fast_at = now
-        is_lasting = now - self._fast_at > _SLOW_REPORT_COUNT * self._context.plan.failure_timeout_seconds
-        is_due = len(self._slow_counts) >= _SLOW_REPORT_COUNT or is_lasting  # the table gives a slow leader few passes
-        return others[slowdowns.index(min(slowdowns))] if is_due else None
+        return best if len(self._slow_counts) >= _SLOW_REPORT_COUNT else None

@@ -64,7 +64,7 @@ class Leader:
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {member.worker_id for member in head.get_members()} - {head.leader.worker_id}
-        self._loader = Loader(context, head.commit, self._start_optimizer) if head.commit else None
+        self._loader = Loader(context, head.commit, head.replicas, self._start_optimizer) if head.commit else None
         if not head.commit:
             self._host.run_step(read_initial_state, self._start_initial_state)
 
@@ -106,9 +106,9 @@ class Leader:
         self._is_leaving = True
         if self._stepper and not (self._committer.is_idle and self._snapshot.sequence == self._stepper.sequence):
             return False
-        for follower in [self._successor] if self._successor else self.followers.list_others()[:1]:
-            self._successor = follower
-            follower.link.send(Handover())
+        self._successor = self._successor or self.followers.select_successor()
+        if self._successor:
+            self._successor.link.send(Handover())
         self._offered_at = min(self._offered_at, self._host.now)
         return True
 
@@ -153,7 +153,7 @@ class Leader:
         self._poll_store()
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        if not self._successor and self._stepper and (successor := self.followers.find_successor()):
+        if not self._successor and self._stepper and (successor := self.followers.find_faster_leader()):
             self._successor = successor
             self._host.log_event(f"this leader is slow and hands over to {successor.report.member.address}")
         if self._successor:

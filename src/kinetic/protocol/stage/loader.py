@@ -1,21 +1,26 @@
 """Fetches the head's version for a new leader."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import Records
-from kinetic.protocol.records import WORKER_PREFIX, Commit, WorkerRecord
+from kinetic.protocol.records import WORKER_PREFIX, Commit, ReplicaReport, WorkerRecord
 
 
 class Loader:
     """Asks until a copy verifies. It never gives up, because the alternative would discard saved steps."""
 
-    def __init__(self, context: Context, commit: Commit, on_loaded: Callable[[Tensors], None]) -> None:
+    def __init__(
+        self, context: Context, commit: Commit, reports: Iterable[ReplicaReport], on_loaded: Callable[[Tensors], None]
+    ) -> None:
         self._context, self._host, self._commit, self._on_loaded = context, context.host, commit, on_loaded
         self._retry_at: float | None = context.host.now  # None while a request is outstanding
+        self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
+            context.member.worker_id: 0.0
+        }
         self.stall = Stall()
         self._problem: str | None = None
 
@@ -37,7 +42,7 @@ class Loader:
             self._handle_result("the store does not name its disks")
             return
         members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
-        members.sort(key=lambda member: member.worker_id != self._context.member.worker_id)
+        members.sort(key=lambda member: self._slowdowns.get(member.worker_id, 1.0))
         self._host.load_version(self._commit, [member.address for member in members], self._handle_result)
 
     def _handle_result(self, result: Tensors | str) -> None:
