@@ -170,7 +170,7 @@ class StageLoad(_Message):
     term: int
     replicas: list[ReplicaSpeed]
     has_work: bool
-    is_urgent: bool  # the stage's capacity has changed markedly
+    is_urgent: bool  # the stage's capacity has changed markedly, or it has guests
 
 
 class Lend(_Message):

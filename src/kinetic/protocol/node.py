@@ -17,6 +17,7 @@ from kinetic.protocol.records import Control, Head, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
+from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.stage.relay import Relay
@@ -55,6 +56,7 @@ class Node:
         self._leader_term, self._leader_address = 0, ""
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
+        self._reported_slowdown = 1.0
         self._reported_state: tuple[bool, bool, float] | None = None
 
     def get_control(self) -> Control:
@@ -153,6 +155,8 @@ class Node:
         self._close_leader_link()
         if self._relay:
             self._relay.close()
+        if isinstance(self.replica.inbox, HopInbox):
+            self.replica.inbox.send_acknowledgements()
         self.replica.close()
 
     def check_invariants(self) -> None:
@@ -165,7 +169,8 @@ class Node:
         replica, now = self.replica, self._host.now
         state = replica.is_stranded, replica.is_slow, replica.time_share
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
-        if self._leader_link and is_due:
+        if self._leader_link and (is_due or has_speed_changed(self._reported_slowdown, replica.slowdown)):
+            self._reported_slowdown = replica.slowdown
             self._reported_at, self._reported_state = now, state
             complete = encode_ids(replica.inbox.complete) if isinstance(replica.inbox, SourceInbox) else EMPTY_IDS
             self._leader_link.send(Report(replica.create_report(has_leader=self._sync is not None), complete))

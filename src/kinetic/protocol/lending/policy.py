@@ -1,5 +1,6 @@
 """Decides which stages borrow, and whose time they get, from the batches a second that each replica can run."""
 
+import math
 import statistics
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
@@ -29,8 +30,7 @@ def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) 
     for stage, capacity in capacities.items():
         load, deficit, was_slow = loads[stage], median / capacity, stage in previous
         if load.has_work and deficit > _LAG_DEFICIT_RATIOS[was_slow]:
-            usual = [replace(replica, capacity=replica.capacity * replica.slowdown) for replica in load.replicas]
-            is_lagging = estimate_own_capacity(usual) > _SLOWDOWN_RATIOS[was_slow] * capacity
+            is_lagging = _estimate_usual_capacity(load) > _SLOWDOWN_RATIOS[was_slow] * capacity
             if is_lagging or deficit > _DEFICIT_RATIOS[was_slow]:
                 slow_stages[stage] = is_lagging
     return slow_stages
@@ -47,6 +47,10 @@ def estimate_own_capacity(replicas: list[ReplicaSpeed]) -> float:
     )
 
 
+def _estimate_usual_capacity(load: StageLoad) -> float:
+    return estimate_own_capacity([replace(item, capacity=item.capacity * item.slowdown) for item in load.replicas])
+
+
 class Allocation:
     """Changes `loans`, by follower address, as little as balances the borrowers' capacities with their lenders'."""
 
@@ -58,12 +62,17 @@ class Allocation:
         self._borrowed_shares = dict.fromkeys(borrowers, 0.0)
         self._followers: dict[int, dict[str, float]] = {}  # the capacities of those that may be lent, by stage
         self._guests: dict[tuple[int, str], ReplicaSpeed] = {}
+        usual = {stage: _estimate_usual_capacity(load) / replica_count for stage, load in loads.items()}
+        median = statistics.median_low(usual.values() or [0.0])
+        self._expected_capacities = {stage: max(usual[stage], median) for stage in borrowers}  # of unmeasured guests
         for stage, load in loads.items():
             for replica in load.replicas:
                 if replica.is_guest:
                     self._guests[stage, replica.address] = replica
                 else:
-                    self._capacities[stage] += replica.capacity
+                    # A slowed replica also delays its messages, and its measurement trails the onset of lag.
+                    discount = math.sqrt(max(1.0, replica.slowdown)) if stage in borrowers else 1.0
+                    self._capacities[stage] += replica.capacity / discount
                     if replica.is_lendable and replica.capacity and stage not in borrowers:
                         self._followers.setdefault(stage, {})[replica.address] = replica.capacity
 
@@ -106,9 +115,8 @@ class Allocation:
         return False
 
     def _get_guest_capacity(self, address: str, loan: Loan) -> float:
-        """Until a guest is measured, the borrower's passes are taken to cost as much as the lender's."""
         guest = self._guests.get((loan.borrower, address))
-        return guest.capacity if guest and guest.capacity else self._followers[loan.lender][address]
+        return guest.capacity if guest and guest.capacity else self._expected_capacities[loan.borrower]
 
     def _add_time(self, address: str, loan: Loan, time_share: float) -> None:
         previous_share = self.loans[address].time_share if address in self.loans else 0.0

@@ -50,6 +50,7 @@ class LoadReporter:
         ]
         capacity = estimate_own_capacity(replicas)
         is_urgent = max(capacity, self._sent_capacity) > _URGENT_RATIO * min(capacity, self._sent_capacity)
+        is_urgent |= any(replica.is_guest and replica.time_share for replica in replicas)
         if leader.has_members and (is_urgent or now - self._sent_at >= 2 * plan.heartbeat_seconds):
             self._sent_at, self._sent_capacity = now, capacity
             self._link.send(StageLoad(stage, leader.term, replicas, not leader.is_finished, is_urgent))

@@ -76,6 +76,10 @@ class Replica:
         return not (self._attempts or self.inbox.get_oldest())
 
     @property
+    def slowdown(self) -> float:
+        return self._meter.slowdown
+
+    @property
     def is_slow(self) -> bool:
         return self._meter.slowdown >= LAG_SLOWDOWN
 

@@ -13,9 +13,16 @@ from kinetic.protocol.context import Context
 from kinetic.protocol.records import LAG_SLOWDOWN
 
 _AVERAGE_PASSES = 8  # long passes are averaged over at least this many, or as many of the stage's steps
-_ONSET_PASSES = 4  # when passes become far slower, the earlier ones count as this many, so that lag shows at once
+_CHANGE_PASSES = 4  # when passes become far slower or faster, the earlier ones count as only this many
+_CHANGE_RATIO = 1.25
 _BINS_PER_OCTAVE = 8
 _LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgotten
+
+
+def has_speed_changed(previous_slowdown: float, slowdown: float) -> bool:
+    """Return whether a replica that is or was slow has changed enough to tell its leader at once."""
+    low, high = sorted((previous_slowdown, slowdown))
+    return low < LAG_SLOWDOWN <= high or high > _CHANGE_RATIO * max(low, _CHANGE_RATIO)
 
 
 class PassTimes:
@@ -84,7 +91,7 @@ class SpeedMeter:
         step_count, elapsed_seconds = max(0, (step or 0) - self._step), now - self._sampled_at
         progress = max(step_count, self._pass_count) / _AVERAGE_PASSES
         retention = math.exp(-min(elapsed_seconds / self._average_seconds, progress))
-        pass_retention = min(retention, self._compute_onset_retention())
+        pass_retention = min(retention, self._compute_change_retention())
         for times in kinds:
             times.take_sample(pass_retention)
         values = elapsed_seconds, self._pass_seconds, overhead_seconds - self._overhead_seconds
@@ -105,9 +112,11 @@ class SpeedMeter:
         self._sampled_at, self._overhead_seconds, self._step = now, overhead_seconds, step or self._step
         self._pass_count, self._pass_seconds = 0, 0.0
 
-    def _compute_onset_retention(self) -> float:
+    def _compute_change_retention(self) -> float:
         kinds = self._kinds
         expected_seconds = self._finished_slowdown * sum(len(times.durations) * times.usual_seconds for times in kinds)
-        if sum(sum(times.durations) for times in kinds) <= LAG_SLOWDOWN * expected_seconds:
+        seconds, count = sum(sum(times.durations) for times in kinds), sum(len(times.durations) for times in kinds)
+        has_recovered = count > 1 and LAG_SLOWDOWN * seconds < expected_seconds
+        if not (has_recovered or seconds > LAG_SLOWDOWN * expected_seconds):
             return 1.0
-        return _ONSET_PASSES / max(_ONSET_PASSES, sum(times.count for times in kinds))
+        return _CHANGE_PASSES / max(_CHANGE_PASSES, sum(times.count for times in kinds))

@@ -15,6 +15,7 @@ from kinetic.protocol.records import ReplicaReport
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
 _RELAY_SLOWDOWN_RATIO = 4.0
+_GUEST_HANDOVER_TIMEOUTS = 2  # a change of term repeats the batches in flight, which a short loan would not repay
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
@@ -39,6 +40,7 @@ class Followers:
         self._context = context
         self.leader = context.member
         self.members: list[Follower] = []  # by rank
+        self._borrowing_since = math.inf
         self._slow_counts: set[int] = set()  # this replica's forward counts, in its reports since it became slow
         self._fast_at = context.host.now
 
@@ -95,14 +97,17 @@ class Followers:
         )
 
     def find_faster_leader(self) -> Follower | None:
-        """Return a follower that has been much faster in several reports, or at once if the stage has guests."""
+        """Return a follower that has been much faster in several reports, or while the stage has had guests."""
         own = next((report for report in self.get_reports() if report.member == self.leader), None)
         plan, best = self._context.plan, self.select_successor()
         if not (own and best and best.is_present):
             return None
         guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
         guests.sort(key=lambda item: (item.report.time_share, item.report.capacity), reverse=True)
-        for follower in [best, guests[0]] if guests and own.capacity else ():
+        now = self._context.host.now
+        self._borrowing_since = min(self._borrowing_since, now) if guests else math.inf
+        is_lasting = now - self._borrowing_since > _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
+        for follower in [best, guests[0]] if is_lasting and own.capacity else ():
             if (follower.report.capacity or own.capacity * own.slowdown) > SLOWDOWN_RATIO * own.capacity:
                 return follower
         if best.report.capacity and own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown:

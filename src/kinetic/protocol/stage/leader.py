@@ -13,7 +13,8 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, Control, Head, StageState, get_head_key
+from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
+from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
@@ -218,7 +219,7 @@ class Leader:
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
-        has_changed |= follower.report.slowdown < LAG_SLOWDOWN <= message.replica.slowdown
+        has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         if allocator := self._allocator:
             count = len(allocator.complete)

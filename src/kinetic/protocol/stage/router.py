@@ -25,7 +25,8 @@ class Router:
             return False
         overdue = self._list_overdue(followers)
         present = [item for item in followers if item not in overdue and item.is_present]
-        speed = sum(1 / item.report.slowdown for item in present)
+        guests = [item for item in present if self._plan.is_guest(item.rank)]
+        speed = sum((item.report.time_share if item in guests else 1) / item.report.slowdown for item in present)
         was_lagging, self.is_lagging = self.is_lagging, LAG_SLOWDOWN * speed <= self._plan.replica_count
         active = [item for item in present if item.report.time_share] or present or followers
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
