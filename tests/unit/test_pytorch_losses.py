@@ -321,3 +321,36 @@ def test_a_loss_module_moves_to_the_device_of_the_outputs():
     stage = create_model(create_factory(nn.CrossEntropyLoss(CLASS_WEIGHTS))).create_stage(0)
     targets = Targets(torch.zeros(8, dtype=torch.int64), None, None, 0, label_count=8)
     assert stage._loss.compute_sum([torch.zeros(8, CLASS_COUNT, device="meta")], targets).is_meta
+
+
+class MaskedPooling(nn.Linear):
+    def forward(self, features, lengths):
+        return pool_frames(super().forward(features), lengths)
+
+
+@pytest.mark.parametrize(
+    ("factory", "time_axis"),
+    [
+        (lambda: [MaskedPooling(FEATURE_COUNT, WIDTH), nn.Linear(WIDTH, CLASS_COUNT)], 1),
+        (
+            lambda: [
+                nn.Conv1d(FEATURE_COUNT, WIDTH, 3, 2),
+                nn.AdaptiveMaxPool1d(1),
+                Stage(WIDTH, CLASS_COUNT, nn.Flatten()),
+            ],
+            2,
+        ),
+    ],
+)
+def test_a_clip_classifier_trains_on_batches_of_the_default_collate_function(factory, time_axis):
+    def collate_clips(batch):
+        features = np.moveaxis(batch.features, 1, time_axis)
+        return Batch(
+            features,
+            (batch.labels == 1).any(1).astype(np.int32),
+            extras={"lengths": batch.lengths},
+            time_axis=time_axis,
+        )
+
+    chain = Chain(factory, "clips", transform=collate_clips, learning_rate=0.03)
+    assert chain.train_steps(range(100), delay=2).evaluate_model()["accuracy"] > 0.9
