@@ -354,3 +354,23 @@ def test_a_clip_classifier_trains_on_batches_of_the_default_collate_function(fac
 
     chain = Chain(factory, "clips", transform=collate_clips, learning_rate=0.03)
     assert chain.train_steps(range(100), delay=2).evaluate_model()["accuracy"] > 0.9
+
+
+def test_a_loss_that_computes_in_bfloat16_is_accepted_with_its_class_weights():
+    chain = Chain(create_factory(lambda outputs, labels: compute_weighted_loss(outputs.bfloat16().float(), labels)))
+    batches = [chain.dataset.read_microbatches(range(index, index + 1)) for index in range(6)]
+    parts, whole = (chain.model.evaluate(chain.get_parameters(), items) for items in (batches, [join_batches(batches)]))
+    assert chain.model.profile.chain["denominator"] == "class_weights"
+    assert parts == pytest.approx(whole, rel=1e-3)
+
+
+@pytest.mark.filterwarnings("ignore:`torch.jit.trace")
+def test_the_ignored_class_of_a_large_vocabulary_is_found_behind_a_traced_stage():
+    def build_pipeline():
+        stage = torch.jit.trace(nn.Linear(FEATURE_COUNT, 5000), torch.zeros(1, FEATURE_COUNT))
+        return Pipeline([stage], loss=nn.CrossEntropyLoss(ignore_index=70))
+
+    chain, features = Chain(build_pipeline), np.random.default_rng(0).standard_normal((200, FEATURE_COUNT), np.float32)
+    batches = [Batch(features, np.arange(200).clip(max=70)), Batch(9 * features, np.arange(200))]
+    parts, whole = (chain.model.evaluate(chain.get_parameters(), items) for items in (batches, [join_batches(batches)]))
+    assert parts == pytest.approx(whole, rel=1e-5)

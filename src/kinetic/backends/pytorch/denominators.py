@@ -21,7 +21,7 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
 EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
-_TOLERANCE = 1e-4  # relative; well above the rounding errors of float32
+_GROUP_SIZE, _GROUPED_CLASS_COUNT_MIN = 64, 4096
 _WEIGHT_MIN = 1e-6  # a measured class weight below it is a rounding error
 
 
@@ -101,13 +101,29 @@ class ClassWeights:
 
     def list_weights(self, labels: Tensor, device: torch.device) -> Tensor:
         classes, indices = torch.unique(labels.cpu(), return_inverse=True)
-        for label in set(classes.tolist()) - self._weights.keys():
-            outputs = torch.rand(2, *self._profile.output_shape, generator=torch.Generator().manual_seed(0))
-            arguments = Arguments(outputs.to(device), torch.tensor([self._profile.reference_class, label]).to(device))
-            with disable_training(self._module):
-                weight = measure_ratio(self._compute_mean, arguments, *torch.tensor([[0, 0], [1, 1]]))
-            self._weights[label] = 0.0 if weight < _WEIGHT_MIN else float(f"{weight:.6g}")
+        missing = [label for label in classes.tolist() if label not in self._weights]
+        # One measurement shows that a group of a large vocabulary is unweighted, which is ten times faster.
+        is_grouped = math.prod(self._profile.output_shape) >= _GROUPED_CLASS_COUNT_MIN
+        for start in range(0, len(missing), _GROUP_SIZE):
+            group = missing[start : start + _GROUP_SIZE]
+            if (
+                is_grouped
+                and abs(self._measure_weight(group, device) - len(group)) <= 10 * self._profile.loss_tolerance
+            ):
+                self._weights |= dict.fromkeys(group, 1.0)
+            else:
+                self._weights |= {label: self._measure_weight([label], device) for label in group}
         return torch.tensor([self._weights[label] for label in classes.tolist()], dtype=torch.float64)[indices]
+
+    def _measure_weight(self, classes: list[int], device: torch.device) -> float:
+        """Return the summed weight of `classes`. The reference has two rows, as a loss may squeeze a single one."""
+        profile, rows = self._profile, torch.arange(2 + len(classes))
+        outputs = torch.rand(profile.output_shape, generator=torch.Generator().manual_seed(0)).to(device)
+        labels = torch.tensor([profile.reference_class] * 2 + classes, device=device)
+        arguments = Arguments(outputs.expand(len(rows), *outputs.shape), labels)
+        with disable_training(self._module):
+            weight = 2 * measure_ratio(self._compute_mean, arguments, rows[:2], rows[2:], profile.loss_tolerance)
+        return 0.0 if weight < _WEIGHT_MIN else float(f"{weight:.6g}")
 
 
 @contextmanager
@@ -123,12 +139,14 @@ def disable_training(module: nn.Module) -> Iterator[None]:
             layer.training = True
 
 
-def measure_ratio(compute_mean: MeanFunction, arguments: Arguments, rows: Tensor, appended_rows: Tensor) -> float:
+def measure_ratio(
+    compute_mean: MeanFunction, arguments: Arguments, rows: Tensor, appended_rows: Tensor, tolerance: float
+) -> float:
     """Return N of `appended_rows` over N of `rows`, or NaN if the loss is no weighted mean over rows."""
     alone = compute_row_gradients(compute_mean, arguments.select_rows(rows))
     joined = compute_row_gradients(compute_mean, arguments.select_rows(torch.cat([rows, appended_rows])))[: len(rows)]
     factor = float((alone * joined).sum(dtype=torch.float64) / joined.square().sum(dtype=torch.float64))
-    return factor - 1 if (alone - factor * joined).norm() <= 10 * _TOLERANCE * alone.norm() else math.nan
+    return factor - 1 if (alone - factor * joined).norm() <= min(10 * tolerance, 0.05) * alone.norm() else math.nan
 
 
 def compute_row_gradients(compute_mean: MeanFunction, arguments: Arguments) -> Tensor:
@@ -148,7 +166,7 @@ def list_candidates(arguments: Arguments, targets: Targets, *, is_pooled: bool) 
 
 
 def list_fitting_denominators(
-    compute_mean: MeanFunction, arguments: Arguments, candidates: dict[Denominator, Tensor]
+    compute_mean: MeanFunction, arguments: Arguments, candidates: dict[Denominator, Tensor], tolerance: float
 ) -> Sequence[Denominator]:
     """Append a third of the rows, and the rows with the least and the greatest share under each candidate."""
     rows = torch.arange(len(arguments.labels))
@@ -156,12 +174,12 @@ def list_fitting_denominators(
         int(select(shares.double())) for shares in candidates.values() for select in (torch.argmin, torch.argmax)
     }
     subsets = [rows[::3], *(torch.tensor([index]) for index in extremes)]
-    ratios = [measure_ratio(compute_mean, arguments, rows, subset) for subset in subsets]
+    ratios = [measure_ratio(compute_mean, arguments, rows, subset, tolerance) for subset in subsets]
     return [
         denominator
         for denominator, shares in candidates.items()
         if all(
-            abs(ratio - shares[subset].sum() / shares.sum()) <= _TOLERANCE * (0.1 + ratio)
+            abs(ratio - shares[subset].sum() / shares.sum()) <= tolerance * (0.1 + ratio)
             for ratio, subset in zip(ratios, subsets, strict=True)
         )
     ]

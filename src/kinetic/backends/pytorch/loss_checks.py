@@ -1,9 +1,11 @@
 """The part of the dry run that checks the loss, and measures how it must be weighted."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Any
 
 import torch
 from msgspec.structs import replace
+from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch import denominators
 from kinetic.backends.pytorch.checks import describe_tensors, require_own_parameters
@@ -21,7 +23,7 @@ def check_loss(
     pipeline: Pipeline, profile: ChainProfile, samples: Sequence[Sample], class_count: int, *, is_accumulated: bool
 ) -> ChainProfile:
     """Return `profile` with the fields that describe the loss. `is_accumulated`: a step has several microbatches."""
-    loss, recorder = Loss(pipeline, profile), CtcRecorder()
+    loss, recorder, precision = Loss(pipeline, profile), CtcRecorder(), _PrecisionRecorder()
     description = f"the loss, given the last stage's {describe_tensors(samples[0][0])},"
     with report_user_errors(description):
         batches = [loss.create_arguments(loss.signature, *sample) for sample in samples]
@@ -34,16 +36,31 @@ def check_loss(
             if not callable(pipeline.loss):
                 _check_outputs(arguments, profile, class_count)
             elif len(arguments.labels):
-                with recorder:
+                with recorder, precision:
                     _check_function(pipeline, loss, arguments)
         if not callable(pipeline.loss):
             return profile
         profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
+        profile = replace(profile, loss_tolerance=max(profile.loss_tolerance, 4 * precision.epsilon))
         if pipeline.count_labels is not None:
             return profile
     description = "the loss, called on repeated rows to measure its denominator (Pipeline.count_labels omits that),"
     with report_user_errors(description), denominators.disable_training(loss.module):
         return _measure_denominator(loss, profile, samples, is_accumulated)
+
+
+class _PrecisionRecorder(TorchFunctionMode):
+    """A context that records the largest machine epsilon among the results of its operations."""
+
+    epsilon = 0.0
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        result = func(*args, **kwargs or {})
+        if isinstance(result, torch.Tensor) and result.is_floating_point():
+            self.epsilon = max(self.epsilon, torch.finfo(result.dtype).eps)
+        return result
 
 
 def _check_outputs(arguments: Arguments, profile: ChainProfile, class_count: int) -> None:
@@ -91,15 +108,17 @@ def _measure_denominator(
         norms = denominators.compute_row_gradients(loss.call_function, arguments).norm(dim=1)
         if not 0 < norms.sum() < torch.inf:
             continue
-        ratio = denominators.measure_ratio(loss.call_function, arguments, rows, rows[::3])
-        if abs(denominators.measure_ratio(loss.call_function, arguments, rows, rows)) < 1e-3:
+        ratio = denominators.measure_ratio(loss.call_function, arguments, rows, rows[::3], profile.loss_tolerance)
+        if abs(denominators.measure_ratio(loss.call_function, arguments, rows, rows, profile.loss_tolerance)) < 1e-3:
             raise ConfigError("Pipeline.loss must return a mean, not a sum")
         candidates = denominators.list_candidates(arguments, targets, is_pooled=profile.denominator == "clips")
         if loss.kind == "cross_entropy" and arguments.clip_axis is None and not arguments.named and ratio >= 0:
             profile = replace(profile, reference_class=int(arguments.labels[norms.argmax()]))
             weights = denominators.ClassWeights(loss.call_function, loss.module, profile)
             candidates = {"class_weights": weights.list_weights(arguments.labels, norms.device), **candidates}
-        names = denominators.list_fitting_denominators(loss.call_function, arguments, candidates)
+        names = denominators.list_fitting_denominators(
+            loss.call_function, arguments, candidates, profile.loss_tolerance
+        )
         fitting = [name for name in names if fitting is None or name in fitting]
     if fitting is not None and not fitting and is_accumulated:
         raise ConfigError(

@@ -18,7 +18,10 @@ def get_signature(function: Callable[..., Any]) -> inspect.Signature:
     if isinstance(function, StageWithLoss):
         return get_signature(function.stage)
     function = getattr(function, "_orig_mod", function)  # of `torch.compile`
-    return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
+    try:
+        return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
+    except ValueError:  # a built-in function or a traced module
+        return inspect.signature(lambda *_: None)
 
 
 def list_requested_names(signature: inspect.Signature, positional_count: int, targets: Targets) -> list[str]:

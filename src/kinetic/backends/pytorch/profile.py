@@ -28,4 +28,5 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_ctc: bool  # whether the loss aligns the last stage's frames by CTC
     denominator: Denominator  # what the loss divides its sum by
     reference_class: int = 0  # the class whose weight counts as 1
+    loss_tolerance: float = 1e-4  # of a measured denominator; well above the rounding errors of the loss's dtype
     head_inputs: list[list[HeadInput]] = []  # of each stage
