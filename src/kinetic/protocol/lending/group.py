@@ -36,6 +36,10 @@ class NodeGroup:
         return [self.home, self.guest] if self.guest else [self.home]
 
     @property
+    def has_guest(self) -> bool:
+        return self._is_building or self.guest is not None
+
+    @property
     def leading_node(self) -> Node:
         """A host has one snapshot, so at most one node leads. This is that one, or else the home node."""
         return self.guest if self.guest and self.guest.leader else self.home
@@ -95,11 +99,11 @@ class NodeGroup:
         """A new broker may continue the loan of a guest that is still draining."""
         if not self._build_guest:
             link.send(LoanRefusal())
-        elif self._loan_link or ((self.guest or self._is_building) and message.stage != self._loan.stage):
+        elif self._loan_link or (self.has_guest and message.stage != self._loan.stage):
             link.close()
         else:
             self._loan_link, link.on_message, link.on_close = link, self._handle_loan, self._end_loan
-            if not (self.guest or self._is_building):
+            if not self.has_guest:
                 context, self._is_building = self.home.context, True
                 slot = self._plan.replica_count * (1 + context.stage) + context.member.slot
                 build_guest = partial(self._build_guest, message.stage, replace(context.member, slot=slot))

@@ -26,7 +26,8 @@ class Loan(NamedTuple):
 def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) -> dict[int, bool]:
     """Return the stages far below the median, and whether each is slower than usual. `previous` is the last result."""
     capacities = {stage: value for stage, load in loads.items() if (value := estimate_own_capacity(load.replicas))}
-    median, slow_stages = statistics.median_high(capacities.values() or [0.0]), {}
+    values, slow_stages = capacities.values() or [0.0], {}
+    median = math.sqrt(statistics.median_low(values) * statistics.median_high(values))
     for stage, capacity in capacities.items():
         load, deficit, was_slow = loads[stage], median / capacity, stage in previous
         if load.has_work and deficit > _LAG_DEFICIT_RATIOS[was_slow]:

@@ -47,7 +47,6 @@ class Driver:
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
-        self._had_guest = False
         self._meter = LoadMeter()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
@@ -182,9 +181,9 @@ class Driver:
                 self._sampled_at = time.monotonic()
                 counts = group.home.replica.forward_count, group.home.replica.backward_count
                 self._meter.take_sample(*counts, self.network.messages_sent, self.network.bytes_sent)
-            if self._had_guest and not group.guest:
+            if self._activity.has_guest and not group.has_guest:
+                self._activity.has_guest = False
                 gc.collect()  # a node has reference cycles, and full collections are otherwise rare
-            self._had_guest = group.guest is not None
             self._call_node(group.handle_tick)
 
     def _schedule_turn(self) -> None:

@@ -20,9 +20,11 @@ from dataclasses import dataclass
 import msgspec
 import psutil
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.native.loader import load_kernels
+from kinetic.resources import read_memory_limit
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
 from kinetic.runtime.process.watchdog import Activity, Watchdog
@@ -30,6 +32,7 @@ from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 
 _PR_SET_PDEATHSIG = 1
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
+_STATE_COPY_COUNT = 2  # of a node that leads: the optimizer's, and about as much in weights, gradients and messages
 _THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
 _ALLOCATOR_SETTINGS = {
@@ -110,6 +113,13 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec, activity: Activity) -
         os._exit(exit_code)
 
 
+def _has_guest_memory(assignment: Assignment) -> bool:
+    job = assignment.job
+    buffer_bytes = min(job.plan.buffer_bytes, job.spill_threshold_bytes or job.plan.buffer_bytes)
+    share_bytes = read_memory_limit() // len(assignment.workers)
+    return 2 * _STATE_COPY_COUNT * job.model_profile.state_bytes + min(buffer_bytes, share_bytes // 2) <= share_bytes
+
+
 def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> None:
     for pid, child in workers.items():
         if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
@@ -139,7 +149,7 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
         return exit_code
 
     for spec in assignment.workers:
-        start_worker(spec, 0)
+        start_worker(replace(spec, can_lend=_has_guest_memory(assignment)), 0)
     while workers:
         number = signal.sigwait(signals)
         if number == signal.SIGTERM and result is None:
@@ -157,7 +167,9 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
                 # SIGKILL counts, since the kernel sends it to a process that has run out of memory.
                 crash_count += exit_code not in (-signal.SIGTERM, ExitCode.STOPPED, ExitCode.EVICTED)
                 if crash_count < _CRASH_COUNT_MAX:
-                    start_worker(child.spec, crash_count)
+                    # A guest may have exhausted the memory of the machine or of its GPU.
+                    can_lend = child.spec.can_lend and not child.activity.has_guest
+                    start_worker(replace(child.spec, can_lend=can_lend), crash_count)
                     continue
                 cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
                 reason = f"has crashed {crash_count} times without training a batch (last: {cause})"

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from kinetic.protocol.plan import Plan
 
 PASS_QUEUE, STEP_QUEUE = range(2)
-_PROGRESS_INDEX = 2
+_PROGRESS_INDEX, _GUEST_INDEX = 2, 3
 _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
 _BACKOFF_FACTOR = 4  # for each restart without progress, so that a job that is merely long finishes in the end
@@ -24,6 +24,14 @@ class Activity:
 
     def mark_progress(self) -> None:
         self._counters[_PROGRESS_INDEX] = 1
+
+    @property
+    def has_guest(self) -> bool:
+        return bool(self._counters[_GUEST_INDEX])
+
+    @has_guest.setter
+    def has_guest(self, value: bool) -> None:
+        self._counters[_GUEST_INDEX] = value
 
     def toggle_job(self, queue: int) -> None:
         """Call it when a job starts, and again when it ends."""

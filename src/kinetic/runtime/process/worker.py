@@ -60,6 +60,7 @@ class WorkerSpec(Struct, frozen=True):
     port: int = 0
     slot: Slot | None = None  # assigned by the local launcher; a local worker without one only serves its disk
     stage: int | None = None  # restricts the slots that a cluster's worker may claim
+    can_lend: bool = True  # it has the memory for a guest
 
 
 def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> ExitCode:
@@ -180,9 +181,14 @@ class Worker:
             return await self._report_failure([self._slot.stage], error)
 
         def build_guest(stage: int, guest_member: Member) -> Node:
+            self._activity.has_guest = True
             return self._create_node(driver, stage, guest_member)[0]
 
-        group = NodeGroup(node, build_guest if self._spec.stage is None else None, time.monotonic() - started_at)
+        group = NodeGroup(
+            node,
+            build_guest if self._spec.can_lend and self._spec.stage is None else None,
+            time.monotonic() - started_at,
+        )
         driver.start_nodes(group, is_brief=is_brief)
         return await self._supervise_nodes(driver, group, self._slot)
 

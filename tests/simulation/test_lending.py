@@ -1,0 +1,39 @@
+"""Lending on the simulator, whose checkers watch every promise meanwhile."""
+
+import pytest
+
+from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
+
+
+def list_guests(cluster):
+    return [host for process in cluster.get_processes() for host in process.hosts[1:]]
+
+
+@pytest.fixture
+def cluster():
+    return start_cluster(4, 4, pass_seconds=0.02)
+
+
+@pytest.mark.parametrize("stage", [0, 2, 3])
+def test_slow_stage_borrows_and_the_job_regains_its_whole_capacity_afterwards(cluster, stage):
+    goodput = measure_goodput(cluster, 4)
+    assert not cluster.guest_counts
+    scale_slowdown(cluster, stage, 4)
+    cluster.scheduler.run_for(1)
+    assert {guest.stage for guest in list_guests(cluster)} == {stage}
+    cluster.scheduler.run_for(5)
+    assert measure_goodput(cluster, 4) > 0.7 * goodput
+    scale_slowdown(cluster, stage, 1 / 4)
+    cluster.scheduler.run_for(6)
+    assert not list_guests(cluster)
+    assert measure_goodput(cluster, 4) > 0.95 * goodput
+
+
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_lending_continues_after_the_broker_fails(cluster, is_power_loss):
+    goodput = measure_goodput(cluster, 2)
+    scale_slowdown(cluster, 1, 4)
+    cluster.scheduler.run_for(1)
+    cluster.stop_process(cluster.get_machines(3)[-1], is_power_loss=is_power_loss)
+    cluster.scheduler.run_for(10)
+    assert measure_goodput(cluster, 4) > 0.6 * goodput
