@@ -45,7 +45,7 @@ def read_sample(run: Run) -> dict:
         "loss": heads[max(heads)].metrics.get("loss") if is_started else None,
         "terms": [head.term for head in heads.values()],
         "replica_counts": [len(head.replicas) for head in heads.values()],
-        "moved_worker_count": len(run.read_control().moves),
+        "guest_count": sum(run.plan.is_guest(replica.member.slot) for replica in replicas),
         "pauses": Counter(replica.pause for replica in replicas if replica.pause),
         "buffer_bytes": max((replica.buffer_bytes for replica in replicas), default=0),
         "peak_rss_bytes": max((replica.load.peak_rss_bytes for replica in replicas), default=0),

@@ -61,7 +61,7 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
     # "tree" sums terms and relays weights at some followers, which relieves the leader's link but adds a hop.
     reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
-    move_workers: bool = True  # from stages with spare capacity to one that stays slow, with three or more replicas
+    move_workers: bool = True  # lend followers to a slow stage, with two or more replicas
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores

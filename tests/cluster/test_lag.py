@@ -1,4 +1,4 @@
-"""A stage that stays slow or is stopped: declared limits, interim gradients and machine moves."""
+"""A stage that stays slow or is stopped: declared limits and interim gradients."""
 
 from pyroaring import BitMap
 

@@ -105,9 +105,7 @@ class Process:
     @property
     def load(self):
         machine = self.machine
-        seconds = self._scenario.pass_seconds * machine.slowdown
-        slowdown = machine.slowdown if machine.is_contended else 1.0
-        return ProcessLoad(0.5 / seconds, seconds, slowdown=slowdown, running_seconds=self.passes.get_running_seconds())
+        return ProcessLoad(slowdown=machine.slowdown if machine.is_contended else 1.0)
 
     def open_link(self, address):
         return self._cluster.network.open_link(self, address)

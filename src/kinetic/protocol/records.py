@@ -40,15 +40,6 @@ class WorkerRecord(Struct, frozen=True):
     stage: int | None  # None for a spare
     pid: int
     data_dir: str
-    is_movable: bool = False  # it may serve any stage
-
-
-class Move(Struct, frozen=True, array_like=True):
-    """Asks a worker to leave its stage and take a slot of another."""
-
-    worker_id: str
-    stage: int
-    slot: int
 
 
 class Control(Struct, frozen=True):
@@ -59,7 +50,6 @@ class Control(Struct, frozen=True):
     is_stopped: bool = False
     resume_count: int = 0
     resumed_terms: dict[int, int] = {}  # by stage; the leaders up to these terms ended before the last resume
-    moves: tuple[Move, ...] = ()  # oldest first
 
 
 class StageState(Struct, frozen=True, omit_defaults=True):
@@ -94,8 +84,6 @@ class Commit(Struct, frozen=True):
 class ProcessLoad(Struct, frozen=True, array_like=True):
     """Measurements of a worker process, taken by the runtime."""
 
-    capacity: float = 0.0  # batches a second if its passes ran without a pause; 0 when unknown
-    work_seconds: float = 0.0  # wall time of one forward or backward pass, stalls included
     utilization: float = 0.0  # the share of wall time spent in passes and steps
     rss_bytes: int = 0
     peak_rss_bytes: int = 0
@@ -103,7 +91,6 @@ class ProcessLoad(Struct, frozen=True, array_like=True):
     bytes_sent: int = 0
     slowdown: float = 1.0  # wall time of the passes over the process's processor time in them
     numerics_share: float = 0.0  # of all threads' processor time, spent in the model and the optimizer
-    running_seconds: float = 0.0  # the age of the pass that is running, or 0
 
 
 class ReplicaReport(Struct, frozen=True, array_like=True):
@@ -141,7 +128,7 @@ class Head(Struct, frozen=True):
     commit: Commit | None = None
     pins: tuple[Commit, ...] = ()  # the versions of the newest checkpoints
     # The rest is informational, and every heartbeat rewrites it.
-    replicas: tuple[ReplicaReport, ...] = field(default=(), name="reports")  # version 1 stored others as `replicas`
+    replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     step: int = 0
     feedback_step: int = 0  # `step` minus the staleness
     pause_reason: str | None = None

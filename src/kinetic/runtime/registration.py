@@ -81,7 +81,7 @@ def require_empty_disks(data_directories: list[Path]) -> None:
 
 
 def resume_job(store: Store, job: Job, revision: int) -> None:
-    """Store the job's current settings and clear a stop, a failure and any moves. No worker may be running."""
+    """Store the job's current settings and clear a stop or a failure. No worker may be running."""
     if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
         raise ConfigError("another process changed the job record at the same time")
     terms = {
@@ -91,7 +91,7 @@ def resume_job(store: Store, job: Job, revision: int) -> None:
     update_control(
         store,
         lambda old: replace(
-            old, failure=None, is_stopped=False, moves=(), resume_count=old.resume_count + 1, resumed_terms=terms
+            old, failure=None, is_stopped=False, resume_count=old.resume_count + 1, resumed_terms=terms
         ),
     )
 

@@ -179,8 +179,7 @@ class Driver:
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
-                counts = group.home.replica.forward_count, group.home.replica.backward_count
-                self._meter.take_sample(*counts, self.network.messages_sent, self.network.bytes_sent)
+                self._meter.take_sample(self.network.messages_sent, self.network.bytes_sent)
             if self._activity.has_guest and not group.has_guest:
                 self._activity.has_guest = False
                 gc.collect()  # a node has reference cycles, and full collections are otherwise rare

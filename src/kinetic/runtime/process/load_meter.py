@@ -1,6 +1,5 @@
-"""Measures a worker process's speed and memory, for routing and status."""
+"""Measures a worker process's use of its processor and memory, for routing and status."""
 
-import math
 import resource
 import threading
 import time
@@ -8,8 +7,6 @@ from pathlib import Path
 
 from kinetic.protocol.records import ProcessLoad
 
-_AVERAGE_SECONDS = 0.5  # the averages' time constant, in busy time: the samples of an idle process overstate its costs
-_AVERAGE_PASSES = 8  # long passes are averaged over at least this many
 _SAMPLE_WEIGHT, _SAMPLE_BUSY_SECONDS = 0.3, 0.05  # in the slowdown's average; a sample with less work weighs less
 
 
@@ -22,9 +19,7 @@ class LoadMeter:
         self.running_since: float | None = None  # the start of the pass that another thread is running
         self.load = ProcessLoad()
         self._sampled_at, self._process_seconds = time.monotonic(), time.process_time()
-        self._forward_count = self._pass_count = 0
         self._counted_seconds = 0.0  # of the running pass, in the previous sample's utilization
-        self._sums = [0.0] * 4
         self._core_share = 1.0
         self.pass_thread_seconds = 0.0  # the control thread's processor time in all its passes
         self._clock_id = time.pthread_getcpuclockid(threading.get_ident())
@@ -38,15 +33,9 @@ class LoadMeter:
         self._overhead_seconds += max(0.0, seconds - (previous_seconds or seconds)) * self.load.slowdown
         return self._overhead_seconds
 
-    def take_sample(self, forward_count: int, backward_count: int, messages_sent: int, bytes_sent: int) -> None:
+    def take_sample(self, messages_sent: int, bytes_sent: int) -> None:
         now, process_seconds = time.monotonic(), time.process_time()
-        forwards, passes = forward_count - self._forward_count, forward_count + backward_count - self._pass_count
         job_seconds = self.pass_seconds + self.step_seconds
-        decay = math.exp(-min(self.busy_seconds / _AVERAGE_SECONDS, passes / _AVERAGE_PASSES))
-        if self._pass_count:  # the first passes share their sample with start-up work
-            values = forwards, passes, self.pass_seconds, self.busy_seconds
-            self._sums = [decay * total + value for total, value in zip(self._sums, values, strict=True)]
-        forward_sum, pass_sum, pass_seconds, busy_seconds = self._sums
         running_seconds = now - (self.running_since or now)
         utilization = (self.busy_seconds + running_seconds - self._counted_seconds) / (now - self._sampled_at)
         if (
@@ -57,19 +46,15 @@ class LoadMeter:
         slowdown = 1 / max(self._core_share, 1e-3)
         rss_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
         self.load = ProcessLoad(
-            capacity=forward_sum / busy_seconds if busy_seconds else 0.0,
-            work_seconds=pass_seconds / pass_sum if pass_sum else 0.0,
             utilization=round(min(1.0, max(0.0, utilization)), 3),
             rss_bytes=rss_bytes,
             peak_rss_bytes=max(rss_bytes, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024),
             messages_sent=messages_sent,
             bytes_sent=bytes_sent,
             slowdown=round(slowdown, 2),
-            running_seconds=round(running_seconds, 1),
             numerics_share=round(
                 min(1.0, job_seconds / slowdown / (process_seconds - self._process_seconds + 1e-9)), 3
             ),
         )
         self.pass_seconds = self.step_seconds = self.busy_seconds = self.busy_process_seconds = 0.0
         self._sampled_at, self._process_seconds, self._counted_seconds = now, process_seconds, running_seconds
-        self._forward_count, self._pass_count = forward_count, forward_count + backward_count

@@ -133,9 +133,7 @@ class Worker:
         """Write this worker's record, unless it names another process that is running with the same worker id."""
         slot, worker_id = self._slot, self._identity.worker_id
         member = Member(worker_id, driver.network.address, self._spec.host, slot.number if slot else 0)
-        record = WorkerRecord(
-            member, slot.stage if slot else None, os.getpid(), str(self._directory), self._spec.stage is None
-        )
+        record = WorkerRecord(member, slot.stage if slot else None, os.getpid(), str(self._directory))
         while True:
             previous, revision = await self._call_store(self._read_worker_record)
             if (
