@@ -93,7 +93,7 @@ def test_stop_resume_and_requested_checkpoint_leave_events(create_job, page):
     with api.serve_dashboard(job.run_directory) as url:
         page.goto(url)
         page.wait_for_selector("#state:text-is('stopped')")
-        assert "Run stopped" in page.inner_text("#events")
+        assert "Run stopped" in page.inner_text("#events") and "resumed" not in page.inner_text("#events")
         job.start_training()
         wait_for_event(page, "Run resumed")
         page.wait_for_selector("#state:has-text('running')")

@@ -91,7 +91,7 @@ def resume_job(store: Store, job: Job, revision: int) -> None:
     update_control(
         store,
         lambda old: replace(
-            old, failure=None, is_stopped=False, resume_count=old.resume_count + 1, resumed_terms=terms
+            old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(terms), resumed_terms=terms
         ),
     )
 

@@ -273,7 +273,7 @@ function listTimeTicks(low, high, count) {
   return ticks.map((seconds) => [seconds, formatTime(seconds).slice(start, end)]);
 }
 
-function drawChart(svg, series, listXTicks, { isFromZero }) {
+function drawChart(svg, series, listXTicks, { isFromZero, xStart = Infinity }) {
   const points = series.flatMap((item) => item.points);
   const { width, height } = svg.getBoundingClientRect();
   if (!points.length) {
@@ -281,7 +281,7 @@ function drawChart(svg, series, listXTicks, { isFromZero }) {
     return;
   }
   const [xs, ys] = [0, 1].map((axis) => points.map((point) => point[axis]));
-  const [xLow, xHigh] = [Math.min(...xs), Math.max(...xs, Math.min(...xs) + 1)];
+  const [xLow, xHigh] = [Math.min(...xs, xStart), Math.max(...xs, Math.min(...xs) + 1)];
   const margin = 0.06 * (Math.max(...ys) - Math.min(...ys) || 1);
   const [yLow, yHigh] = [isFromZero ? 0 : Math.min(...ys) - margin, Math.max(...ys) + margin];
   const [left, right, top, bottom] = [40, width - 44, 6, height - 20];
@@ -327,7 +327,7 @@ function drawCharts({ training, held_out: heldOut }) {
   ];
   drawChart(getElement("loss"), losses, listTicks, { isFromZero: false });
   const staleness = createSeries("staleness", training, "saved_microbatches", "staleness_steps");
-  drawChart(getElement("staleness"), [staleness], listTicks, { isFromZero: true });
+  drawChart(getElement("staleness"), [staleness], listTicks, { isFromZero: true, xStart: heldOut[0]?.saved_microbatches });
   const goodput = { name: "training", points: listGoodputPoints(training) };
   drawChart(getElement("goodput"), [goodput], listTimeTicks, { isFromZero: true });
 }
