@@ -74,6 +74,7 @@ class Join(_Message):
 class Report(_Message):
     replica: ReplicaReport
     complete: bytes  # at the first stage, the completed batches that `Sync.saved_complete` lacks
+    returned: list[Index]  # at the first stage, the batches that it leaves to other replicas
 
 
 class Sync(_Message):

@@ -169,11 +169,15 @@ class Node:
         replica, now = self.replica, self._host.now
         state = replica.is_stranded, replica.is_slow, replica.time_share
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
+        source = replica.inbox if isinstance(replica.inbox, SourceInbox) else None
+        is_due |= source is not None and bool(source.returned)
         if self._leader_link and (is_due or has_speed_changed(self._reported_slowdown, replica.slowdown)):
             self._reported_slowdown = replica.slowdown
             self._reported_at, self._reported_state = now, state
-            complete = encode_ids(replica.inbox.complete) if isinstance(replica.inbox, SourceInbox) else EMPTY_IDS
-            self._leader_link.send(Report(replica.create_report(has_leader=self._sync is not None), complete))
+            complete, returned = EMPTY_IDS, list[int]()
+            if source is not None:
+                complete, returned, source.returned = encode_ids(source.complete), source.returned, []
+            self._leader_link.send(Report(replica.create_report(has_leader=self._sync is not None), complete, returned))
 
     def _open_link(self, address: str) -> Link:
         if address != self.context.member.address:
@@ -230,6 +234,7 @@ class Node:
                     self._relay.sync = message
                 self._election.record_sync()
                 replica.handle_sync(message, self._leader_address)
+                self._send_due_report()
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)
             case Handover():

@@ -32,11 +32,13 @@ class Contributor:
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
         self._confirmed: list[Attempt] = []  # whose confirmation is not sent yet
         self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
-        self._is_taking = self._is_draining = self._is_update_due = self._is_stalled = self._has_synced = False
+        self._is_taking = self._is_update_due = self._is_stalled = self._has_synced = False
         self._synced_step, self._has_new_update = -1, False
         # Late terms feed filters that are slower than their delay, so they cross the network only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
+        # Closing a link loses the terms on it, so a former parent's stays open until its claims are accepted.
+        self._retired: dict[Subscription, list[set[int]]] = {}
         self._term = 0
         self._leader_address = self._parent_address = ""
         self._closed_at = float("-inf")
@@ -92,13 +94,18 @@ class Contributor:
         step = self.version.message.step if self.version else -1
         self._is_stalled = step == self._synced_step or not self._has_new_update
         self._synced_step, self._has_synced, self._has_new_update = step, True, False
-        # Closing a link loses the terms on it, so a replica changes its parent once they have been accepted.
-        is_drained = all(self._claimed[kind] <= {attempt.batch for attempt in self._open[kind]} for kind in Kind)
-        self._is_draining = message.parent != self._parent_address
-        if is_new_term or (self._is_draining and is_drained):
-            self._term, self._leader_address, self._parent_address = message.term, leader_address, message.parent
+        if is_new_term:
+            self._term, self._leader_address = message.term, leader_address
             self.end_subscription()
-            self._closed_at, self._failing_since, self._is_draining = float("-inf"), None, False
+        elif message.parent != self._parent_address and self._subscription:
+            self._retired[self._subscription] = [self._claimed[kind] - self._list_open_batches(kind) for kind in Kind]
+            self._subscription = None
+        if is_new_term or message.parent != self._parent_address:
+            self._parent_address, self._closed_at, self._failing_since = message.parent, float("-inf"), None
+        for subscription, claims in list(self._retired.items()):
+            if all(claims[kind].isdisjoint(self._claimed[kind]) for kind in Kind):
+                subscription.link.close()
+                del self._retired[subscription]
         self._open_subscription()
 
     def send_update(self, buffer_bytes: int, *, is_final: bool) -> None:
@@ -134,20 +141,30 @@ class Contributor:
             self._pass_counts = Counter({step: count for step, count in counts.items() if step > attempt.step})
 
     def _send_confirmations(self) -> None:
-        attempts = [attempt for attempt in self._confirmed if not attempt.is_dropped]
-        sent = [attempt for attempt in attempts if attempt.is_feedback_sent]
-        if sent and self._subscription:
-            self._subscription.link.send(Confirmation([item.batch for item in sent], [item.tags for item in sent]))
+        attempts, self._confirmed = self._confirmed, []
+        messages: dict[Subscription, Confirmation] = {}
+        for attempt in attempts:
+            if attempt.is_dropped or attempt.batch in self._accepted[Kind.FEEDBACK]:
+                continue
+            if attempt.feedback_subscription:
+                message = messages.setdefault(attempt.feedback_subscription, Confirmation([], []))
+                message.batches.append(attempt.batch)
+                message.tags.append(attempt.tags)
+            else:
+                self._confirmed.append(attempt)
+        for subscription, message in messages.items():
+            subscription.link.send(message)
             self._has_synced = False
-        accepted = self._accepted[Kind.FEEDBACK]
-        self._confirmed = [item for item in attempts if not (item.is_feedback_sent or item.batch in accepted)]
+
+    def _list_open_batches(self, kind: Kind) -> set[int]:
+        return {attempt.batch for attempt in self._open[kind]}
 
     def _is_remote(self) -> bool:
         return self._leader_address != self._context.member.address
 
     def _send_terms(self, kind: Kind, buffer_bytes: int) -> None:
         subscription, attempts = self._subscription, self._open[kind]
-        if not attempts or not subscription or self._is_draining or (self._is_taking and kind != Kind.UPDATE):
+        if not attempts or not subscription or (self._is_taking and kind != Kind.UPDATE):
             return
         if not (subscription.has_reserve if kind == Kind.UPDATE else subscription.has_credit):
             return
@@ -156,13 +173,13 @@ class Contributor:
 
         def send_contribution(data: bytes) -> None:
             self._is_taking = False
-            if subscription is self._subscription:
+            if subscription is self._subscription or subscription in self._retired:
                 batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
                 tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
                 cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
                 subscription.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
                 for attempt in attempts if kind == Kind.FEEDBACK else ():
-                    attempt.is_feedback_sent = True
+                    attempt.feedback_subscription = subscription
 
         self._host.run_pass(partial(self._take_terms[kind], is_remote=self._is_remote()), send_contribution)
 
@@ -172,28 +189,34 @@ class Contributor:
             return
         has_failed = self._failing_since is not None and now - self._failing_since > plan.failure_timeout_seconds
         address = self._leader_address if has_failed else self._parent_address
-        self._subscription = Subscription(
+        subscription: Subscription = Subscription(
             self._context.open_link(address),
             plan.window_bytes,
-            on_message=self._handle_message,
+            on_message=lambda message: self._handle_message(subscription, message),
             on_credit=ignore_event,
-            on_close=self._handle_close,
+            on_close=lambda: self._handle_close(subscription),
         )
-        self._subscription.link.send(Subscribe(self._context.stage, self._term, address != self._leader_address))
+        self._subscription = subscription
+        subscription.link.send(Subscribe(self._context.stage, self._term, address != self._leader_address))
 
-    def _handle_message(self, message: Weights | Refusal) -> None:
+    def _handle_message(self, subscription: Subscription, message: Weights | Refusal) -> None:
         if isinstance(message, Refusal):
             self._accepted[message.kind] |= decode_ids(message.accepted)
-            still_open = {attempt.batch for attempt in self._open[message.kind]}
-            self._claimed[message.kind].difference_update(set(message.batches) - still_open)
+            self._claimed[message.kind] -= set(message.batches) - self._list_open_batches(message.kind)
             self._on_loss()
-        elif self._subscription:
-            self._subscription.return_credit(count_bytes(message))
-            self._failing_since = None
+        else:
+            if subscription is self._subscription:  # a former parent gets no credit for further weights
+                subscription.return_credit(count_bytes(message))
+                self._failing_since = None
             if not self.version or message.step > self.version.message.step:
                 self.version = Version(message)
 
-    def _handle_close(self) -> None:
+    def _handle_close(self, subscription: Subscription) -> None:
+        if claims := self._retired.pop(subscription, None):
+            for kind in Kind:
+                self._claimed[kind] -= claims[kind] - self._list_open_batches(kind)
+            self._on_loss()
+            return
         self._closed_at = self._host.now
         if self._failing_since is None:
             self._failing_since = self._closed_at
@@ -201,8 +224,8 @@ class Contributor:
 
     def end_subscription(self) -> None:
         """Whatever was sent and is not known to be accepted counts as lost."""
-        if self._subscription:
-            self._subscription.link.close()
-        self._subscription = None
-        self._claimed = [{attempt.batch for attempt in attempts} for attempts in self._open]
+        for subscription in filter(None, (self._subscription, *self._retired)):
+            subscription.link.close()
+        self._subscription, self._retired = None, {}
+        self._claimed = [self._list_open_batches(kind) for kind in Kind]
         self._on_loss()

@@ -45,6 +45,14 @@ class Inbox(ABC):
         is_new = self._new_queue and self._new_queue[0][2] is attempt
         heapq.heappop(self._new_queue if is_new else self._replay_queue)
 
+    def list_queued(self) -> list[Attempt]:
+        return [item[2] for item in self._new_queue + self._replay_queue if not item[2].is_dropped]
+
+    def return_attempt(self, attempt: Attempt) -> None:
+        """Let the origin of a queued attempt route its batch again."""
+        self._drop_attempt(attempt)
+        self.report_lost(attempt)
+
     def _push_attempt(self, attempt: Attempt) -> None:
         queue = self._replay_queue if self._is_replay(attempt.batch) else self._new_queue
         heapq.heappush(queue, (attempt.batch, next(self._arrival_numbers), attempt))
@@ -68,6 +76,7 @@ class SourceInbox(Inbox):
         super().__init__(plan, drop_attempt, is_replay)
         self.attempts: dict[int, Attempt] = {}  # by batch
         self.complete = BitMap()  # until a leader has saved that
+        self.returned: list[int] = []  # until the next report
 
     def handle_assign(self, message: Assign) -> None:
         step_batches = self._plan.batches_per_step
@@ -83,6 +92,10 @@ class SourceInbox(Inbox):
         self.complete -= saved_complete
         for batch in BitMap(self.attempts) & saved_complete:
             self._drop_attempt(self.attempts.pop(batch))
+
+    def return_attempt(self, attempt: Attempt) -> None:
+        self._drop_attempt(self.attempts.pop(attempt.batch))
+        self.returned.append(attempt.batch)
 
     def report_lost(self, attempt: Attempt) -> None:
         self._add_attempt(Attempt(attempt.batch, attempt.step, attempt.cuts, attempt.share))

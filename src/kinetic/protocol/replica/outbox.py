@@ -48,6 +48,7 @@ class Outbox:
         self._context, self._plan = context, context.plan
         self._on_gradient, self._on_confirmed, self._on_complete = on_gradient, on_confirmed, on_complete
         self._on_lost, self._on_lag_change = on_lost, on_lag_change
+        self._share_max = 2 * self._plan.get_share(self._plan.replica_count)  # on any one link
         self._tickets = itertools.count()
         self._queue: AttemptQueue = []
         self._ring: list[str] = []  # the next stage's replicas, from this sender's rank on
@@ -167,6 +168,8 @@ class Outbox:
             step = receiver.unaccepted.pop(ticket, 0)
             if step > self._accepted_step and ticket in receiver.attempts:
                 self._accepted_step = step
+        for ticket in message.lost:
+            receiver.unaccepted.pop(ticket, None)
         for ticket in message.confirmed:
             if attempt := receiver.attempts.get(ticket):
                 self._on_confirmed(attempt)
@@ -208,7 +211,10 @@ class Outbox:
         while routing and self.is_connected and skip_dropped(queue):
             attempt = queue[0][2]
             address, share = routing.select_replica(attempt.batch)
-            receiver, credit = self._receivers.get(address) or self._open_link(address), window_steps * share
+            receiver, credit = (
+                self._receivers.get(address) or self._open_link(address),
+                window_steps * min(share, self._share_max),
+            )
             if not (receiver and receiver.route):
                 receiver, share = self._select_substitute(routing), 1
             # A lost batch passes an inbox that is full of later steps, which cannot run before it.

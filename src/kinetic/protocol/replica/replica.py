@@ -28,6 +28,7 @@ from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.outbox import Outbox
 from kinetic.protocol.replica.passes import ForwardResult, Passes
 from kinetic.protocol.replica.speed import SpeedMeter
+from kinetic.protocol.routing import Routing
 
 # True gradients arrive in a burst after an outage. At this many for each forward pass it drains, and steps continue.
 _BACKWARD_RATIO = 1.5
@@ -64,7 +65,7 @@ class Replica:
         self._saved_step = -1
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_completed_batch = False
-        self._has_ticked = False  # since the last pass that added to the update
+        self._added_at = context.host.now  # the end of the last pass that added to the update
         self.time_share = 1.0  # see `ReplicaReport`
         self._backward_quota = 0.0
         self._replay_quota = 0
@@ -105,6 +106,7 @@ class Replica:
                 is_base = attempt.weights_term == message.base_term and step <= message.base_step
                 if step > self._saved_step and not is_base:  # the weights may have been rolled back
                     self._restart_attempt(attempt)
+        has_new_table = self._sync is not None and message.routing.version > self._sync.routing.version
         self._sync, self._saved_step, self._is_leader_silent = message, message.saved_step, False
         self._saved_updates, self._saved_feedback = (
             decode_ids(message.saved_updates),
@@ -113,6 +115,8 @@ class Replica:
         self._contributor.handle_sync(message, leader_address)
         self._outbox.set_members(message.routing.addresses.index(self._context.member.address), message.downstream)
         self._announce_route()
+        if has_new_table:
+            self._return_surplus(message.routing)
         unsaved, finishing, self._unsaved, self._finishing = self._unsaved, self._finishing, [], []
         for attempt in unsaved:
             self._confirm_attempt(attempt)
@@ -129,7 +133,7 @@ class Replica:
             self.inbox.give_up_attempts()
         version = self._contributor.version
         self._meter.take_sample(version.message.step if version else None)
-        self._is_leader_silent, self._has_ticked = is_leader_silent, True
+        self._is_leader_silent = is_leader_silent
         self._outbox.handle_tick()
         self._announce_route()
         if isinstance(self.inbox, HopInbox):
@@ -221,11 +225,19 @@ class Replica:
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
             self.inbox.announce_route(Route(self._sync.routing, is_lagging, has_lag_downstream))
 
+    def _return_surplus(self, routing: Routing) -> None:
+        """A replica whose share has fallen by more than half does not keep the other replicas' steps waiting."""
+        address = self._context.member.address
+        share = routing.list_counts()[routing.addresses.index(address)] / routing.cycle_steps
+        for attempt in self.inbox.list_queued():
+            if 2 * share < attempt.share and routing.select_replica(attempt.batch)[0] != address:
+                self.inbox.return_attempt(attempt)
+
     def _is_share_final(self, version: Version | None) -> bool:
         """Return whether to stop waiting for the rest of a share, which a failure or a new table may have rerouted."""
-        if self._updates_on_forward:
-            return self._has_ticked or not self._has_space(version)
-        return self._has_ticked or not self._buffer.attempts
+        if self._host.now - self._added_at >= max(self._plan.tick_seconds / 2, 1 / (self._meter.capacity or math.inf)):
+            return True
+        return not (self._has_space(version) if self._updates_on_forward else self._buffer.attempts)
 
     def _is_shedding(self) -> bool:
         """A lagging stage skips its synthetic passes and steps from late gradients, provided that those arrive."""
@@ -293,7 +305,8 @@ class Replica:
         times = meter.headless_forward if stash is not None and stash.is_head_unused else meter.forward
         meter.finish_pass(times if is_whole else None)
         self.forward_count += 1
-        self._has_ticked &= not self._updates_on_forward
+        if self._updates_on_forward:
+            self._added_at = self._host.now
         if attempt.is_dropped:
             return
         attempt.payload, attempt.output, attempt.stash, interim = result
@@ -336,15 +349,16 @@ class Replica:
             if not (attempt.is_dropped or is_obsolete):
                 self._meter.start_pass()
                 accumulate = self._contributor.claim_batch(kind, attempt)
-                on_result = partial(self._finish_backward, attempt, kind)
+                on_result = partial(self._finish_backward, attempt, kind, accumulate)
                 self._passes.run_backward(attempt, gradient, accumulate, is_interim, on_result)
                 return
         self.start_work()
 
-    def _finish_backward(self, attempt: Attempt, kind: Kind, gradient: bytes) -> None:
-        self._meter.finish_pass(self._meter.backward)
+    def _finish_backward(self, attempt: Attempt, kind: Kind, is_whole: bool, gradient: bytes) -> None:
+        self._meter.finish_pass(self._meter.backward if is_whole else None)
         self.backward_count += 1
-        self._has_ticked &= self._updates_on_forward
+        if kind == Kind.UPDATE:
+            self._added_at = self._host.now
         if attempt.is_dropped:
             return
         if kind == Kind.INTERIM:

@@ -31,9 +31,11 @@ class Allocator:
         self.complete |= batches
         follower.held -= self.complete
 
-    def take_back_batches(self, follower: Follower) -> None:
-        self._has_orphans |= bool(follower.held)
-        follower.held.clear()
+    def take_back_batches(self, follower: Follower, batches: BitMap | None = None) -> None:
+        """Assign `batches` again, or else all that the follower holds."""
+        count = len(follower.held)
+        follower.held = BitMap() if batches is None else follower.held - batches
+        self._has_orphans |= len(follower.held) < count
 
     def place_cut(self, request: int, followers: list[Follower]) -> None:
         stepper = self._stepper

@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context, ignore_event
@@ -221,14 +222,14 @@ class Leader:
         has_changed = follower.report.time_share != message.replica.time_share
         has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
+        returned = follower.held if message.replica.pause == "stranded" else BitMap(message.returned)
         if allocator := self._allocator:
             count = len(allocator.complete)
             allocator.add_complete(follower, decode_ids(message.complete))
             self._has_unsaved_completion |= len(allocator.complete) > count
-            if message.replica.pause == "stranded":
-                allocator.take_back_batches(follower)
-        elif message.replica.pause == "stranded":
-            follower.held.clear()
+            allocator.take_back_batches(follower, returned)
+        else:
+            follower.held = follower.held - returned
         if has_changed:
             self.on_speed_change()
             if self._update_routing():
@@ -283,7 +284,7 @@ class Leader:
             self.prepare_exit()
 
     def _update_routing(self) -> bool:
-        has_changed = self._router.update_routing(self.followers.members)
+        has_changed = self._router.update_routing(self.followers.members, is_complete=self.has_members)
         for follower in self.followers.members:
             if self._allocator and follower.report.member.address in self._router.routing.overdue:
                 self._allocator.take_back_batches(follower)

@@ -1,5 +1,6 @@
 """Tree reduction: a replica that sums its group's terms for the leader, and passes the weights on to the group."""
 
+import math
 from functools import partial
 
 from kinetic.interfaces import TermReducer
@@ -25,7 +26,9 @@ class Relay:
         self._pending: list[list[tuple[Subscription, Contribution]]] = [[] for _ in Kind]
         self._confirmations: list[Confirmation] = []
         self._is_due = [False for _ in Kind]
-        self._has_stepped = self._needs_feedback = False
+        self._needs_feedback = False
+        self._received_at = self._published_at = self._host.now
+        self._step_seconds = (math.inf, math.inf)  # of the last two steps; an outage lengthens only one
         self._is_summing = self.is_closed = False
 
     def close(self) -> None:
@@ -34,10 +37,9 @@ class Relay:
         self.publisher.close()
 
     def handle_tick(self) -> None:
-        """While the stage makes no step, nothing waits for the rest of the group."""
-        if not self._has_stepped:
+        """After a whole step's time without a contribution, nothing waits for the rest of the group."""
+        if self._host.now - self._received_at > min(*self._step_seconds, self._plan.failure_timeout_seconds):
             self._is_due = [bool(pending) for pending in self._pending]
-        self._has_stepped = False
 
     def send_due_terms(self) -> None:
         if self._is_summing or self.is_closed:
@@ -59,6 +61,7 @@ class Relay:
         pending, step = self._pending[message.kind], message.batches[0] // self._plan.batches_per_step
         is_repeated = any(other is child for other, _ in pending)
         pending.append((child, message))
+        self._received_at = self._host.now
         child_count = sum(self.sync.routing.count_batches(index, step) > 0 for index in self.sync.children)
         self._is_due[message.kind] |= is_repeated or len(pending) >= min(child_count, len(self.publisher.sent_steps))
 
@@ -69,7 +72,8 @@ class Relay:
 
     def _handle_message(self, message: Weights | Refusal) -> None:
         if isinstance(message, Weights):
-            self._has_stepped, self._needs_feedback = True, message.needs_feedback
+            self._step_seconds = self._step_seconds[1], self._host.now - self._published_at
+            self._published_at, self._needs_feedback = self._host.now, message.needs_feedback
             self._parent.return_credit(count_bytes(message))
             self.publisher.publish_weights(message)
         else:

@@ -16,11 +16,14 @@ class Router:
     def __init__(self, context: Context, term: int) -> None:
         self._plan, self._host = context.plan, context.host
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
-        self.routing = Routing((term, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
-        self.is_lagging = False
+        self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
+        self._term, self.is_lagging = term, False
 
-    def update_routing(self, followers: list[Follower]) -> bool:
-        """Return whether the table or `is_lagging` has changed."""
+    def update_routing(self, followers: list[Follower], *, is_complete: bool) -> bool:
+        """Return whether the table or `is_lagging` has changed.
+
+        While replicas are still joining, the table has the lowest version, so that senders keep the previous term's.
+        """
         if not followers:
             return False
         overdue = self._list_overdue(followers)
@@ -32,10 +35,10 @@ class Router:
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
-        previous, (term, number) = self.routing, self.routing.version
+        previous, number = self.routing, self.routing.version[1]
         table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
-        if Routing(previous.version, *table) != previous:
-            self.routing = Routing((term, number + 1), *table)
+        if Routing(previous.version, *table) != previous or (is_complete and not number):
+            self.routing = Routing((self._term, number + 1) if is_complete or number else (0, 0), *table)
         return self.routing is not previous or self.is_lagging != was_lagging
 
     def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
