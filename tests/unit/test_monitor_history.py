@@ -85,8 +85,9 @@ def test_window_is_a_reason_but_no_event(run, watcher):
 
 def test_slow_stage_is_no_witness_against_the_next_one(run, watcher):
     run.change_head(1, is_lagging=True)
-    run.change_replicas(1, downstream_silence_seconds=5.0, is_shedding=True)
-    assert watcher.read_events(4) == ["Stage 1 lags: it is far slower than usual, and sheds its optional passes"]
+    run.change_replicas(1, downstream_silence_seconds=5.0, is_shedding=True, inbox_batches=70)
+    run.change_head(3, is_lagging=True)  # without a backlog
+    assert watcher.read_events(4) == ["Stage 1 lagging: far slower than usual, and shedding optional passes"]
     assert "1 shedding" in render_text(watcher.status, 120)
 
 

@@ -86,6 +86,13 @@ def test_pushback_is_attributed_to_the_slow_stage_and_not_to_a_paused_one(run):
     assert (status.bottleneck_stage, status.bottleneck_reason) == (2, "has a backlog of 100 steps")
 
 
+def test_one_full_buffer_pauses_its_stage(run):
+    run.change_replicas(0, [0], pause="window")
+    run.change_replicas(0, [1], pause="buffer")
+    run.lend_follower(2, 0)
+    assert read_status(run).stages[0].limit == "limits.buffer_bytes"
+
+
 def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
     run.change_head(2, pause_reason="waiting for a valid copy")
     run.change_replicas(1, downstream_silence_seconds=20.0)

@@ -1,7 +1,7 @@
 """Describes what holds a run back, with one line for all stages that have the same cause."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 
 from kinetic.monitor.status.schema import ReplicaStatus, RunStatus, StageStatus
@@ -50,7 +50,9 @@ def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
         for name, stage in groups
         if stage.reason and stage.state not in ("running", "waiting")
     ]
-    reasons += [("lagging", describe_lag(stage)) for stage in status.stages if is_slow(stage)]
+    for is_shedding in (True, False):
+        if lagging := [stage for stage in status.stages if is_slow(stage) and stage.is_shedding == is_shedding]:
+            reasons.append(("lagging", describe_lag(lagging)))
     if status.is_training and (incomplete := [stage for stage in status.stages if stage.missing_replicas]):
         count = sum(len(stage.missing_replicas) for stage in incomplete)
         name = name_stages(stage.stage for stage in incomplete)
@@ -83,9 +85,9 @@ def is_slow(stage: StageStatus) -> bool:
     return stage.is_lagging and stage.stage_at_fault != stage.stage
 
 
-def describe_lag(stage: StageStatus) -> str:
-    shedding = ", and sheds its optional passes" if stage.is_shedding else ""
-    return f"Stage {stage.stage} lags: it is far slower than usual{shedding}"
+def describe_lag(stages: Sequence[StageStatus]) -> str:
+    shedding = ", and shedding optional passes" if stages[0].is_shedding else ""
+    return f"{name_stages(stage.stage for stage in stages)} lagging: far slower than usual{shedding}"
 
 
 def describe_loan(stage: StageStatus) -> str | None:

@@ -66,7 +66,7 @@ class _Condition:
 class TransitionDetector:
     def __init__(self) -> None:
         self._previous: RunStatus | None = None
-        self._lags = _Condition("Stage {} no longer lags")
+        self._lags = _Condition("Stage {} is no longer the lagging bottleneck")
         self._loans = _Condition("Stage {} has returned the workers that it borrowed")
         self._has_reported_stall = self._has_reported_excess = False
         self._reported: dict[int, StageStatus] = {}
@@ -132,7 +132,9 @@ class TransitionDetector:
             yield f"{name_stages(elected)} elected a new leader"
         for stage in status.stages:
             if not is_blocked(stage):
-                yield from self._lags.describe_change(stage.stage, describe_lag(stage) if is_slow(stage) else None)
+                # On a busy machine many stages lag briefly, so only lag that holds the chain back is an event.
+                is_limiting = is_slow(stage) and stage.backlog_steps and stage.stage == status.bottleneck_stage
+                yield from self._lags.describe_change(stage.stage, describe_lag([stage]) if is_limiting else None)
             yield from self._loans.describe_change(stage.stage, describe_loan(stage))
         if bool(status.loss_excess) != self._has_reported_excess and status.best_loss is not None:
             self._has_reported_excess = bool(status.loss_excess)

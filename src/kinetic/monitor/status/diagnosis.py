@@ -2,7 +2,6 @@
 
 import math
 import statistics
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -196,19 +195,20 @@ def _find_own_cause(
 
 def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     """Set the state of a stage that is healthy itself: it runs, or a declared limit makes it wait for a later one."""
-    pauses = Counter(replica.pause for replica in stage.replicas)
+    # A step needs the share of each replica in the routing table, so one that is held back holds its stage.
+    pauses = {replica.pause for replica in stage.replicas if replica.state != "overdue"}
     has_work = stage.saved_microbatches < plan.microbatch_count
     if _awaits_next_stage(stage):
         stage.state, stage.reason = "starting", "waiting for the next stage"
     elif has_work and stage.staleness_steps >= plan.max_staleness_steps:
         stage.state, stage.limit = "paused", _STALENESS_LIMIT
         stage.reason = f"staleness is {stage.staleness_steps} steps, max_staleness_steps={plan.max_staleness_steps}"
-    elif pauses["buffer"] and 2 * pauses["buffer"] >= len(stage.replicas) - pauses["stranded"]:
+    elif "buffer" in pauses:
         stage.state, stage.limit = "paused", _BUFFER_LIMIT
         stage.reason = (
             f"buffer holds {format_bytes(stage.buffer_bytes)}, buffer_bytes={format_bytes(plan.buffer_bytes)}"
         )
-    elif pauses["window"] and 2 * pauses["window"] >= len(stage.replicas) - pauses["stranded"]:
+    elif "window" in pauses:
         stage.state, stage.limit = "waiting", _WINDOW_LIMIT
         stage.reason = "the window of work in flight is full"
     else:
