@@ -50,6 +50,7 @@ class StageParameters:
     has_random_weights: bool  # then the head is trusted until later gradients say otherwise
     is_held: bool  # whether the stage ignores its head during the head's warm-up
     is_normalized: bool  # whether a scale-invariant optimizer gets gradients divided by their usual norm
+    late_gain: float = 0.0  # the extra weight of late gradients beside a trusted head, at short delays
 
 
 @dataclass(slots=True)
@@ -112,7 +113,10 @@ class FlatOptimizer:
         self._rule = None
         if head_layout.size:
             self._rule = SyntheticRule(
-                layout.size, true_weight=settings.bias_weight, is_trusted=stage.has_random_weights
+                layout.size,
+                true_weight=settings.bias_weight,
+                is_trusted=stage.has_random_weights,
+                late_gain=stage.late_gain,
             )
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(release_factor=float(not (stage.is_held and self._rule)))

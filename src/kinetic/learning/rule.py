@@ -7,7 +7,8 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
     a      = clamp(5 * cosine, 0, 1)                 the trust in the head
     r      = min(1, step / max(1500, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
     c      = 1 / sqrt(1 + 4 d)
-    u      = (a * (S + r * bias) * |F| / |S| + c * F) / sqrt((a s)^2 + c^2)
+    w      = c * (1 + g * a * s / max(1, d / 32))
+    u      = (a * (S + r * bias) * |F| / |S| + w * F) / sqrt((a s)^2 + w^2)
     m      = sqrt((a s)^2 / (1 + lead / 100) + c^2)
 
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
@@ -31,7 +32,7 @@ AVERAGE_STEPS_MIN = 20.0
 BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS = 1500.0, 10.0  # early corrections are outdated when they arrive
 LEAD_STEPS = 100.0  # the lead that halves the square of the synthetic gradient's rate
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
-DIRECT = 1.0
+SHORT_DELAY_STEPS = 32.0  # beyond this delay, the extra weight of late gradients beside a trusted head fades
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
 _NEGLIGIBLE_SHARE, _ROUNDING_SHARE = 1e-3, 1e-9
 _ARRIVALS_NAME, _SCALARS_NAME = "predictor/rule/arrivals", "predictor/rule/scalars"
@@ -83,10 +84,11 @@ class SyntheticRule:
     """The rule's state for a flat stage gradient of `size` values.
 
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
+    `late_gain` is g.
     """
 
-    def __init__(self, size: int, *, true_weight: float, is_trusted: bool) -> None:
-        self._size, self._true_weight = size, true_weight
+    def __init__(self, size: int, *, true_weight: float, is_trusted: bool, late_gain: float = 0.0) -> None:
+        self._size, self._true_weight, self._late_gain = size, true_weight, late_gain
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
         self.first_agreement, self.true_agreement = Agreement(float(is_trusted)), Agreement(float(is_trusted))
@@ -134,12 +136,13 @@ class SyntheticRule:
         if has_arrivals:
             arrivals.late_weight = arrivals.weighted_rows / arrivals.row_count
         step_trust = trust * synthetic_share
-        late_weight = arrivals.late_weight * (1 - step_trust * (1 - DIRECT))
+        delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
+        late_gain = self._late_gain * step_trust / max(1.0, delay_steps / SHORT_DELAY_STEPS)
+        late_weight = arrivals.late_weight * (1 + late_gain)
         total_weight = math.hypot(step_trust, late_weight)
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
         synthetic_factor = step_trust and trust * norm_ratio / total_weight
-        delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
         ramp_factor = min(1.0, step / max(BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS * delay_steps))
         bias_factor = synthetic_factor * ramp_factor * agreement.measured_trust**2
 
@@ -161,7 +164,7 @@ class SyntheticRule:
             native.release_corrections(gradient, second.estimates, second.corrections, *shares)
         if self._true_weight:
             step_trust /= math.sqrt(1 + lead_steps / LEAD_STEPS)
-        return math.hypot(step_trust, late_weight) if step_trust or has_arrivals else 0.0
+        return math.hypot(step_trust, arrivals.late_weight) if step_trust or has_arrivals else 0.0
 
     def dump_state(self) -> Tensors:
         scalars = [*astuple(self.first_agreement), *astuple(self.true_agreement), *astuple(self._arrivals)]

@@ -52,6 +52,7 @@ class PytorchOptimizer(FlatOptimizer):
             has_random_weights=has_random_weights,
             is_held=True,
             is_normalized=training.rule == "synthetic",
+            late_gain=3.0,  # a head of single frames is a biased model of most real networks (journal/pytorch-heads.md)
         )
         trained_state = state and restore_trained_weights(state, definition.layout)
         super().__init__(parameters, training, predictor, trained_state, create_updater)
