@@ -33,6 +33,16 @@ class Layer(nn.Module):
         return self.output(values), lengths
 
 
+class AdaptedLinear(nn.Module):
+    def __init__(self, frozen: nn.Linear, rank: int) -> None:
+        super().__init__()
+        self.frozen, self.down = frozen, nn.Linear(frozen.in_features, rank, bias=False)
+        self.up = nn.Parameter(torch.zeros(rank, frozen.out_features))
+
+    def forward(self, values: Tensor) -> Tensor:
+        return self.frozen(values) + self.down(values) @ self.up
+
+
 class MeanPooling(nn.Module):
     """Splits each clip's mean into two frames, for a letter and the word delimiter. CTC is then a cross-entropy."""
 
@@ -48,9 +58,15 @@ class Chain(nn.ModuleList):
         return values, lengths
 
 
-def build_stages(class_count: int, model_name: str = "openai/whisper-tiny", is_pooled: bool = False) -> list[nn.Module]:
-    """Return one stage for each layer. The first also has the front end."""
+def build_stages(
+    class_count: int, model_name: str = "openai/whisper-tiny", is_pooled: bool = False, adapter_rank: int = 0
+) -> list[nn.Module]:
+    """Return one stage for each layer. The first also has the front end. A positive `adapter_rank` selects LoRA."""
     encoder = WhisperModel.from_pretrained(model_name, attn_implementation="sdpa", use_kernels=False).encoder.train()
+    if adapter_rank:
+        for layer in encoder.requires_grad_(False).layers:
+            layer.self_attn.q_proj = AdaptedLinear(layer.self_attn.q_proj, adapter_rank)
+            layer.self_attn.v_proj = AdaptedLinear(layer.self_attn.v_proj, adapter_rank)
     layers = [Layer(layer) for layer in encoder.layers]
     layers[-1].output.extend([encoder.layer_norm, nn.Linear(encoder.config.d_model, (1 + is_pooled) * class_count)])
     last_stage = Chain([layers[-1], MeanPooling()]) if is_pooled else layers[-1]

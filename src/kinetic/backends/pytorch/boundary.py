@@ -86,7 +86,9 @@ def encode_payload(
 ) -> bytes:
     """`extra_names` are the extra inputs that a later stage or the loss requests."""
     encoded = [
-        encode_tensor(tensor, wire_dtype, True) if index == 0 or tensor.requires_grad else encode_tensor(tensor)
+        encode_tensor(tensor, wire_dtype, tensor.requires_grad)
+        if index == 0 or tensor.requires_grad
+        else encode_tensor(tensor)
         for index, tensor in enumerate(tensors)
     ]
     lengths, label_lengths = (

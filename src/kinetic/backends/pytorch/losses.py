@@ -24,6 +24,7 @@ from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
+_HEAD_TOKEN_COUNT_MAX = 256  # an encoder's head predicts token ids modulo this, which bounds its outputs for each frame
 _BUILT_IN_LOSSES: dict[str, LossFunction] = {
     "cross_entropy": lambda outputs, labels: functional.cross_entropy(outputs, labels),
     "regression": lambda outputs, labels: functional.mse_loss(outputs, labels),
@@ -140,14 +141,14 @@ class FrameHeadLoss(Loss):
     def __init__(self, pipeline: Pipeline, profile: ChainProfile, stage: int, class_count: int) -> None:
         super().__init__(pipeline, profile)
         self._adds_blank = self.kind == "ctc" and not (profile.uses_ctc or profile.has_output_time[stage])
-        self.output_shape = (class_count + 1,) if self._adds_blank else profile.output_shape
+        self.output_shape = (min(class_count, _HEAD_TOKEN_COUNT_MAX) + 1,) if self._adds_blank else profile.output_shape
 
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
         if (row_lengths := targets.row_lengths) is None:
             return super().compute_sum(tensors, targets)
         frames, lengths = tensors
         if self._adds_blank:
-            labels = targets.labels.to(frames.device).long().clamp(min=0) + 1
+            labels = targets.labels.to(frames.device).long().clamp(min=0) % _HEAD_TOKEN_COUNT_MAX + 1
             return compute_ctc_sum(frames, labels, lengths, row_lengths)
         if self._axes is None:
             return super().compute_sum([pool_frames(frames, lengths)], targets)

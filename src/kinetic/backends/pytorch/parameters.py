@@ -32,10 +32,12 @@ def compute_gradients(
         for output, gradient in zip(outputs, output_gradients, strict=True)
         if gradient is not None and output.requires_grad
     ]
-    if not pairs or not sources:
+    leaves = [source for source in sources if source.requires_grad]  # not the output of frozen stages
+    if not pairs or not leaves:
         return [None] * len(sources)
     roots, gradients = zip(*pairs, strict=True)
-    return torch.autograd.grad(roots, sources, gradients, retain_graph=True, allow_unused=True)
+    results = iter(torch.autograd.grad(roots, leaves, gradients, retain_graph=True, allow_unused=True))
+    return [next(results) if source.requires_grad else None for source in sources]
 
 
 def flatten_gradients(gradients: Sequence[Tensor | None]) -> list[Tensor | None]:
