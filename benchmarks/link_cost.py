@@ -1,7 +1,7 @@
 """Measure the processor time to send and receive one message, with and without TLS: python -m benchmarks.link_cost
 
 Both ends are in this process. Before each message it overwrites the processor's caches, as a pass does. It prints
-microseconds by payload size, each the median of `--count` messages.
+microseconds by payload size, each the median of up to `--count` messages.
 """
 
 import argparse
@@ -21,8 +21,9 @@ from kinetic.protocol.messages import Backward, Message
 from kinetic.runtime.network.credentials import TlsContexts, create_credentials, load_tls_contexts
 from kinetic.runtime.network.network import Network
 
-PAYLOAD_BYTES = (30, 53_000, 131_072, 4 << 20)
+PAYLOAD_BYTES = (30, 53_000, 131_072, 42_000_000)
 CACHE_BYTES = 2 << 20
+TOTAL_BYTES_MAX = 500_000_000  # for each size
 
 
 async def measure_messages(tls: TlsContexts | None, count: int) -> dict[int, int]:
@@ -39,7 +40,7 @@ async def measure_messages(tls: TlsContexts | None, count: int) -> dict[int, int
     link, results = sender.open_link(await receiver.listen("127.0.0.1", 0, "127.0.0.1")), {}
     for byte_count in PAYLOAD_BYTES:
         message, durations = Backward(0, b"\1" * byte_count, None), []
-        for _ in range(count):
+        for _ in range(min(count, TOTAL_BYTES_MAX // byte_count)):
             cache += 1
             received_at, sent_at = loop.create_future(), time.thread_time()
             link.send(message)

@@ -40,8 +40,13 @@ def enter_new_host(index: int, options: argparse.Namespace) -> int:
         raise OSError(ctypes.get_errno(), "cannot create a network namespace")
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", b"tun0", _IFF_TUN_NO_PI))
-    commands = f"link set lo up\naddress add {_SUBNET}{index + 1}/24 dev tun0\nlink set tun0 up mtu {options.mtu}\n"
-    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+    commands = (
+        "link set lo up",
+        f"link set tun0 up mtu {options.mtu}",
+        f"address add {_SUBNET}{index + 1}/32 dev tun0",
+        f"route add {_SUBNET}0/24 dev tun0 congctl {options.congestion_control}",
+    )
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
     return descriptor
 
 
@@ -112,6 +117,7 @@ def main() -> None:
     parser.add_argument("--loss-percent", type=float, default=1, help="each way")
     parser.add_argument("--queue-ms", type=float, default=200, help="the capacity of each queue")
     parser.add_argument("--mtu", type=int, default=9000)
+    parser.add_argument("--congestion-control", default="cubic", help="unlike bbr, cubic fills the queues")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         heads = run_job(Path(directory), options)

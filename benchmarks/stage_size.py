@@ -8,14 +8,18 @@ first stage's replicas spend in those passes, which does not depend on how much 
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
 import statistics
 import tempfile
 import time
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
+import psutil
 import torch
 from torch import nn
 
@@ -61,6 +65,19 @@ def time_bare_passes(job: Job) -> float:
     return statistics.median(durations)
 
 
+def pin_workers(worker_count: int, run: Run) -> None:
+    """Give each worker a core of its own, as on one-core machines, and leave any other cores to this process."""
+    while len(workers := run.read_workers()) < worker_count:
+        time.sleep(0.1)
+    cores = sorted(os.sched_getaffinity(0))
+    assignments = {worker.pid: [core] for worker, core in zip(workers.values(), itertools.cycle(cores))}
+    for pid, assigned_cores in (assignments | {os.getpid(): cores[worker_count:] or cores}).items():
+        for thread in psutil.Process(pid).threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, assigned_cores)
+    torch.set_num_threads(max(1, len(cores) - worker_count))
+
+
 def add_job_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--parameters", type=float, default=20e6, help="of each stage's hidden layers")
     parser.add_argument("--stages", type=int, default=2)
@@ -103,14 +120,12 @@ def main() -> None:
             peak_bytes[0] = max(peak_bytes[0], report.load.peak_rss_bytes)
             restart_counts[report.member] = report.restart_count
 
-    all_cores = sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as directory:
-        os.sched_setaffinity(0, all_cores[: options.stages * options.replicas])  # inherited by the workers
         checkpoint = api.train_model(
             None,
             Path(directory, "run"),
             overrides=["monitor.evaluate_seconds=none", *list_overrides(options, options.steps)],
-            on_start=lambda _: os.sched_setaffinity(0, all_cores),
+            on_start=partial(pin_workers, options.stages * options.replicas),
             on_poll=record_heads,
         )
         with Run(Path(directory, "run")) as run:

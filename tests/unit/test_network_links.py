@@ -228,6 +228,14 @@ def test_stall_above_the_limit_closes_the_links_only_the_first_time():
         assert not second.close_count
 
 
+def test_silent_link_to_a_responsive_peer_outlasts_the_timeout_and_closes_later(loopback):
+    first, _ = connect_pair(loopback, failure_timeout_seconds=0.4)
+    loopback.call(first.link._stream.pause_reading)  # like a connection whose retransmissions are lost
+    started_at = time.monotonic()
+    loopback.wait_until(lambda: first.close_count)
+    assert time.monotonic() - started_at > 4 * 0.4
+
+
 def test_dialers_outlast_the_timeout_in_the_admission_queue(loopback, monkeypatch):
     loopback.options["failure_timeout_seconds"] = TIMEOUT_SECONDS
     dialer, acceptor = loopback.add_endpoint(), loopback.add_endpoint()

@@ -216,3 +216,17 @@ def test_etcd_without_the_gateway_is_refused_with_the_setting_to_change(tmp_path
         for options in ({}, {"username": "root", "password": "password"}):
             with pytest.raises(ConfigError, match="enable-grpc-gateway: true"):
                 cluster.open_store(**options).swap_record("key", 0, b"")
+
+
+def test_timeout_grows_with_the_latency_of_requests_and_returns(cluster):
+    store = cluster.open_store("latency", timeout_seconds=1)
+    retry_until_available(lambda: store.get_records(["key"]))
+    with ThreadPoolExecutor(1) as executor:
+        for delay_seconds in (0.4, 1.5):
+            cluster.pause_member(0)
+            future = executor.submit(store.get_records, ["key"])
+            time.sleep(delay_seconds)
+            cluster.resume_member(0)
+            assert future.result() == {}
+    while store._create_timeout().read_timeout > 1:
+        store.get_records(["key"])

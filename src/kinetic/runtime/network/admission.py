@@ -14,6 +14,7 @@ import socket
 from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, suppress
+from typing import Literal
 
 from kinetic.runtime.network.addresses import format_address, parse_address
 from kinetic.runtime.network.responder import StallResponder
@@ -117,14 +118,15 @@ async def connect_socket(address: str, on_progress: Callable[[], None]) -> socke
                 return tcp_socket
 
 
-async def probe_stall(address: str, timeout_seconds: float) -> bool:
-    """Return whether the process at `address` is running while its event loop stalls."""
+async def probe_process(address: str, timeout_seconds: float) -> Literal["busy", "responsive"] | None:
+    """Return the state of the event loop at `address`, or None if the process is stopped, dead or unreachable."""
     with suppress(OSError, ValueError):
         async with asyncio.timeout(timeout_seconds):
             with await _open_socket(address) as tcp_socket:
                 tcp_socket.shutdown(socket.SHUT_WR)  # A running event loop then closes it without a handshake.
-                return await asyncio.get_running_loop().sock_recv(tcp_socket, 1) == _BUSY
-    return False
+                signal = await asyncio.get_running_loop().sock_recv(tcp_socket, 1)
+                return "busy" if signal == _BUSY else "responsive"
+    return None
 
 
 async def _open_socket(address: str) -> socket.socket:

@@ -20,12 +20,14 @@ if TYPE_CHECKING:
 
 # Silence is counted in ticks of the event loop's timer, so a stall of this process counts as one tick at most.
 TICKS_PER_TIMEOUT = 8
-_TICKS_PER_HEARTBEAT = 2
-_TICKS_BEFORE_PROBE = 4
+_TICKS_PER_HEARTBEAT = 3
+_TICKS_BEFORE_PROBE = 5
+_EXTENSION_COUNT_MAX = 12  # with the last timeout, 8.5 failure timeouts
 # An acceptor cannot probe a dialer that stalls before it has named itself. No other work waits for such a link.
 _ACCEPT_TIMEOUT_TICKS = 8 * TICKS_PER_TIMEOUT
 _RAW_PAYLOAD_BYTES_MIN = 64 << 10
-_WRITE_BYTES_MAX = 1 << 20  # for each link and iteration of the event loop
+_SLICE_BYTES = 256 << 10  # its copies and its ciphertext stay in the processor's cache
+_SLICES_PER_ITERATION = 4  # of the event loop, for each link
 _TCP_INFO = struct.Struct("68xI")  # Linux's struct tcp_info, up to tcpi_rtt in microseconds
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
@@ -52,6 +54,7 @@ class SocketLink(asyncio.BufferedProtocol):
         self._is_paused = False  # the stream's buffer is full
         self._is_write_scheduled = False
         self._silent_ticks = 0
+        self._extension_count = 0  # since the last byte arrived
         self._idle_ticks = 0
 
     def send(self, message: Any) -> None:
@@ -74,7 +77,7 @@ class SocketLink(asyncio.BufferedProtocol):
         stream = self._stream
         if stream is None or not self._is_authenticated or self._is_paused or stream.is_closing():
             return
-        if self._parts or len(self._frames) > _WRITE_BYTES_MAX:
+        if self._parts or len(self._frames) > _SLICE_BYTES:
             if not self._is_write_scheduled:
                 self._write_slices(stream)
         elif self._frames:
@@ -110,6 +113,12 @@ class SocketLink(asyncio.BufferedProtocol):
         """Restart the timeout. Until the peer is authenticated, only a complete phase of the set-up does that."""
         self._silent_ticks = 0
 
+    def extend_timeout(self) -> None:
+        """The peer has answered on another connection, so this one probably waits for a retransmission."""
+        if self._is_authenticated and self._extension_count < _EXTENSION_COUNT_MAX:
+            self._extension_count += 1
+            self._silent_ticks = 0
+
     def read_round_trip_seconds(self) -> float:
         """Return the kernel's smoothed round-trip time, or 0 without a connection."""
         with suppress(OSError):  # The socket may be closed already.
@@ -141,19 +150,21 @@ class SocketLink(asyncio.BufferedProtocol):
         if self._frames:
             parts.append(memoryview(self._frames))
             self._frames = bytearray()
-        slices, free_bytes = [], _WRITE_BYTES_MAX
-        while parts and free_bytes:
-            part = parts.popleft()
-            if len(part) > free_bytes:
-                parts.appendleft(part[free_bytes:])
-                part = part[:free_bytes]
-            slices.append(part)
-            free_bytes -= len(part)
         self._idle_ticks = 0
-        self._network.bytes_sent += _WRITE_BYTES_MAX - free_bytes
-        stream.writelines(slices)
-        if parts and not self._is_paused:
-            self._schedule_write()
+        for _ in range(_SLICES_PER_ITERATION):
+            pieces, free_bytes = [], _SLICE_BYTES
+            while parts and free_bytes:
+                part = parts.popleft()
+                if len(part) > free_bytes:
+                    parts.appendleft(part[free_bytes:])
+                    part = part[:free_bytes]
+                pieces.append(part)
+                free_bytes -= len(part)
+            self._network.bytes_sent += _SLICE_BYTES - free_bytes
+            stream.writelines(pieces)
+            if not parts or self._is_paused or stream.is_closing():
+                return
+        self._schedule_write()
 
     def _schedule_write(self) -> None:
         if not self._is_write_scheduled:
@@ -223,7 +234,7 @@ class SocketLink(asyncio.BufferedProtocol):
         if self.is_closed:
             return
         if self._is_authenticated:
-            self._silent_ticks = 0
+            self._silent_ticks = self._extension_count = 0
         network, has_delivered = self._network, False
         try:
             for body, payload in self._reader.iterate_frames(nbytes):

@@ -12,7 +12,7 @@ import msgspec
 from kinetic.errors import ConfigError
 from kinetic.protocol.context import ignore_event
 from kinetic.runtime.network.addresses import format_address
-from kinetic.runtime.network.admission import Listener, connect_socket, probe_stall
+from kinetic.runtime.network.admission import Listener, connect_socket, probe_process
 from kinetic.runtime.network.credentials import TlsContexts
 from kinetic.runtime.network.handshake import Handshake
 from kinetic.runtime.network.links import TICKS_PER_TIMEOUT, SocketLink
@@ -140,6 +140,8 @@ class Network:
             )
         except OSError as error:
             link.setup_task = None
+            if isinstance(error, ConnectionError):  # a probe, or a dial that was cancelled
+                link.close()
             link.abort(f"the TLS handshake failed: {error!r}")
 
     async def _dial_link(self, link: SocketLink, address: str) -> None:
@@ -157,10 +159,12 @@ class Network:
             link.abort(f"cannot connect: {error!r}")
 
     async def _run_probe(self, address: str) -> None:
-        if await probe_stall(address, self.failure_timeout_seconds):
-            for link in self._links:
-                if link.probe_address == address:
-                    link.note_progress()
+        state = await probe_process(address, self.count_timeout_ticks() * self.tick_seconds)
+        for link in self._links:
+            if link.probe_address == address and state == "busy":
+                link.note_progress()
+            elif link.probe_address == address and state == "responsive":
+                link.extend_timeout()
         del self._probes[address]
 
     def _log_periodically(self, subject: str, text: str) -> None:
@@ -172,7 +176,7 @@ class Network:
     # The remaining methods are for the links.
 
     def probe_peer(self, address: str) -> None:
-        """Restart the timeout of the links with `address` if that process answers that it is busy."""
+        """Restart the timeout of the links with `address` if that process answers a new connection."""
         if address not in self._probes:
             self._probes[address] = self.loop.create_task(self._run_probe(address))
 

@@ -9,7 +9,7 @@ import msgspec
 
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import HEAD_PREFIX, Head, get_head_key
-from kinetic.runtime.network.admission import probe_stall
+from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.storage.store import Record, Store
 
 _SLOT_PREFIX = "slots/"
@@ -84,4 +84,5 @@ class SlotFinder:
 
     def _is_leader_busy(self, head: Head | None) -> bool:
         """A leader whose pass holds the interpreter lock leaves its head unchanged, although it is running."""
-        return head is not None and asyncio.run(probe_stall(head.leader.address, self._plan.failure_timeout_seconds))
+        timeout_seconds = self._plan.failure_timeout_seconds
+        return head is not None and asyncio.run(probe_process(head.leader.address, timeout_seconds)) == "busy"

@@ -8,6 +8,7 @@ writes, whichever processes survive, and needs neither a timer nor a designated 
 import random
 import ssl
 import threading
+import time
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 from contextlib import suppress
@@ -28,6 +29,8 @@ COMPACTION_INTERVAL_REVISIONS = 2003
 # For a user who may not compact. It is half of etcd's default quota at 4 KiB a revision.
 HISTORY_REVISIONS_MAX = 250_000
 _LOGIN_TIMEOUT_SECONDS = 60.0
+# Requests share a machine's queues with its weights, so their timeout grows with their latency, up to 8 times.
+_TIMEOUT_LATENCIES, _LATENCY_DECAY = 8, 0.95
 _TRANSACTION_OPERATIONS_MAX = 128  # etcd's default --max-txn-ops
 _POOLED_CONNECTIONS_MAX = 4
 
@@ -95,8 +98,8 @@ class EtcdStore:
         self._token: str | None = None
         self._login_lock = threading.Lock()
         self._login_timeout = urllib3.Timeout(connect=timeout_seconds, read=_LOGIN_TIMEOUT_SECONDS)
-        # A total timeout would also count the time that this thread waits for the interpreter lock.
-        self._timeout = urllib3.Timeout(connect=timeout_seconds, read=timeout_seconds)
+        self._timeout_seconds = timeout_seconds
+        self._latency_seconds = 0.0  # a decaying maximum over the requests that succeeded
         self._is_compaction_due = False
         scheme = "https" if store_url.uses_tls else "http"
         self._endpoints = [f"{scheme}://{format_address(host, port)}" for host, port in store_url.endpoints]
@@ -235,7 +238,7 @@ class EtcdStore:
         with self._login_lock:
             if self._token is None or self._token == expired_token:
                 try:
-                    self._pool.urlopen("GET", f"{endpoint}/version", timeout=self._timeout, redirect=False)
+                    self._pool.urlopen("GET", f"{endpoint}/version", timeout=self._create_timeout(), redirect=False)
                     response = self._post_request(endpoint, "auth/authenticate", self._login or {}, None)
                 except _NoGatewayError:
                     raise
@@ -244,11 +247,17 @@ class EtcdStore:
                 self._token = str(response["token"])
             return self._token
 
+    def _create_timeout(self) -> urllib3.Timeout:
+        """It is no total, which would also count the time that this thread waits for the interpreter lock."""
+        seconds = max(self._timeout_seconds, _TIMEOUT_LATENCIES * self._latency_seconds)
+        return urllib3.Timeout(connect=seconds, read=seconds)
+
     def _post_request(self, endpoint: str, path: str, request: _Json, token: str | None) -> _Json:
         # With "hasleader", a member that has no leader refuses at once instead of waiting for the timeout.
         headers = {"Content-Type": "application/json", "Grpc-Metadata-Hasleader": "true"}
         if token is not None:
             headers["Authorization"] = token
+        started_at = time.monotonic()
         try:
             response = self._pool.urlopen(
                 "POST",
@@ -256,7 +265,7 @@ class EtcdStore:
                 body=msgspec.json.encode(request),
                 headers=headers,
                 redirect=False,
-                timeout=self._login_timeout if path == "auth/authenticate" else self._timeout,
+                timeout=self._login_timeout if path == "auth/authenticate" else self._create_timeout(),
             )
         except urllib3.exceptions.HTTPError as error:
             # ConnectTimeoutError includes refused connections and failed name resolution.
@@ -267,6 +276,8 @@ class EtcdStore:
         except (msgspec.DecodeError, UnicodeDecodeError):
             body = {}
         if response.status == 200 and "header" in body:
+            seconds = min(time.monotonic() - started_at, self._timeout_seconds)
+            self._latency_seconds = max(seconds, _LATENCY_DECAY * self._latency_seconds)
             return body
         message = str(body.get("message") or f"HTTP {response.status} {response.data[:200]!r}")
         if response.status == 404 and not body:
