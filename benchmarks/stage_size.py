@@ -3,7 +3,7 @@
     python -m benchmarks.stage_size --parameters 20e6 --replicas 4 --frames 2048 --steps 40
 
 The workers get one core each. It prints one line of JSON; `pass_share` is the time that the first stage's forward and
-backward passes take in one process, over the time of a saved step. `busy_share` is the share of their time that the
+backward passes take in one process, over the time of a step. `busy_share` is the share of their time that the
 first stage's replicas spend in those passes, which does not depend on how much busy cores slow each other.
 """
 
@@ -15,8 +15,6 @@ import os
 import statistics
 import tempfile
 import time
-from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import psutil
@@ -24,10 +22,16 @@ import torch
 from torch import nn
 
 from kinetic import api
-from kinetic.runtime.job import Job, create_job_model, open_job_dataset
+from kinetic.config import load_config
+from kinetic.runtime.evaluation import create_evaluator
+from kinetic.runtime.job import Job, create_job_model, list_import_paths, open_job_dataset
+from kinetic.runtime.process.launcher import launch_local_run
 from kinetic.runtime.run import Run
 
 LAYER_COUNT = 6
+POLL_SECONDS = 0.1
+WARM_UP_STEPS = 4
+EVALUATION_FRAMES = 4096
 
 
 def build_model(feature_count: int, class_count: int, stage_count: int, width: int) -> list[nn.Module]:
@@ -65,17 +69,13 @@ def time_bare_passes(job: Job) -> float:
     return statistics.median(durations)
 
 
-def pin_workers(worker_count: int, run: Run) -> None:
-    """Give each worker a core of its own, as on one-core machines, and leave any other cores to this process."""
+def pin_workers(run: Run, worker_count: int) -> None:
+    """Give each worker a core of its own, as on one-core machines."""
     while len(workers := run.read_workers()) < worker_count:
-        time.sleep(0.1)
-    cores = sorted(os.sched_getaffinity(0))
-    assignments = {worker.pid: [core] for worker, core in zip(workers.values(), itertools.cycle(cores))}
-    for pid, assigned_cores in (assignments | {os.getpid(): cores[worker_count:] or cores}).items():
-        for thread in psutil.Process(pid).threads():
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(thread.id, assigned_cores)
-    torch.set_num_threads(max(1, len(cores) - worker_count))
+        time.sleep(POLL_SECONDS)
+    for worker, core in zip(workers.values(), itertools.cycle(sorted(os.sched_getaffinity(0)))):
+        for thread in psutil.Process(worker.pid).threads():
+            os.sched_setaffinity(thread.id, [core])
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
@@ -105,43 +105,37 @@ def main() -> None:
     add_job_options(parser)
     parser.add_argument("--steps", type=int, default=40)
     options = parser.parse_args()
-    saved_at: dict[int, float] = {}  # when each step was first seen saved at every stage
-    peak_bytes, restart_counts, busy_shares = [0], {}, []
-
-    def record_heads(run: Run) -> None:
-        heads_by_stage = run.read_heads()
-        heads, first_head = heads_by_stage.values(), heads_by_stage.get(0)
-        if first_head and options.steps // 2 <= first_head.step < options.steps - 1:  # the reports are moving averages
-            busy_shares.extend(report.pass_share for report in first_head.replicas)
-        saved_at.setdefault(
-            min((head.commit.state.step if head.commit else 0 for head in heads), default=0), time.time()
-        )
-        for report in (report for head in heads for report in head.replicas):
-            peak_bytes[0] = max(peak_bytes[0], report.load.peak_rss_bytes)
-            restart_counts[report.member] = report.restart_count
-
+    if options.steps < WARM_UP_STEPS + 2:
+        parser.error(f"--steps must be at least {WARM_UP_STEPS + 2}")
+    config, import_paths = load_config(None, list_overrides(options, options.steps)), list_import_paths(None)
+    reached_at: dict[int, float] = {}  # when each step was first seen at every stage
+    busy_shares: list[float] = []
     with tempfile.TemporaryDirectory() as directory:
-        checkpoint = api.train_model(
-            None,
-            Path(directory, "run"),
-            overrides=["monitor.evaluate_seconds=none", *list_overrides(options, options.steps)],
-            on_start=partial(pin_workers, options.stages * options.replicas),
-            on_poll=record_heads,
-        )
-        with Run(Path(directory, "run")) as run:
-            job, terms = run.job, [head.term for head in run.read_heads().values()]
-        is_verified, loss = api.audit_run(run.location).is_verified, api.evaluate_checkpoint(checkpoint)["loss"]
-    first_step = min(step for step in saved_at if step)
-    step_seconds = (saved_at[options.steps] - saved_at[first_step]) / max(1, options.steps - first_step)
+        with launch_local_run(config, Path(directory), import_paths, None) as (run, check_health):
+            pin_workers(run, options.stages * options.replicas)
+            while not run.is_complete(heads := run.read_heads()):
+                check_health()
+                step = min((head.step for head in heads.values()), default=0)
+                if WARM_UP_STEPS <= step < options.steps:
+                    reached_at.setdefault(step, time.monotonic())
+                if options.steps // 2 <= step and heads[0].step < options.steps - 1:  # reports are moving averages
+                    busy_shares += (report.pass_share for report in heads[0].replicas)
+                time.sleep(POLL_SECONDS)
+            job, parameters = run.job, run.fetch_saved_parameters()
+        is_verified = api.audit_run(directory).is_verified
+    loss = create_evaluator(job.config, import_paths)(parameters, EVALUATION_FRAMES)["loss"]
+    reports = [report for head in heads.values() for report in head.replicas]
+    first_step, last_step = min(reached_at), max(reached_at)
+    step_seconds = (reached_at[last_step] - reached_at[first_step]) / max(1, last_step - first_step)
     pass_seconds = time_bare_passes(job)
     result = {
         "step_seconds": round(step_seconds, 4),
         "pass_seconds": round(pass_seconds, 4),
         "pass_share": round(pass_seconds / step_seconds, 3) if step_seconds else None,
         "busy_share": round(statistics.mean(busy_shares), 3) if busy_shares else None,
-        "elections": sum(terms) - len(terms),
-        "restarts": sum(restart_counts.values()),
-        "peak_rss_mib": peak_bytes[0] >> 20,
+        "elections": sum(head.term - 1 for head in heads.values()),
+        "restarts": sum(report.restart_count for report in reports),
+        "peak_rss_mib": max(report.load.peak_rss_bytes for report in reports) >> 20,
         "held_out_loss": round(loss, 4),
         "is_audit_clean": is_verified,
     }
