@@ -161,7 +161,7 @@ class ReplicaSpeed(Struct, array_like=True, gc=False):
     address: str
     capacity: float  # batches a second with all of its process's time; 0 when unknown
     slowdown: float
-    time_share: float
+    is_active: bool  # it gets batches, so its capacity is current
     is_guest: bool
     is_lendable: bool  # it is neither the leader nor a relay
 

@@ -13,6 +13,7 @@ from kinetic.protocol.messages import ReplicaSpeed, StageLoad
 _SLOWDOWN_RATIOS = (1.6, 1.3)  # of its usual capacity to its present one
 _LAG_DEFICIT_RATIOS = (1.3, 1.1)  # of the median stage's capacity to that of a stage that is slower than usual
 _DEFICIT_RATIOS = (2.0, 1.5)  # the same for any stage; on unequal machines the slowest is always below the median
+_CERTAIN_DEFICIT_RATIO = 3.0
 _RECALL_RATIO = 1.2  # a lender takes time back if its borrower would still be this many times faster
 _UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
 
@@ -24,7 +25,7 @@ class Loan(NamedTuple):
 
 
 def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) -> dict[int, bool]:
-    """Return the stages far below the median, and whether each is slower than usual. `previous` is the last result."""
+    """Return the stages far below the median, and whether that is beyond doubt. `previous` is the last result."""
     capacities = {stage: value for stage, load in loads.items() if (value := estimate_own_capacity(load.replicas))}
     values, slow_stages = capacities.values() or [0.0], {}
     median = math.sqrt(statistics.median_low(values) * statistics.median_high(values))
@@ -33,19 +34,16 @@ def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) 
         if load.has_work and deficit > _LAG_DEFICIT_RATIOS[was_slow]:
             is_lagging = _estimate_usual_capacity(load) > _SLOWDOWN_RATIOS[was_slow] * capacity
             if is_lagging or deficit > _DEFICIT_RATIOS[was_slow]:
-                slow_stages[stage] = is_lagging
+                slow_stages[stage] = is_lagging or deficit > _CERTAIN_DEFICIT_RATIO
     return slow_stages
 
 
 def estimate_own_capacity(replicas: list[ReplicaSpeed]) -> float:
     """A replica that runs no passes has no current measurement, so it counts as the mean of the others."""
     replicas = [replica for replica in replicas if not replica.is_guest]
-    capacities = [replica.capacity for replica in replicas if replica.capacity and replica.time_share]
-    return (
-        len(replicas) * statistics.fmean(capacities)
-        if 2 * len(capacities) >= max(1, sum(replica.time_share > 0 for replica in replicas))
-        else 0.0
-    )
+    active = [replica for replica in replicas if replica.is_active] or replicas
+    capacities = [replica.capacity for replica in active if replica.capacity]
+    return len(replicas) * statistics.fmean(capacities) if 2 * len(capacities) >= max(1, len(active)) else 0.0
 
 
 def _estimate_usual_capacity(load: StageLoad) -> float:

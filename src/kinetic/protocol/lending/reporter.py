@@ -5,6 +5,7 @@ each of which lends among the stages that it hears.
 """
 
 import math
+from itertools import compress
 
 import msgspec
 
@@ -36,12 +37,14 @@ class LoadReporter:
         if not self._link:
             return
         reports, relays = leader.followers.get_reports(), {group[0] for group in leader.followers.list_groups()}
+        routing = leader.routing
+        routed_addresses = set(compress(routing.addresses, routing.list_counts()))
         replicas = [
             ReplicaSpeed(
                 report.member.address,
                 report.capacity if report.forward_count >= _WARM_UP_PASSES else 0.0,
                 report.slowdown,
-                report.time_share,
+                is_active=report.member.address in routed_addresses,
                 is_guest=plan.is_guest(report.member.slot),
                 is_lendable=index not in relays and report.member != leader.followers.leader,
             )
@@ -50,7 +53,7 @@ class LoadReporter:
         ]
         capacity = estimate_own_capacity(replicas)
         is_urgent = max(capacity, self._sent_capacity) > _URGENT_RATIO * min(capacity, self._sent_capacity)
-        is_urgent |= any(replica.is_guest and replica.time_share for replica in replicas)
+        is_urgent |= any(replica.is_guest and replica.is_active for replica in replicas)
         if leader.has_members and (is_urgent or now - self._sent_at >= 2 * plan.heartbeat_seconds):
             self._sent_at, self._sent_capacity = now, capacity
             self._link.send(StageLoad(stage, leader.term, replicas, not leader.is_finished, is_urgent))

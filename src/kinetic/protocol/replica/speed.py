@@ -57,6 +57,7 @@ class SpeedMeter:
         self.forward, self.backward = PassTimes(), PassTimes()
         self.headless_forward = PassTimes()  # see `Stash.is_head_unused`
         self._kinds = self.forward, self.headless_forward, self.backward
+        self._has_backward = context.stage < context.plan.stage_count - 1
         self.slowdown = self._finished_slowdown = 1.0
         self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
         self._started_at: float | None = None
@@ -104,7 +105,7 @@ class SpeedMeter:
         headless, forward = self.headless_forward, self.forward
         headless_share = headless.count and headless.count / (headless.count + forward.count)
         forward_seconds = forward.usual_seconds + headless_share * (headless.usual_seconds - forward.usual_seconds)
-        if batch_seconds := forward_seconds + self.backward.usual_seconds:
+        if batch_seconds := forward_seconds + (self.backward.usual_seconds or self._has_backward * forward_seconds):
             running_slowdown = self.running_seconds / max(batch_seconds, self._average_seconds / 2)
             self.slowdown = max(self._finished_slowdown, running_slowdown)
             self.capacity = 1 / (batch_seconds * self.slowdown)

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
-from kinetic.protocol.records import ReplicaReport
+from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
@@ -40,9 +40,9 @@ class Followers:
         self._context = context
         self.leader = context.member
         self.members: list[Follower] = []  # by rank
-        self._borrowing_since = math.inf
-        self._slow_counts: set[int] = set()  # this replica's forward counts, in its reports since it became slow
-        self._fast_at = context.host.now
+        self._outpaced_since = self._stepped_at = context.host.now
+        self._step = self._long_step_count = 0
+        self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
         return tuple(follower.report for follower in self.members)
@@ -96,22 +96,23 @@ class Followers:
             default=None,
         )
 
-    def find_faster_leader(self) -> Follower | None:
-        """Return a follower that has been much faster in several reports, or while the stage has had guests."""
+    def find_faster_leader(self, step: int) -> Follower | None:
+        """Return the follower to which a slow leader should hand over. Call it at every tick."""
         own = next((report for report in self.get_reports() if report.member == self.leader), None)
-        plan, best = self._context.plan, self.select_successor()
+        plan, now, best = self._context.plan, self._context.host.now, self.select_successor()
         if not (own and best and best.is_present):
             return None
+        if step != self._step:
+            self._long_step_count += now - self._stepped_at > plan.heartbeat_seconds
+            self._step, self._stepped_at = step, now
         guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
-        guests.sort(key=lambda item: (item.report.time_share, item.report.capacity), reverse=True)
-        now = self._context.host.now
-        self._borrowing_since = min(self._borrowing_since, now) if guests else math.inf
-        is_lasting = now - self._borrowing_since > _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
-        for follower in [best, guests[0]] if is_lasting and own.capacity else ():
-            if (follower.report.capacity or own.capacity * own.slowdown) > SLOWDOWN_RATIO * own.capacity:
-                return follower
-        if best.report.capacity and own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown:
-            self._slow_counts.add(own.forward_count)
+        guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity), default=None)
+        if not (guest and guest.report.capacity > LAG_SLOWDOWN * own.capacity):
+            self._outpaced_since = now
+        elif now - self._outpaced_since > _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds:
+            return guest if guest.report.capacity > LAG_SLOWDOWN * best.report.capacity else None
+        if own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown and own.capacity <= best.report.capacity:
+            self._slow_counts.add(own.forward_count + self._long_step_count)
         else:
             self._slow_counts.clear()
-        return best if len(self._slow_counts) >= _SLOW_REPORT_COUNT else None
+        return best if len(self._slow_counts) >= _SLOW_REPORT_COUNT and best.report.forward_count else None

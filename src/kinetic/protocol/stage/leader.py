@@ -16,6 +16,7 @@ from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
 from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
 from kinetic.protocol.replica.speed import has_speed_changed
+from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
@@ -83,6 +84,10 @@ class Leader:
     def is_lagging(self) -> bool:
         """Whether the stage is far slower than usual, or cannot step for a reason of its own."""
         return self._router.is_lagging or not self._stepper or self._is_paused(self._stepper)
+
+    @property
+    def routing(self) -> Routing:
+        return self._router.routing
 
     @property
     def is_finished(self) -> bool:
@@ -155,7 +160,11 @@ class Leader:
         self._poll_store()
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        if not self._successor and self._stepper and (successor := self.followers.find_faster_leader()):
+        if (
+            not self._successor
+            and self._stepper
+            and (successor := self.followers.find_faster_leader(self._stepper.step))
+        ):
             self._successor = successor
             self._host.log_event(f"this leader is slow and hands over to {successor.report.member.address}")
         if self._successor:

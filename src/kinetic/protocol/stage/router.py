@@ -1,20 +1,21 @@
 """Derives a stage's routing table, and whether the stage lags, from its replicas' reports."""
 
 import math
+import statistics
 from itertools import accumulate
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 from kinetic.protocol.routing import Routing, divide_batches
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, OVERDUE_PASS_COUNT
-from kinetic.protocol.stage.followers import Follower
+from kinetic.protocol.stage.followers import SLOWDOWN_RATIO, Follower
 
 _GAIN_RATIO_MIN = 1.1  # new shares must be this much faster than the current ones, since the capacities are noisy
 
 
 class Router:
     def __init__(self, context: Context, term: int) -> None:
-        self._plan, self._host = context.plan, context.host
+        self._plan, self._host, self._member = context.plan, context.host, context.member
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
         self._term, self.is_lagging = term, False
@@ -64,8 +65,13 @@ class Router:
         if seconds > _GAIN_RATIO_MIN * self._cycle_batches / sum(capacities):
             best = divide_batches(self._cycle_batches, capacities)
             counts = best if seconds > _GAIN_RATIO_MIN * _compute_cycle_seconds(best, capacities) else counts
+        has_guests = any(self._plan.is_guest(item.rank) for item in followers)  # they leave once the others recover
         for index, follower in enumerate(followers):
             is_unmeasured = now - follower.routed_at > self._plan.failure_timeout_seconds
+            if follower.report.member == self._member:  # it hands over only if further passes show that it is slow
+                is_unmeasured |= follower.report.load.slowdown >= SLOWDOWN_RATIO and not has_guests
+            elif has_guests:
+                is_unmeasured |= 4 * capacities[index] * self._cycle_batches > sum(capacities)
             if capacities[index] and not counts[index] and is_unmeasured:  # its speed may have changed
                 counts[counts.index(max(counts))] -= 1
                 counts[index] = 1
@@ -83,7 +89,9 @@ def _estimate_capacities(reports: list[ReplicaReport]) -> list[float]:
 
     The least overhead for a second of passes is what every batch costs. A replica's excess over that is fixed.
     """
-    usual_capacity = max(report.capacity * report.slowdown for report in reports) or 1.0
+    usual_capacity = statistics.median(
+        [report.capacity * report.slowdown for report in reports if report.capacity] or [1.0]
+    )
     ratio = min((report.overhead_share / report.pass_share for report in reports if report.pass_share), default=0.0)
     return [
         (report.capacity or usual_capacity)

@@ -30,6 +30,8 @@ from kinetic.runtime.storage.versions import VersionService
 # Brief passes that fit in this time share one poll and one write for each link. Replicas that share a stage poll after
 # every pass instead, because the others wait for them, and so do the baseline rules, which wait for each message.
 _TURN_SECONDS = 0.008
+# Opening a link takes about ten iterations of the event loop, so a long turn is followed by further, almost free ones.
+_POLL_SECONDS, _POLL_COUNT_MAX = 0.0007, 8
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -185,13 +187,16 @@ class Driver:
                 gc.collect()  # a node has reference cycles, and full collections are otherwise rare
             self._call_node(group.handle_tick)
 
-    def _schedule_turn(self) -> None:
+    def _schedule_turn(self, poll_count: int = 0) -> None:
         if not self._is_turn_scheduled:
             self._is_turn_scheduled = True
-            self._loop.call_soon(self._run_turn)
+            self._loop.call_soon(self._run_turn, poll_count)
 
-    def _run_turn(self) -> None:
+    def _run_turn(self, poll_count: int) -> None:
         """Let the node start its work, and write its messages. The event loop polls the sockets between turns."""
+        if poll_count:
+            self._loop.call_soon(self._run_turn, poll_count - 1)
+            return
         self._is_turn_scheduled = False
         if group := self.group:
             try:
@@ -227,4 +232,4 @@ class Driver:
         meter.busy_seconds += now - started_at
         meter.busy_process_seconds += time.process_time() - process_seconds
         if not has_time:
-            self._schedule_turn()
+            self._schedule_turn(min(_POLL_COUNT_MAX, int((now - started_at) / _POLL_SECONDS)))
