@@ -135,6 +135,7 @@ class Node:
                 link.deliver_message(message)
             if self.leader and self.leader.is_fenced:
                 self._end_term("it has ended")
+                self._election.suspend_claims(2 * self.context.plan.failure_timeout_seconds)
             elif self.leader:
                 self.leader.advance()
             if self._relay:

@@ -15,7 +15,8 @@ from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
 _RELAY_SLOWDOWN_RATIO = 4.0
-_GUEST_HANDOVER_TIMEOUTS = 2  # a change of term repeats the batches in flight, which a short loan would not repay
+# A change of term repeats the batches in flight, which only a loan that outlasts both of these repays.
+_GUEST_HANDOVER_TIMEOUTS, _GUEST_HANDOVER_STEPS = 2, 50
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
@@ -40,8 +41,8 @@ class Followers:
         self._context = context
         self.leader = context.member
         self.members: list[Follower] = []  # by rank
-        self._outpaced_since = self._stepped_at = context.host.now
-        self._step = self._long_step_count = 0
+        self._handover_at = self._stepped_at = context.host.now
+        self._step = self._handover_step = self._long_step_count = 0
         self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
@@ -107,9 +108,10 @@ class Followers:
             self._step, self._stepped_at = step, now
         guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
         guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity), default=None)
-        if not (guest and guest.report.capacity > LAG_SLOWDOWN * own.capacity):
-            self._outpaced_since = now
-        elif now - self._outpaced_since > _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds:
+        if not (self._handover_step and guest and guest.report.capacity > LAG_SLOWDOWN * own.capacity):
+            self._handover_at = now + _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
+            self._handover_step = step + _GUEST_HANDOVER_STEPS
+        elif now > self._handover_at and step > self._handover_step:
             return guest if guest.report.capacity > LAG_SLOWDOWN * best.report.capacity else None
         if own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown and own.capacity <= best.report.capacity:
             self._slow_counts.add(own.forward_count + self._long_step_count)
