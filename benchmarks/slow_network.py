@@ -28,6 +28,7 @@ from benchmarks.stage_size import add_job_options, list_overrides
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.records import Head
 from kinetic.runtime.network.credentials import create_credentials
+from kinetic.runtime.run import Run
 
 _CLONE_NEWNET, _TUNSETIFF, _IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
 _SUBNET = "10.0.0."  # host i has the address i + 1
@@ -78,7 +79,8 @@ def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
                 enqueue_packet(count + receiver, due_at, packet, 0.0)
 
 
-def run_job(directory: Path, options: argparse.Namespace) -> list[Head]:
+def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[Head], list[Head]]:
+    """Return the stages' records once all workers have joined, and at the end."""
     worker_count, job_file = options.stages * options.replicas, directory / "job.toml"
     store_address = f"{_SUBNET}{worker_count + 1}:2379"
     create_credentials(directory / "credentials")
@@ -101,10 +103,17 @@ def run_job(directory: Path, options: argparse.Namespace) -> list[Head]:
         relay.start()
         stack.callback(relay.kill)
         run = stack.enter_context(open_run(job_file))
-        time.sleep(options.seconds)
-        while True:
-            with suppress(StoreUnavailableError):
-                return [head for _, head in sorted(run.read_heads().items())]
+        heads: list[Head] = []
+        while sum(len(head.replicas) for head in heads) < worker_count:
+            heads = read_heads_after(run, 1)
+        return heads, read_heads_after(run, options.seconds)
+
+
+def read_heads_after(run: Run, seconds: float) -> list[Head]:
+    time.sleep(seconds)
+    while True:
+        with suppress(StoreUnavailableError):
+            return [head for _, head in sorted(run.read_heads().items())]
 
 
 def main() -> None:
@@ -117,15 +126,15 @@ def main() -> None:
     parser.add_argument("--loss-percent", type=float, default=1, help="each way")
     parser.add_argument("--queue-ms", type=float, default=200, help="the capacity of each queue")
     parser.add_argument("--mtu", type=int, default=9000)
-    parser.add_argument("--congestion-control", default="cubic", help="unlike bbr, cubic fills the queues")
+    parser.add_argument("--congestion-control", default="bbr", help="cubic fills the queues of a lossless network")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        heads = run_job(Path(directory), options)
+        first_heads, heads = run_job(Path(directory), options)
         log = "".join(path.read_text() for path in sorted(Path(directory).rglob("log.jsonl")))
     result = {
         "steps": [head.step for head in heads],
         "saved_steps": [head.commit.state.step if head.commit else None for head in heads],
-        "elections": sum(head.term - 1 for head in heads),
+        "elections": sum(head.term for head in heads) - sum(head.term for head in first_heads),
         "logged_link_timeouts": log.count("no answer for failure_timeout_seconds"),
         "store_errors": log.count("is unavailable"),
         "restarts": sum(report.restart_count for head in heads for report in head.replicas),

@@ -164,3 +164,53 @@ Echo between two processes on loopback; CPU time of one process to send and rece
 Wake-ups and system calls dominate small messages, which is why `flush` writes once per turn. An idle connection
 without TLS added 1 KiB of resident memory (200 connections). The same measurement with TLS was invalid, because the
 process was still releasing memory from the previous run.
+
+## The cost of a message, against its roofline
+
+**Problem.** At 8,000 microbatches a second on 4 x 20 one-core machines, a worker sends and receives about 200 messages
+of 131 kB, 100 of 53 kB and a few hundred small ones a second. The guess was that framing and the TLS wrapper waste
+much of that core. They do not.
+
+`perf` on followers of a 3 x 3 job with TLS and etcd, on two busy cores: kernels of the passes 58%, the interpreter 19%
+(protocol, back end and links together), Linux 8%, OpenSSL 6%, libc 5%, uvloop 1%. A leader had 5 points more in the
+interpreter, and under 1% in the system calls of its disk and of etcd together, so commits and store threads were left as
+they were. `py-spy` was misleading there: it charges a descheduled process to its last system call.
+
+`python -m benchmarks.link_cost` sends and receives with cold caches. One message of 131 kB with TLS took 228 us for both
+ends: 80 in OpenSSL, 44 in Linux, 30 in copies and about 45 in the interpreter. AES-GCM, the system calls and one copy
+would take about 135. At the rates above the difference is about 3% of a core. Over a TUN device with an MTU of 60,000,
+such a message is one `write`, 3 packets and 1.1 to 1.5 acknowledgements, under BBR and CUBIC alike.
+
+Each lever alone, alternating five times in one process on a busy machine; medians in us:
+
+| Lever | Payload | Plain | TLS | Kept |
+|---|---|---|---|---|
+| Write slices of 256 KiB instead of 1 MiB | 42 MB | 27,900 to 20,900 | 88,900 to 78,800 (the ranges overlap) | Yes, four in each iteration of the loop |
+| Raw payloads from 16 KiB instead of 64 KiB | 53 kB | 79 to 65 | 150 to 171 | No: the frame becomes a TLS record of its own |
+| Raw payloads only from 256 KiB | 131 kB | 93 to 80 | 308 to 289 | No: 0.4% of a core, and a frame that spans reads is copied once more |
+| A read buffer of 4 KiB, so that payloads are read in place | 131 kB | 89 to 91 | 305 to 308 | No |
+| Bypass the Python methods of `ssl.SSLObject` | 131 kB | | 303 to 302 | No |
+
+In memory, encrypting and decrypting 131 kB took 119 to 124 us with `ssl` (OpenSSL 3.0), 112 to 115 with pyOpenSSL, and 62
+to 64 as 16 KiB records through `cryptography`'s AES-GCM, which uses VAES. A record layer of our own would thus save 1.5%
+of a core, which does not pay for owning cryptographic code.
+
+What can be removed is writes. In a contended 3 x 8 job, a middle follower made 27 to 55 a second for routing tables and
+about 22 for heartbeats, each with a TCP acknowledgement. An idle link now sends a heartbeat every third tick instead of
+every second. Five ticks remain, which still covers two retransmissions.
+
+## The safetensors library
+
+Three tensors of 80 MB with safetensors 0.8.0, the second of two rounds:
+
+| | CPU (ms) | Longest hold of the GIL (ms) | Added memory (MiB) |
+|---|---|---|---|
+| Our parts to a file; `save_file` | 88; 89 | 7; 9 | 0; 0 |
+| `save`, to memory | 391 | 338 | 457 |
+| Our views of a received file; `load` | 0; 178 | 1; 355 | 0; 229 |
+
+`load` also fails on bfloat16, and `save_file` writes a transposed array in its memory order without an error. A version
+of 256 kB takes 166 us with `save` and 53 with our encoder. Checkpoints are now read with the library. Version files keep
+our encoder and decoder, because a snapshot must fall back to memory and reuse cached pages as it is written. Checkpoints
+are written with that encoder too: their stored stage hashes are defined by its bytes, and it lets them be hashed and
+written back in one pass.

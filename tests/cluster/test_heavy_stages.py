@@ -79,7 +79,8 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     result = job.run_training()
     assert result.returncode == 0, result.stderr
     long_passes = (job.directory / "faults.txt").read_text().split()
-    assert min(map(long_passes.count, ("16", "4"))) >= 2 * replica_count  # a lent follower makes two more
+    # A lent follower makes two more. After a silent pass, a replica may get no batch before the job ends.
+    assert min(map(long_passes.count, ("16", "4"))) >= (replica_count + 1 if holds_gil else 2 * replica_count)
     for head in job.run.read_heads().values():
         assert (head.commit.id.term, head.commit.state.step) == (1, 200 // 4)
     job.assert_audit_passes()
