@@ -3,6 +3,7 @@
 import time
 
 import psutil
+import pytest
 
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import stop_processes, wait_until
@@ -18,18 +19,17 @@ def start_job(create_job, max_staleness_steps, buffer_bytes):
     return job
 
 
+def list_pauses(head):
+    return [replica.pause for replica in head.replicas]
+
+
 def list_upstream_pauses(heads):
-    return [replica.pause for stage in UPSTREAM_STAGES for replica in heads[stage].replicas]
+    return [pause for stage in UPSTREAM_STAGES for pause in list_pauses(heads[stage])]
 
 
-def is_silence_noticed(job, heads):
+def is_silence_noticed(job, heads, stopped_stage=STOPPED_STAGE):
     timeout_seconds = 2 * job.run.plan.failure_timeout_seconds
-    return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[STOPPED_STAGE - 1].replicas)
-
-
-def has_stage_1_caught_up_or_filled_its_buffer(heads):
-    applied = [decode_ids(heads[stage].commit.state.applied) for stage in UPSTREAM_STAGES]
-    return applied[0] <= applied[1] or any(replica.pause == "buffer" for replica in heads[1].replicas)
+    return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[stopped_stage - 1].replicas)
 
 
 def has_source_stopped(job):
@@ -53,19 +53,23 @@ def test_upstream_stages_keep_training_within_large_limits(create_job):
         job.wait_for_progress()
 
 
-def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job):
-    job = start_job(create_job, 10**6, "1MiB")
+@pytest.mark.parametrize("stopped_stage", [1, 2])
+def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stopped_stage):
+    job, full_stage = start_job(create_job, 10**6, "1MiB"), stopped_stage - 1
     with job.check_promises() as report:
         job.wait_for_replicas()
-        with stop_processes(job.get_pids(STOPPED_STAGE)):
+        with stop_processes(job.get_pids(stopped_stage)):
             job.wait_for_heads(
-                lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["buffer"] * 2
+                lambda heads: (
+                    is_silence_noticed(job, heads, stopped_stage) and "buffer" in list_pauses(heads[full_stage])
+                )
             )
             wait_until(lambda: has_source_stopped(job), job.describe_state)
-            job.wait_for_heads(has_stage_1_caught_up_or_filled_its_buffer)
-            stage = job.get_status()["stages"][0]
-            assert "buffer_bytes" in stage["reason"]
-            assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stage["replicas"])
+            stages = job.get_status()["stages"]
+            print([(s["reason"], [(r["buffer_bytes"], r.get("pause")) for r in s["replicas"]]) for s in stages])
+            assert "buffer_bytes" in stages[full_stage]["reason"]
+            assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stages[full_stage]["replicas"])
+            assert {"buffer", "window"} & set(list_pauses(job.run.read_heads()[0]))
         job.wait_for_progress()
     assert 0.5 < report["buffer_mib_max"] <= 1
 

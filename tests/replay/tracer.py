@@ -19,6 +19,8 @@ from kinetic.runtime.process import worker
 from kinetic.runtime.process.driver import Driver
 from tests.replay import trace
 
+_NONCE_BYTES = 8
+
 
 def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:20]
@@ -37,6 +39,15 @@ def _open_trace() -> int:
 
 def _write_call(call: trace.Call) -> None:
     os.write(_open_trace(), msgspec.json.encode(call) + b"\n")
+
+
+def _append_nonce(terms: bytes) -> bytes:
+    """The terms of passes that shed their head are equal, and would otherwise have one digest."""
+    return bytes(terms) + secrets.token_bytes(_NONCE_BYTES)
+
+
+def _remove_nonce(terms: bytes) -> bytes:
+    return terms[:-_NONCE_BYTES]
 
 
 class _Proxy:
@@ -119,6 +130,7 @@ class _TracedStage:
 
     def _trace_terms(self, kind: Kind, is_remote: bool, terms: bytes) -> bytes:
         stash_ids, self._accumulated[kind] = self._accumulated[kind], []
+        terms = _append_nonce(terms)
         _write_call(trace.TakeTerms(kind, stash_ids, is_remote, compute_digest(terms)))
         return terms
 
@@ -131,15 +143,15 @@ class _TracedOptimizer(_Proxy):
 
     def add_update(self, terms: bytes) -> None:
         _write_call(trace.AddTerms(self._id, Kind.UPDATE, compute_digest(terms), None))
-        self._target.add_update(terms)
+        self._target.add_update(_remove_nonce(terms))
 
     def add_interim(self, terms: bytes, arrival: Arrival) -> None:
         _write_call(trace.AddTerms(self._id, Kind.INTERIM, compute_digest(terms), arrival))
-        self._target.add_interim(terms, arrival)
+        self._target.add_interim(_remove_nonce(terms), arrival)
 
     def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
         _write_call(trace.AddTerms(self._id, Kind.FEEDBACK, compute_digest(terms), arrival))
-        self._target.add_feedback(terms, arrival)
+        self._target.add_feedback(_remove_nonce(terms), arrival)
 
     def apply_terms(self, step: int, progress: float) -> None:
         _write_call(trace.ApplyTerms(self._id, step, progress))
@@ -158,7 +170,7 @@ class _TracedOptimizer(_Proxy):
 
 class _TracedReducer(_Proxy):
     def sum_terms(self, slices: Sequence[bytes], *, is_feedback: bool) -> bytes:
-        total = self._target.sum_terms(slices, is_feedback=is_feedback)
+        total = _append_nonce(self._target.sum_terms(list(map(_remove_nonce, slices)), is_feedback=is_feedback))
         _write_call(trace.SumTerms(list(map(compute_digest, slices)), is_feedback, compute_digest(total)))
         return total
 
