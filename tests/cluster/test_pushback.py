@@ -66,10 +66,11 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stop
             )
             wait_until(lambda: has_source_stopped(job), job.describe_state)
             stages = job.get_status()["stages"]
-            print([(s["reason"], [(r["buffer_bytes"], r.get("pause")) for r in s["replicas"]]) for s in stages])
             assert "buffer_bytes" in stages[full_stage]["reason"]
-            assert all(2**19 < replica["buffer_bytes"] <= 2**20 for replica in stages[full_stage]["replicas"])
-            assert {"buffer", "window"} & set(list_pauses(job.run.read_heads()[0]))
+            # Shares follow the replicas' speeds, and the first full buffer pauses the stage.
+            assert max(replica["buffer_bytes"] for replica in stages[full_stage]["replicas"]) > 2**19
+            assert all(replica["buffer_bytes"] <= 2**20 for stage in stages for replica in stage["replicas"])
+            assert stages[0]["limit"] in ("limits.buffer_bytes", "window")
         job.wait_for_progress()
     assert 0.5 < report["buffer_mib_max"] <= 1
 

@@ -294,6 +294,8 @@ class AlignmentChecker:
             raise Violation("alignment", f"stage {state.stage} closed step {step} without a quorum: {batches}")
         if self.is_exact and (batches, step + 1) != (expected, state.step):
             raise Violation("alignment", f"step {state.step} of stage {state.stage} applied {batches}, not {expected}")
+        if self.is_failure_free and plan.rule == "synthetic" and state.step != step + 1:
+            raise Violation("alignment", f"stage {state.stage} merged {step + 1} steps into {state.step}")
         if plan.rule == "backprop":
             self._check_backprop_step(state, batches, expected)
 
