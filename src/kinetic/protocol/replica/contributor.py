@@ -51,6 +51,11 @@ class Contributor:
         return bool(self._open[Kind.UPDATE])
 
     @property
+    def is_update_full(self) -> bool:
+        """An update with more batches than a step has would merge two steps."""
+        return len(self._open[Kind.UPDATE]) >= self._plan.batches_per_step
+
+    @property
     def is_mid_share(self) -> bool:
         return self.has_open_update and not self._is_update_due
 
@@ -74,6 +79,7 @@ class Contributor:
             return False
         self._claimed[kind].add(attempt.batch)
         self._open[kind].append(attempt)
+        self._is_update_due |= self.is_update_full
         return True
 
     def confirm_feedback(self, attempt: Attempt) -> None:

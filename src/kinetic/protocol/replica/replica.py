@@ -154,6 +154,8 @@ class Replica:
             has_backward = not contributor.has_open_update
         is_final = contributor.has_open_update and not is_adding and self._is_share_final(version)
         contributor.send_update(self._buffer.byte_count, is_final=is_final)
+        if is_adding and self._updates_on_forward and contributor.is_update_full:  # it awaits credit
+            attempt = None
         contributor.send_corrections(self._buffer.byte_count, is_idle=not (attempt or has_backward))
         if not self._buffer.attempts and isinstance(self.inbox, HopInbox):  # no gradient will carry them
             self.inbox.send_confirmations()

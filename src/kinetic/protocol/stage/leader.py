@@ -53,7 +53,7 @@ class Leader:
         self._committer = Committer(context, self._writer)
         self.followers = Followers(context)
         self._router = Router(context, head.term)
-        # They wait while the leader loads or leaves, because a refusal would only restart their attempts in a loop.
+        # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution | Confirmation]] = deque()
         self._stepper: Stepper | None = None
         self._allocator: Allocator | None = None
@@ -175,8 +175,8 @@ class Leader:
         if not (stepper := self._stepper):
             return
         committer = self._committer
-        while not self._is_leaving:
-            if not self._is_paused(stepper) and stepper.close_due_step(can_pin=committer.is_idle):
+        while not (self._is_leaving or self._is_paused(stepper)):
+            if stepper.close_due_step(can_pin=committer.is_idle):
                 if stepper.pinned_cut != self._snapshot.pinned_cut:
                     self._commit_changes(stepper)
             elif self._contributions:  # one at a time, since the next may belong to the next step
