@@ -280,7 +280,7 @@ class AlignmentChecker:
             closed_step -= 1
         if closed_step >= find_open_step(plan, state.applied):
             raise Violation("alignment", f"stage {state.stage} ran batch {batch} before step {closed_step} had closed")
-        if self.is_exact and not is_delayed and state.step != step:
+        if self._is_exact() and not is_delayed and state.step != step:
             raise Violation("alignment", f"stage {state.stage} ran batch {batch} with the weights of step {state.step}")
 
     def check_step(self, state):
@@ -292,7 +292,7 @@ class AlignmentChecker:
         completes_cut = self._cluster.checkpoint_request and batches[0] < expected[0] and not prefix & ~state.applied
         if state.applied.bit_count() < expected[0] + min(get_quorum(plan), len(expected)) and not completes_cut:
             raise Violation("alignment", f"stage {state.stage} closed step {step} without a quorum: {batches}")
-        if self.is_exact and (batches, step + 1) != (expected, state.step):
+        if self._is_exact() and (batches, step + 1) != (expected, state.step):
             raise Violation("alignment", f"step {state.step} of stage {state.stage} applied {batches}, not {expected}")
         if self.is_failure_free and plan.rule == "synthetic" and state.step != step + 1:
             raise Violation("alignment", f"stage {state.stage} merged {step + 1} steps into {state.step}")
@@ -312,10 +312,14 @@ class AlignmentChecker:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for term in state.updates for version in term.lineage or [term.state]}
         is_exact = self.is_failure_free and all(head.term == 1 for head in self._cluster.heads.values())
+        is_exact &= not self._cluster.overdue_addresses
         prefix = (1 << expected[0]) - 1
         for version in versions:
             if prefix & ~version.applied or (is_exact and version.applied != prefix):
                 raise Violation("alignment", f"backprop step {state.step} used gradients of step {version.step}")
+
+    def _is_exact(self):
+        return self.is_exact and not self._cluster.overdue_addresses
 
     def _has_feedback(self, state, step):
         count = self._plan.batches_per_step

@@ -56,6 +56,7 @@ class Cluster:
         self.registry = checkpoint.registry if checkpoint else Registry()
         self.is_resumed = False  # from the heads of release 0.2.0
         self.statistics = Counter()
+        self.overdue_addresses = set()  # of the replicas whose batches a leader has ever had run elsewhere
         self.guest_counts = Counter()  # by the stage that they joined
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
@@ -149,6 +150,7 @@ class Cluster:
         process.sent_bytes += byte_count
         if type(message) is Sync:
             self.checkers.durability.check_sync(end.stage, message)
+            self.overdue_addresses.update(message.routing.overdue)
         elif type(message) is Report:
             self.checkers.window.check_report(end.stage, message.replica)
         if len(end.queue) > 1:

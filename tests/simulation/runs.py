@@ -149,7 +149,14 @@ def run_without_failures(cluster, *, has_slow_replica=False):
         ):
             raise Violation("election", f"stage {stage} reached term {head.term} without a failure")
     handover_count = sum(head.term - 1 for head in cluster.heads.values())
-    if cluster.statistics["missed cuts"] > handover_count:
+    scenario, slowdown = cluster.scenario, slow_machine.slowdown
+    longest_seconds = slowdown * (1 + scenario.jitter) * (1 + scenario.clock_drift) * scenario.pass_seconds
+    shortest_seconds = (1 - scenario.jitter) * (1 - scenario.clock_drift) * scenario.pass_seconds
+    if cluster.overdue_addresses and longest_seconds < max(plan.failure_timeout_seconds / 4, 4 * shortest_seconds):
+        raise Violation("replay", f"{sorted(cluster.overdue_addresses)} were overdue without a long pass")
+    handover_count += len(cluster.overdue_addresses)
+    may_overtake = plan.rule == "delayed" and plan.replica_count > 1  # a cut's terms, which come after its passes
+    if cluster.statistics["missed cuts"] > handover_count + may_overtake:
         raise Violation("P5", "a stage missed a cut without a failure")
     cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + handover_count)
 
