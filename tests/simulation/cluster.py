@@ -136,6 +136,14 @@ class Cluster:
         self.print_trace("exporter", f"makes request {self.checkpoint_request}")
         self.store.write_record(CONTROL_KEY, msgspec.msgpack.encode(Control(self.checkpoint_request)))
 
+    def add_checkpoint(self, pins):
+        files = [self.checkers.consistency.read_pin(stage, pins[stage]) for stage in sorted(pins)]
+        states, tensors = zip(*map(decode_version, files), strict=True)
+        model_states = list(map(self.registry.load_state, tensors))
+        states = restore.create_restored_states(self.plan, states)
+        self.checkpoints.append(Checkpoint(pins[0].state.pinned_cut, states, model_states, self.registry))
+        self.checkers.consistency.check_fit(self.checkpoints[-1])
+
     def is_finished(self):
         commit = self.heads[0].commit if 0 in self.heads else None
         return commit is not None and len(decode_ids(commit.state.complete)) == self.plan.batch_count
@@ -185,12 +193,7 @@ class Cluster:
         cut = cuts[0]
         pins = {stage: pin for stage, head in self.heads.items() for pin in head.pins if pin.state.pinned_cut == cut}
         if len(pins) == self.plan.stage_count:
-            files = [self.checkers.consistency.read_pin(stage, pins[stage]) for stage in sorted(pins)]
-            states, tensors = zip(*map(decode_version, files), strict=True)
-            model_states = list(map(self.registry.load_state, tensors))
-            states = restore.create_restored_states(self.plan, states)
-            self.checkpoints.append(Checkpoint(cut, states, model_states, self.registry))
-            self.checkers.consistency.check_fit(self.checkpoints[-1])
+            self.add_checkpoint(pins)
             self.served_request = self.checkpoint_request
         elif any(
             stage not in pins and (history.applied >> cut or history.applied.bit_count() == cut)

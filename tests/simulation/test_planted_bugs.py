@@ -38,6 +38,7 @@ from tests.simulation.runs import (
     start_training,
 )
 from tests.simulation.scenario import Scenario, create_cluster
+from tests.simulation.test_export import export_across_a_replay
 from tests.simulation.test_scripted import (
     kill_first_leader_after_its_pin,
     restart_the_first_stage_at_its_limit,
@@ -347,6 +348,10 @@ def forget_to_announce_cuts(monkeypatch):
     )
 
 
+def announce_cuts_in_late_replays(monkeypatch):
+    monkeypatch.setattr("kinetic.protocol.replica.replica._CUT_REPLAY_STEPS_MAX", 10**6)
+
+
 def forget_pinned_cuts_after_failover(monkeypatch):
     wrap_method(monkeypatch, Allocator, "__init__", lambda original, *arguments: original(*arguments[:-1], []))
 
@@ -562,6 +567,7 @@ def run_long_passes(seed):
         (pin_before_the_prefix_is_applied, run_checkpoints, "P5: .* pinned cut"),
         (delete_pinned_files, run_checkpoints, "P5: .* which is pinned"),
         (forget_to_announce_cuts, run_fault_free, "P5: .* missed a cut"),
+        (announce_cuts_in_late_replays, export_across_a_replay, "P5: .* inside a replayed range"),
         (forget_pinned_cuts_after_failover, kill_first_leader_after_its_pin, "P5: .* did not survive"),
         (run_one_step_ahead, run_fault_free, "alignment: .* before step .* had closed"),
         (run_one_step_ahead, run_backprop, "alignment: .* before step .* had closed"),

@@ -1,0 +1,66 @@
+"""The real exporter against a simulated job."""
+
+from contextlib import closing
+
+import pytest
+
+from kinetic.runtime.access import read_control
+from kinetic.runtime.checkpoints import _fetch_cut
+from kinetic.runtime.export_lease import ExportLease
+from kinetic.runtime.storage.store import Record
+from tests.simulation.faults import Faults
+from tests.simulation.runs import start_training
+from tests.simulation.scenario import create_cluster
+
+
+class SimulatedRun:
+    """The parts of `Run` and of its store that the exporter uses."""
+
+    def __init__(self, cluster):
+        self._cluster, self.plan, self.store = cluster, cluster.plan, self
+
+    def get_records(self, keys):
+        return {key: Record(*record) for key, record in self._cluster.store.records.items() if key in keys}
+
+    def swap_record(self, key, revision, value):
+        revision = self._cluster.store.write_record(key, value)
+        self._cluster.checkpoint_request = self._cluster.served_request = self.read_control().checkpoint_request
+        return revision
+
+    def read_control(self):
+        return read_control(self)[0]
+
+    def read_head_records(self):
+        return {stage: (head, head.step) for stage, head in self._cluster.heads.items()}
+
+    def is_complete(self, heads):
+        return self._cluster.is_finished()
+
+    def fetch_versions(self, pins):
+        return {stage: self._cluster.checkers.consistency.read_pin(stage, pin) for stage, pin in pins.items()}
+
+
+def export_across_a_replay(seed, killed_count=1):
+    """The last stage is cut off before the cut. Long after it, replicas of stage 1 die with the cut's batches."""
+    cluster = start_training(create_cluster(seed, batches_per_step=4, microbatch_count=10**5))
+    faults = Faults(cluster)
+    faults.inject_stage_cutoff(10, stage=2)
+    for machine in cluster.get_machines(1)[:killed_count]:
+        cluster.scheduler.call_later(8, lambda item=machine: faults.restart_machine(item, 0.1, is_power_loss=False))
+
+    def wait_for(reason):
+        assert cluster.scheduler.now < 60, f"still waiting for {reason}"
+        cluster.scheduler.run_for(0.2)
+
+    run = SimulatedRun(cluster)
+    with closing(ExportLease(run, 1000)) as lease:
+        pins = _fetch_cut(run, lease, False, wait_for)[0]
+    cluster.add_checkpoint(pins)
+    return cluster
+
+
+@pytest.mark.parametrize("killed_count", [1, 2])
+def test_exporter_requests_another_cut_instead_of_one_inside_a_replayed_range(killed_count):
+    cluster = export_across_a_replay(0, killed_count)
+    assert cluster.checkpoint_request == 2
+    assert [pin.state.pinned_cut for pin in cluster.heads[2].pins] == [cluster.checkpoints[0].cut]
