@@ -3,6 +3,7 @@
     python -m tests.promises.scenarios SCENARIO --output DIR
 
 cutoff, cutoff_buffer, cutoff_staleness  SIGSTOP a whole stage, with large limits, a small buffer or a small K
+window                                   no lag, then a slow stage, then a stopped one, with default limits
 deaths                                   SIGKILL (restarted at once) and SIGSTOP (silent) a follower and a leader
 slow_follower, slow_leader               slow one replica down tenfold
 random                                   kill and stop replicas, stages and all workers, while checkpoints are requested
@@ -17,6 +18,7 @@ import os
 import random
 import shutil
 import signal
+import statistics
 import sys
 import time
 from collections.abc import Callable
@@ -46,6 +48,7 @@ SCENARIO_SETTINGS = {
     "cutoff": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "2GiB"},
     "cutoff_buffer": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "32MiB"},
     "cutoff_staleness": {"limits.max_staleness_steps": 500},
+    "window": {"model.width": 64, "data.microbatch_frames": 256},
     "deaths": {},
     "slow_follower": {},
     "slow_leader": {},
@@ -87,16 +90,38 @@ def measure_step_rates(run: Run, duration_s: float, function: Callable[[float], 
 
 
 def cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
-    pids = list_pids(run, FAULTY_STAGE)
+    pids, first_step = list_pids(run, FAULTY_STAGE), list_saved_steps(run)[0]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     rates = [measure_step_rates(run, duration_s / 3) for _ in range(3)]
     reasons = [f"{stage.state}: {stage.reason}" for stage in api.get_status(run.location).stages]
+    step_count = list_saved_steps(run)[0] - first_step
     batch_count = len(decode_ids(run.read_heads()[0].commit.state.applied))
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
     drain_s = wait_until(lambda: contains_prefix(decode_ids(run.read_heads()[0].commit.state.complete), batch_count))
-    return {"step_rates_by_third": rates, "status": reasons, "drain_s": drain_s}
+    return {"step_rates_by_third": rates, "first_stage_steps": step_count, "status": reasons, "drain_s": drain_s}
+
+
+def measure_round_trips(run: Run, duration_s: float) -> list[int]:
+    """Return the median and the largest age, in steps, of the first stage's oldest batch without a true gradient."""
+    samples, deadline = [], time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        samples.append(max(replica.oldest_feedback_steps for replica in run.read_heads()[0].replicas))
+        time.sleep(run.plan.heartbeat_seconds)
+    return [statistics.median_low(samples), max(samples)]
+
+
+def slow_and_cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
+    phase_s, pids = (
+        duration_s / 3,
+        {(FAULTY_STAGE, index): pid for index, pid in enumerate(list_pids(run, FAULTY_STAGE))},
+    )
+    result: dict[str, Any] = {"round_trip_steps": measure_round_trips(run, phase_s)}
+    inject_lag([LagInterval(0.0, math.inf, tuple(pids), 4.0)], pids, time.time(), phase_s)
+    result["round_trip_steps_while_draining"] = measure_round_trips(run, WARM_UP_S)
+    result["round_trip_steps_after"] = measure_round_trips(run, WARM_UP_S)
+    return result | cut_off_stage(run, phase_s)
 
 
 def measure_longest_gap(run: Run, duration_s: float) -> float:
@@ -209,6 +234,8 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
             result |= cut_off_stage(run, duration_s)
         elif name == "deaths":
             result |= kill_replicas(run)
+        elif name == "window":
+            result |= slow_and_cut_off_stage(run, duration_s)
         elif name == "random":
             result |= inject_random_faults(run, launcher.pid, duration_s)
         elif name == "loans":
