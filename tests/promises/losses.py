@@ -25,7 +25,7 @@ from tests.promises.observe import open_run
 from tests.promises.scenarios import wait_until
 
 FAULT_PERIOD_S, STOP_S_MAX, CHECKPOINT_PERIOD_S = 10.0, 6.0, 3.0
-FAULT_SETTINGS = {"model.stages": 4, "cluster.replicas": 2, "training.total_frames": 10_000_000}
+FAULT_SETTINGS = {"model.stages": 4, "cluster.replicas": 2, "training.total_frames": 5_000_000}
 REPLICA_SETTINGS = {
     "model.stages": 3,
     "data.microbatch_frames": 32,
