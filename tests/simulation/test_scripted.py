@@ -194,7 +194,8 @@ def test_stage_that_is_cut_off_for_90_seconds(limits, expected_pause):
     cluster.scheduler.run_for(9)
     for stage in (0, 1):
         assert (count_applied(cluster)[stage] > applied_counts[stage]) == (expected_pause is None)
-    assert {report.pause for report in cluster.heads[0].replicas} == {expected_pause}
+    # Without a limit, stage 0 is paced by healthy stage 1 through its window.
+    assert {report.pause for report in cluster.heads[0 if expected_pause else 1].replicas} == {expected_pause}
     assert all(report.downstream_silence_seconds > 80 for report in cluster.heads[1].replicas)
     finish_job(cluster, faults)
 
@@ -339,7 +340,7 @@ def test_lone_leader_keeps_its_term_through_commits_that_take_longer_than_the_re
 
 
 def run_slow_handover():
-    cluster = start_training(create_cluster(step_seconds=0.5, pass_seconds=0.001, microbatch_count=40))
+    cluster = start_training(create_cluster(step_seconds=0.5, pass_seconds=0.001, microbatch_count=120))
     leader = cluster.get_leader(1)
     leader.slowdown, leader.is_contended = 10, True
     finish_job(cluster)
