@@ -19,6 +19,7 @@ class Router:
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
         self._term, self.is_lagging = term, False
+        self._divided_at = -math.inf
 
     def update_routing(self, followers: list[Follower], *, is_complete: bool) -> bool:
         """Return whether the table or `is_lagging` has changed.
@@ -62,15 +63,19 @@ class Router:
         now, counts = self._host.now, self.routing.list_counts()
         is_current = self.routing.addresses == _list_addresses(followers)
         seconds = _compute_cycle_seconds(counts, capacities) if is_current else math.inf
-        if seconds > _GAIN_RATIO_MIN * self._cycle_batches / sum(capacities):
+        has_guests = any(self._plan.is_guest(item.rank) for item in followers)
+        is_lending = any(item.report.time_share < 1 for item in followers)
+        is_recent = now - self._divided_at < 2 * self._plan.heartbeat_seconds  # each new table costs many messages
+        gain_ratio = LAG_SLOWDOWN if is_recent and not (has_guests or is_lending) else _GAIN_RATIO_MIN
+        if seconds > gain_ratio * self._cycle_batches / sum(capacities):
+            self._divided_at = -math.inf if has_guests or is_lending else now
             best = divide_batches(self._cycle_batches, capacities)
             counts = best if seconds > _GAIN_RATIO_MIN * _compute_cycle_seconds(best, capacities) else counts
-        has_guests = any(self._plan.is_guest(item.rank) for item in followers)  # they leave once the others recover
         for index, follower in enumerate(followers):
             is_unmeasured = now - follower.routed_at > self._plan.failure_timeout_seconds
             if follower.report.member == self._member:  # it hands over only if further passes show that it is slow
                 is_unmeasured |= follower.report.load.slowdown >= SLOWDOWN_RATIO and not has_guests
-            elif has_guests:
+            elif has_guests:  # they leave once the others have recovered
                 is_unmeasured |= 4 * capacities[index] * self._cycle_batches > sum(capacities)
             if capacities[index] and not counts[index] and is_unmeasured:  # its speed may have changed
                 counts[counts.index(max(counts))] -= 1
