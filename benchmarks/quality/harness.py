@@ -85,7 +85,7 @@ class Chain:
         is_shedding: Callable[[int, int], bool] = lambda stage, microbatch: False,
     ) -> None:
         self.model, self.step_count, self._get_delay, self._interim_stage = model, step_count, get_delay, interim_stage
-        self._microbatch_count, self._stale_count, self._is_shedding = microbatch_count, stale_count, is_shedding
+        self.microbatch_count, self._stale_count, self._is_shedding = microbatch_count, stale_count, is_shedding
         self.stages = [model.create_stage(stage) for stage in range(model.stage_count)]
         self.optimizers = [model.create_optimizer(stage, None) for stage in range(model.stage_count)]
         self._stashes: list[dict[int, Any]] = [{} for _ in self.stages]
@@ -97,7 +97,7 @@ class Chain:
 
     def run_step(self) -> None:
         weights = [optimizer.dump_weights() for optimizer in self.optimizers]
-        for index, terms in enumerate(self.run_passes(weights, range(self._microbatch_count))):
+        for index, terms in enumerate(self.run_passes(weights, range(self.microbatch_count))):
             self.step_optimizer(index, [terms])
         self.step += 1
 
@@ -106,7 +106,7 @@ class Chain:
         weights = [stage.load_weights(data) for stage, data in zip(self.stages, encoded_weights, strict=True)]
         previous_weights, self._weights = self._weights or weights, weights
         for offset in offsets:
-            microbatch = self.step * self._microbatch_count + offset
+            microbatch = self.step * self.microbatch_count + offset
             self._run_forward(microbatch, previous_weights if offset < self._stale_count else weights)
         terms = []
         for index, stage in reversed(list(enumerate(self.stages))):
@@ -151,7 +151,7 @@ class Chain:
         """Run the passes that are due, and return their `Arrival` if there were any."""
         queues = self._interim_messages if is_interim else self._true_messages
         queue, stashes, awaiting, delays = queues[index], self._stashes[index], self._awaiting[index], {}
-        while queue and (delay := self.step - queue[0].microbatch // self._microbatch_count) >= delay_steps:
+        while queue and (delay := self.step - queue[0].microbatch // self.microbatch_count) >= delay_steps:
             message = queue.popleft()
             stash = stashes[message.microbatch] if is_interim else stashes.pop(message.microbatch)
             gradient = self.stages[index].backward(stash, message.gradient, accumulate=True, is_interim=is_interim)
@@ -165,6 +165,6 @@ class Chain:
         (awaiting.update if is_interim else awaiting.difference_update)(delays)
         return Arrival(len(delays), mean_delay, mean_delay, interim_count, awaiting_count=awaiting_count)
 
-    def get_parameters(self) -> dict[str, Any]:
-        tensors = (item for optimizer in self.optimizers for item in optimizer.dump_state().items())
+    def get_parameters(self, stages: slice = slice(None)) -> dict[str, Any]:
+        tensors = (item for optimizer in self.optimizers[stages] for item in optimizer.dump_state().items())
         return {name.removeprefix("model/"): tensor for name, tensor in tensors if name.startswith("model/")}

@@ -17,6 +17,7 @@ import msgspec
 from threadpoolctl import threadpool_limits
 
 from benchmarks.quality.harness import Chain, get_lagging_stage, parse_delay
+from benchmarks.quality.parallel import Replica
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
 from kinetic.errors import DivergenceError, NonFiniteError
@@ -36,6 +37,7 @@ class Experiment(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     steps: int = 36000
     delay: str = "0"
     seed: int = 0
+    cores: int = 1  # processes that share the microbatches of a step
     evaluations: int = EVALUATION_COUNT
     interim: bool = True  # whether the stage before a lagging one sends interim gradients
     training: TrainingSettings = TrainingSettings()
@@ -79,16 +81,23 @@ def train_chain(experiment: Experiment, speech_path: str | None) -> dict[str, An
         microbatch_count=experiment.microbatches,
         stale_count=experiment.stale_microbatches,
     )
-    sample = list(dataset.iterate_validation(CURVE_FRAMES))
-    result: dict[str, Any] = {"curve": [], "failure": None}
-    while chain.step < experiment.steps and not result["failure"]:
-        try:
-            chain.run_step()
-        except (DivergenceError, NonFiniteError) as error:
-            result["failure"] = [chain.step, str(error)]
-        if chain.step % max(1, experiment.steps // experiment.evaluations) == 0:
-            result["curve"].append([chain.step, round(model.evaluate(chain.get_parameters(), sample)["loss"], 4)])
-    return result | model.evaluate(chain.get_parameters(), dataset.iterate_validation())
+    replica = Replica(chain, experiment.cores)
+    runner, sample = chain if experiment.cores == 1 else replica, list(dataset.iterate_validation(CURVE_FRAMES))
+
+    def run_steps() -> dict[str, Any]:
+        result: dict[str, Any] = {"curve": [], "failure": None}
+        while chain.step < experiment.steps and not result["failure"]:
+            try:
+                runner.run_step()
+            except (DivergenceError, NonFiniteError) as error:
+                if runner is replica:
+                    raise
+                result["failure"] = [chain.step, str(error)]
+            if chain.step % max(1, experiment.steps // experiment.evaluations) == 0:
+                result["curve"].append([chain.step, round(model.evaluate(runner.get_parameters(), sample)["loss"], 4)])
+        return result | model.evaluate(runner.get_parameters(), dataset.iterate_validation())
+
+    return replica.run_everywhere(run_steps)
 
 
 def main() -> None:

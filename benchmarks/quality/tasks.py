@@ -70,10 +70,14 @@ class PendulumTask(_FunctionTask):
 
 
 def open_task(name: str, speech_path: str | None, seed: int, row_count: int, microbatch_count: int) -> Dataset:
-    """Open "depth", "pendulum", "generator" (the built-in data set) or "speech" (the shards at `speech_path`)."""
+    """Open "depth", "pendulum", "generator", "teacher" (both built in) or "speech" (the shards at `speech_path`)."""
     if name in ("depth", "pendulum"):
         return {"depth": DepthTask, "pendulum": PendulumTask}[name](seed, row_count, microbatch_count)
-    if name != "generator" and (name != "speech" or speech_path is None):
-        raise ValueError(f"task is {name!r}; expected depth, pendulum, generator, or speech together with --speech")
-    settings = DataSettings(path=speech_path if name == "speech" else None, microbatch_frames=row_count)
+    if name not in ("generator", "teacher") and (name != "speech" or speech_path is None):
+        raise ValueError(f"task is {name!r}; expected depth, pendulum, generator, teacher, or speech with --speech")
+    settings = DataSettings(
+        path=speech_path if name == "speech" else None,
+        generator="teacher" if name == "teacher" else "spectra",
+        microbatch_frames=row_count,
+    )
     return open_dataset(settings, seed=seed, total_frames=row_count * microbatch_count, epochs=None)

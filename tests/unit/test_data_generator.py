@@ -4,6 +4,7 @@ import sys
 import numpy as np
 import pytest
 
+from kinetic.data import teacher
 from kinetic.data.datasets import open_dataset
 from kinetic.data.settings import DataSettings
 from kinetic.data.shuffle import Permutation
@@ -18,16 +19,22 @@ def collect_rows(batches):
     return {row.tobytes() for batch in batches for row in batch.features}
 
 
-def test_rows_of_an_id_do_not_depend_on_the_range_or_the_job_length():
-    whole = open_generator(total_frames=2_000_000_000).read_microbatches(range(5, 21))
-    parts = [open_generator().read_microbatches(range(index, index + 1)) for index in range(5, 21)]
-    assert (whole.features.shape, whole.features.dtype, whole.labels.dtype) == ((1024, 64), np.float32, np.int32)
+@pytest.mark.parametrize(("name", "feature_count"), [("spectra", 64), ("teacher", 16)])
+def test_rows_of_an_id_do_not_depend_on_the_range_or_the_job_length(name, feature_count):
+    whole = open_generator(total_frames=2_000_000_000, generator=name).read_microbatches(range(5, 21))
+    parts = [open_generator(generator=name).read_microbatches(range(index, index + 1)) for index in range(5, 21)]
+    assert (whole.features.shape, whole.features.dtype, whole.labels.dtype) == (
+        (1024, feature_count),
+        np.float32,
+        np.int32,
+    )
     assert np.array_equal(whole.features, np.concatenate([part.features for part in parts]))
     assert np.array_equal(whole.labels, np.concatenate([part.labels for part in parts]))
 
 
-def test_frames_do_not_repeat_and_are_disjoint_from_the_held_out_frames():
-    dataset = open_generator(total_frames=2_000_000_000)
+@pytest.mark.parametrize("name", ["spectra", "teacher"])
+def test_frames_do_not_repeat_and_are_disjoint_from_the_held_out_frames(name):
+    dataset = open_generator(total_frames=2_000_000_000, generator=name)
     starts = [0, *(1 << bits for bits in range(8, 25)), dataset.microbatch_count - 100]
     rows = collect_rows(dataset.read_microbatches(range(start, start + 100)) for start in starts)
     assert len(rows) == len(starts) * 6400
@@ -50,6 +57,14 @@ def test_labels_depend_on_the_features_and_cover_every_class():
     scores = held_out.features @ train.features.T - 0.5 * np.square(train.features).sum(axis=1)
     assert set(train.labels) == set(range(dataset.class_count))
     assert 0.12 < (train.labels[scores.argmax(axis=1)] == held_out.labels).mean() < 0.7
+
+
+def test_the_teacher_computes_the_same_labels_in_float64(monkeypatch):
+    dataset = open_generator(generator="teacher")
+    labels, layers = dataset.read_microbatches(range(500)).labels, teacher._build_layers(dataset.class_count)
+    monkeypatch.setattr(teacher, "_build_layers", lambda _: [layer.astype(np.float64) for layer in layers])
+    assert np.array_equal(dataset.read_microbatches(range(500)).labels, labels)
+    assert len(set(labels)) > 25 and dataset.fingerprint != open_generator().fingerprint
 
 
 def test_job_length_is_rounded_up_to_whole_microbatches():

@@ -7,7 +7,7 @@ from safetensors.numpy import save_file
 from benchmarks.quality.harness import Chain, parse_delay
 from kinetic.errors import DivergenceError
 from kinetic.interfaces import Arrival
-from kinetic.learning.filters import HALF_WEIGHT_STEPS
+from kinetic.learning.filters import FULL_WEIGHT_STEPS
 from kinetic.learning.rule import SyntheticRule
 from kinetic.learning.terms import Statistics, encode_terms
 from tests.learning_support import build_model, copy_state, decode_terms, evaluate_chain, train_chain
@@ -63,7 +63,7 @@ def test_a_correction_loses_weight_with_its_delay(delay_steps):
     rule = run_rule([1, -0.5, 0], delay_steps, step_count=8000)[0]
     for step in range(8000, 8012):  # until the direct term has decayed
         rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step)
-    expected_weight = HALF_WEIGHT_STEPS / (HALF_WEIGHT_STEPS + delay_steps)
+    expected_weight = FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
     assert 0.5 - gradient[1] / gradient[0] == pytest.approx(expected_weight, rel=0.05)
 
 

@@ -289,3 +289,15 @@ def test_state_of_version_4_keeps_its_weights_moments_and_bias(has_head):
     for _ in range(300):
         chain.run_step()
     assert evaluate_chain(chain)["loss"] < loss
+
+
+def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient():
+    chain, terms = train_chain(build_model(2, predictor={"hidden_width": 16}), 50, 5, 600), []
+    widened = train_chain(build_model(2), 0, 0, 1)
+    widened.optimizers[0] = widened.model.create_optimizer(0, copy_state(chain.optimizers[0]))
+    for item in (chain, widened):
+        run_forward(item, range(1))
+        terms.append(decode_terms(item.stages[0].take_update(is_remote=False))[0])
+    stage_size = chain.optimizers[0].dump_state()["optimizer/moments"].shape[1]
+    assert len(terms[1]) > len(terms[0])
+    np.testing.assert_allclose(terms[1][:stage_size], terms[0][:stage_size], atol=1e-5)

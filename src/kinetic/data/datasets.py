@@ -58,7 +58,9 @@ def open_dataset(settings: DataSettings, *, seed: int, total_frames: int | None,
         raise ConfigError(
             f"data.class_count is {settings.class_count}, but the generator has {GeneratedDataset.class_count} classes"
         )
-    return GeneratedDataset(settings.microbatch_frames, seed, total_frames or DEFAULT_GENERATOR_FRAMES)
+    return GeneratedDataset(
+        settings.microbatch_frames, seed, total_frames or DEFAULT_GENERATOR_FRAMES, settings.generator
+    )
 
 
 def validate_dataset(settings: DataSettings, previous: DataSettings | None = None) -> DataSettings:

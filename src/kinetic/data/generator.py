@@ -1,4 +1,4 @@
-"""The built-in data set: speech-like labelled frames that are computed from their index.
+"""The built-in data set: labelled frames that are computed from their index. Its default task is speech-like.
 
 A frame is the sum of three table rows: a *spectrum* whose formants are set by a latent vector, a *channel* response
 (gain and tilt), and noise. Its label is drawn from the softmax of a fixed deep network of the latent vector. A
@@ -6,15 +6,16 @@ bijection of the frame's index selects the three rows, so no combination repeats
 element-wise sums: a matrix product would round differently for different range lengths.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from kinetic.data import teacher
 from kinetic.data.shuffle import compute_fingerprint, generate_integers
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
@@ -121,27 +122,34 @@ def _generate_frames(start: int, stop: int) -> Batch:
     return Batch(features, labels)
 
 
+# The feature count, the version and the frame function of each value of `data.generator`.
+_TASKS: dict[str, tuple[int, int | str, Callable[[int, int], Batch]]] = {
+    "spectra": (FEATURE_COUNT, GENERATOR_VERSION, _generate_frames),
+    "teacher": (teacher.FEATURE_COUNT, "teacher 1", partial(teacher.generate_frames, class_count=CLASS_COUNT)),
+}
+
+
 class GeneratedDataset:
     """The seed selects the training frames. The task and the held-out frames are the same for every seed."""
 
-    feature_count = FEATURE_COUNT
     class_count = CLASS_COUNT
     task = "classification"
 
-    def __init__(self, microbatch_frames: int, seed: int, total_frames: int) -> None:
+    def __init__(self, microbatch_frames: int, seed: int, total_frames: int, name: str = "spectra") -> None:
         self.microbatch_count = -(-total_frames // microbatch_frames)
         if self.microbatch_count * microbatch_frames > TRAINING_FRAMES_MAX:
             raise ConfigError(f"total_frames is {total_frames}, but the generator has {TRAINING_FRAMES_MAX} frames")
-        self.fingerprint = compute_fingerprint("generator", GENERATOR_VERSION, microbatch_frames, seed)
+        self.feature_count, version, self._generate_frames = _TASKS[name]
+        self.fingerprint = compute_fingerprint("generator", version, microbatch_frames, seed)
         self._microbatch_frames = microbatch_frames
         self._offset = int(generate_integers(1, "offset", seed)[0]) % TRAINING_FRAMES_MAX
 
     def read_microbatches(self, ids: range) -> Batch:
-        return _generate_frames(
+        return self._generate_frames(
             self._offset + ids.start * self._microbatch_frames, self._offset + ids.stop * self._microbatch_frames
         )
 
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         stop = _VALIDATION_START + min(frame_limit or VALIDATION_FRAMES, VALIDATION_FRAMES)
         for start in range(_VALIDATION_START, stop, VALIDATION_BATCH_FRAMES):
-            yield _generate_frames(start, min(start + VALIDATION_BATCH_FRAMES, stop))
+            yield self._generate_frames(start, min(start + VALIDATION_BATCH_FRAMES, stop))

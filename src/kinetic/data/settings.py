@@ -11,6 +11,9 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     path: str | None = None  # shard directory; without it or `factory`, the built-in generator is used
     factory: str | None = None  # "module:function", which returns a `kinetic.data.Corpus`
     arguments: dict[str, Any] = {}  # keyword arguments of `factory`
+    # The built-in generator's task. "teacher" learns more slowly, but keeps gaining from billions of frames, so use it
+    # for runs at scale (journal/data-generator.md).
+    generator: Literal["spectra", "teacher"] = "spectra"
     microbatch_frames: Annotated[int, Meta(gt=0, le=65536)] = 64
     # "frames" shuffles single frames and "clips" shuffles whole clips; "auto" selects clips only for transcripts.
     unit: Literal["auto", "frames", "clips"] = "auto"

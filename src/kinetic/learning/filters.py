@@ -13,10 +13,10 @@ import numpy as np
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, copy_tensors
 
-MEMORY_DELAYS = 4.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
+MEMORY_DELAYS = 6.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
 MEMORY_STEPS_MIN = 150.0
-# A correction of this delay has half its weight. The corrections form a feedback loop whose gain grows with the delay.
-HALF_WEIGHT_STEPS = 100.0
+# A later correction loses weight in proportion, because corrections form a feedback loop with that delay.
+FULL_WEIGHT_STEPS = 100.0
 _BANK_COUNT = 16
 
 
@@ -46,7 +46,7 @@ class CorrectionFilter:
 
     def count_arrival(self, row_count: float, weight: float, delay_steps: float) -> float:
         """Count a gradient, and return the weight of its correction: `weight`, reduced for `delay_steps`."""
-        weight *= HALF_WEIGHT_STEPS / (HALF_WEIGHT_STEPS + delay_steps)
+        weight *= FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
         self._arrived_rows += row_count
         self.weighted_rows += weight * row_count
         self.count_correction(row_count, delay_steps)

@@ -103,7 +103,7 @@ class FlatOptimizer:
             )
         self._head_updater = AdamW(
             *(head_layout, self._head_weights, self._head_gradient),
-            learning_rate=get_head_rate(training, settings),
+            learning_rate=get_head_rate(training, settings, head_layout.size),
             betas=(0.9, 0.99),
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
@@ -117,6 +117,7 @@ class FlatOptimizer:
                 true_weight=settings.bias_weight,
                 is_trusted=stage.has_random_weights,
                 late_gain=stage.late_gain,
+                is_held=stage.is_held,
             )
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(release_factor=float(not (stage.is_held and self._rule)))

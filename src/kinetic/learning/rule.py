@@ -5,7 +5,7 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
 
     cosine = <F, S> / (|F| |S|)                      each product averaged over max(20, d) steps
     a      = clamp(5 * cosine, 0, 1)                 the trust in the head
-    r      = min(1, step / max(1500, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
+    r      = min(1, step / max(200, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
     c      = 1 / sqrt(1 + 4 d)
     w      = c * (1 + g * a * s / max(1, d / 32))
     u      = (a * (S + r * bias) * |F| / |S| + w * F) / sqrt((a s)^2 + w^2)
@@ -29,7 +29,8 @@ from kinetic.learning.wire import add_items
 
 TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted
 AVERAGE_STEPS_MIN = 20.0
-BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS = 1500.0, 10.0  # early corrections are outdated when they arrive
+BIAS_RAMP_DELAYS = 10.0  # early corrections are outdated when they arrive
+BIAS_RAMP_STEPS, HELD_BIAS_RAMP_STEPS = 200.0, 1500.0
 LEAD_STEPS = 100.0  # the lead that halves the square of the synthetic gradient's rate
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
 SHORT_DELAY_STEPS = 32.0  # beyond this delay, the extra weight of late gradients beside a trusted head fades
@@ -84,11 +85,14 @@ class SyntheticRule:
     """The rule's state for a flat stage gradient of `size` values.
 
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
-    `late_gain` is g.
+    `late_gain` is g. `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
     """
 
-    def __init__(self, size: int, *, true_weight: float, is_trusted: bool, late_gain: float = 0.0) -> None:
+    def __init__(
+        self, size: int, *, true_weight: float, is_trusted: bool, late_gain: float = 0.0, is_held: bool = False
+    ) -> None:
         self._size, self._true_weight, self._late_gain = size, true_weight, late_gain
+        self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
         self.first_agreement, self.true_agreement = Agreement(float(is_trusted)), Agreement(float(is_trusted))
@@ -143,7 +147,7 @@ class SyntheticRule:
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
         synthetic_factor = step_trust and trust * norm_ratio / total_weight
-        ramp_factor = min(1.0, step / max(BIAS_RAMP_STEPS, BIAS_RAMP_DELAYS * delay_steps))
+        ramp_factor = min(1.0, step / max(self._ramp_steps, BIAS_RAMP_DELAYS * delay_steps))
         bias_factor = synthetic_factor * ramp_factor * agreement.measured_trust**2
 
         # A shed row has no S to correct, so only the other rows' share of each arrival becomes a correction.
@@ -173,7 +177,10 @@ class SyntheticRule:
 
     def load_state(self, state: Tensors) -> None:
         # Version 5 lacks the last scalar.
-        arrays = {_SCALARS_NAME: np.empty(len(state.get(_SCALARS_NAME, ()))), _ARRIVALS_NAME: self._arrival_sum}
+        arrays: Tensors = {
+            _SCALARS_NAME: np.empty(len(state.get(_SCALARS_NAME, ()))),
+            _ARRIVALS_NAME: self._arrival_sum,
+        }
         copy_tensors(state, arrays)
         scalars = arrays[_SCALARS_NAME].tolist()
         self.first_agreement, self.true_agreement = Agreement(*scalars[:4]), Agreement(*scalars[4:8])

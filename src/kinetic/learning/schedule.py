@@ -1,5 +1,6 @@
 """The learning rates of a stage and of its head, as functions of the step and the job's progress."""
 
+import math
 from dataclasses import dataclass
 
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
@@ -8,6 +9,7 @@ WARMUP_PROGRESS_MAX = 0.1
 HEAD_WARMUP_STEPS = 200
 LOOKAHEAD_STEPS = 4.0
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
+_SMALL_HEAD_RATE_SCALE = 1.6  # below 25,600 parameters, the limit rises with the inverse of the width
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,11 +35,12 @@ def compute_schedule_factor(training: TrainingSettings, step: int, progress: flo
     return compute_warmup_factor(training.warmup_steps, step, progress) * compute_decay_factor(training, progress)
 
 
-def get_head_rate(training: TrainingSettings, predictor: PredictorSettings) -> float:
+def get_head_rate(training: TrainingSettings, predictor: PredictorSettings, parameter_count: int) -> float:
     """Return the head's peak learning rate. A head starts from random weights even when the stage is fine-tuned."""
     if predictor.learning_rate_ratio is not None:
         return predictor.learning_rate_ratio * training.learning_rate
-    return min(_HEAD_RATE_MAX, max(_HEAD_RATE_MIN, _HEAD_RATE_RATIO * training.learning_rate))
+    rate_max = max(_HEAD_RATE_MAX, _SMALL_HEAD_RATE_SCALE / math.sqrt(max(1, parameter_count)))
+    return min(rate_max, max(_HEAD_RATE_MIN, _HEAD_RATE_RATIO * training.learning_rate))
 
 
 def get_lookahead_steps(training: TrainingSettings) -> float:

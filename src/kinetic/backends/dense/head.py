@@ -10,9 +10,11 @@ import numpy as np
 
 from kinetic.backends.dense.layers import Branch, OutputLayer, backpropagate_norm, draw_matrix
 from kinetic.backends.dense.losses import compute_loss
+from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
 OUTPUT_GAIN = 0.1
+NARROW_HIDDEN_WIDTH_MAX = 64  # up to this size, the hidden layer of a dense chain's head is twice the width
 
 
 def create_shared_generator(seed: int) -> np.random.Generator:
@@ -37,6 +39,22 @@ def create_head_weights(layout: Layout, seed: int) -> Array:
     tensors = {name: draw_matrix(generator, layout.shapes[name], gain) for name, gain in gains.items()}
     tensors["up"][:, -1] = 0
     return layout.join_tensors(tensors)
+
+
+def widen_saved_head(state: Tensors, layout: Layout, seed: int) -> Tensors:
+    """Migrate the narrower default head of releases before 0.3.0. The new units start without an output."""
+    saved_width = len(state.get("predictor/up", ()))
+    if "predictor/out" not in state or not 0 < saved_width < layout.shapes["up"][0]:
+        return state
+    saved_layout = Layout({name: state[f"predictor/{name}"].shape for name in layout.shapes})
+    buffers = np.zeros((3, layout.size), np.float32)  # the weights and both moments
+    buffers[0, layout.slices["up"]] = create_head_weights(layout, seed)[layout.slices["up"]]
+    buffers[2] = state["optimizer/predictor_moments"][1].mean()
+    saved_buffers = saved_layout.join_tensors(state, "predictor/"), *state["optimizer/predictor_moments"]
+    for buffer, saved_buffer in zip(buffers, saved_buffers, strict=True):
+        for view, saved in zip(layout.list_views(buffer), saved_layout.list_views(saved_buffer), strict=True):
+            view[: len(saved), : saved.shape[1]] = saved
+    return state | layout.split_buffer(buffers[0], "predictor/") | {"optimizer/predictor_moments": buffers[1:]}
 
 
 def predict_gradient(

@@ -61,6 +61,8 @@ class DenseModel:
             is_held=self._model.initial_weights is not None,  # new heads and a new chain share their output matrix
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
         )
+        if state and head_layout.size and not self._predictor.hidden_width:
+            state = head.widen_saved_head(state, head_layout, self._training.seed)
         return FlatOptimizer(parameters, self._training, self._predictor, state)
 
     def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
@@ -91,7 +93,8 @@ class DenseModel:
     def _create_head_layout(self, stage: int) -> Layout:
         if self._training.rule != "synthetic" or stage == self.stage_count - 1:
             return Layout({})
-        hidden_width = self._predictor.hidden_width or head.select_hidden_width(self._model.width)
+        narrow_width = min(2 * self._model.width, head.NARROW_HIDDEN_WIDTH_MAX)
+        hidden_width = self._predictor.hidden_width or max(narrow_width, head.select_hidden_width(self._model.width))
         return head.create_head_layout(self._model.width, hidden_width, self._dataset.class_count)
 
     def _create_weights(self, stage: int, layout: Layout) -> Array:
