@@ -32,8 +32,10 @@ Links were only the first of the timers that such a pass broke:
 | urllib3's total timeout counted the wait for the lock | Separate timeouts for connecting and reading. |
 
 Six steps of 2.5 s passes now finish in 34 s with start-up, and six of 8 s passes on three replicas in 73 s, all in term 1.
-Between consecutive passes the control thread gets only a few turns, so that stage's commits can trail until its passes
-pause: in both runs it saved its steps only near the end.
+
+Those short runs hid one more stall. Between consecutive passes the disk and store threads rarely got the lock, so a stage
+with 2 s passes had made 30 steps after 80 s and saved 1. The next pass now waits for 2% of the stall, at most a tick, and
+the same run had saved 27.
 
 ## Overlapping checkpoint requests
 

@@ -12,6 +12,7 @@ from tests.cluster.support import MICROBATCH_FRAMES, THROTTLED, write_shards
 STATE_ITEM_COUNT = 6_000_000
 MODEL_SOURCE = f"""
 import ctypes
+import os
 from pathlib import Path
 
 import torch
@@ -52,6 +53,16 @@ def build_model(sleep_seconds=0, holds_gil=False, runs_out_of_memory=False):
     return stages
 
 
+def build_locking_model():
+    def hold_lock(*_):
+        if os.getpid() != os.getsid(0):  # not in the launcher's checks
+            ctypes.PyDLL(None).usleep(1_000_000)
+
+    stages = build_model()
+    stages[1].register_forward_pre_hook(hold_lock)
+    return stages
+
+
 def build_lazy_pipeline():
     return Pipeline(build_model(), create_optimizer=lambda parameters, rate: LazyOptimizer(parameters.values(), rate))
 """
@@ -84,6 +95,14 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     for head in job.run.read_heads().values():
         assert (head.commit.id.term, head.commit.state.step) == (1, 200 // 4)
     job.assert_audit_passes()
+
+
+def test_stage_saves_its_steps_while_every_pass_holds_the_interpreter_lock(create_heavy_job):
+    settings = {"model.factory": "heavy_model:build_locking_model", "training.microbatches_per_step": 1}
+    job = create_heavy_job(settings | {"cluster.replicas": 1}, 10_000)
+    job.start_training()
+    head = job.wait_for_heads(lambda heads: heads[1].commit.state.step >= 4)[1]
+    assert head.term == 1 and head.step < 20
 
 
 def test_one_out_of_memory_error_does_not_stop_the_job(create_heavy_job):

@@ -115,7 +115,8 @@ class SocketLink(asyncio.BufferedProtocol):
 
     def extend_timeout(self) -> None:
         """The peer has answered on another connection, so this one probably waits for a retransmission."""
-        if self._is_authenticated and self._extension_count < _EXTENSION_COUNT_MAX:
+        is_silent = self._is_authenticated and self._silent_ticks >= _TICKS_BEFORE_PROBE
+        if is_silent and self._extension_count < _EXTENSION_COUNT_MAX:
             self._extension_count += 1
             self._silent_ticks = 0
 

@@ -67,7 +67,8 @@ class Network:
         self.messages_sent = 0
         self.bytes_sent = 0
         self._links: set[SocketLink] = set()
-        self._probes: dict[str, asyncio.Task[None]] = {}  # by address
+        self._probes: set[asyncio.Task[None]] = set()
+        self._probed_addresses: set[str] = set()  # in this tick; TCP would repeat a lost probe only after a second
         self._logged_subjects: set[str] = set()  # the processes about which a line was logged recently
         self._listener: Listener | None = None
         self._is_closed = False
@@ -103,7 +104,7 @@ class Network:
         """Give the links a second to drain, and close them. No callback runs afterwards."""
         self._is_closed = True
         self._timer.cancel()
-        for probe in self._probes.values():
+        for probe in self._probes:
             probe.cancel()
         if listener := self._listener:
             self._listener = None
@@ -123,6 +124,7 @@ class Network:
         stall_seconds = self._ticked_at - previous_time - self.tick_seconds
         if self._links and stall_seconds > self.failure_timeout_seconds / 2:
             self._log_periodically(self.address, f"This process's event loop did not run for {stall_seconds:.1f} s")
+        self._probed_addresses.clear()
         for link in list(self._links):
             link.check_liveness(has_stalled=stall_seconds > self.tick_seconds)
         if self._listener:
@@ -165,7 +167,6 @@ class Network:
                 link.note_progress()
             elif link.probe_address == address and state == "responsive":
                 link.extend_timeout()
-        del self._probes[address]
 
     def _log_periodically(self, subject: str, text: str) -> None:
         if subject not in self._logged_subjects:
@@ -177,8 +178,10 @@ class Network:
 
     def probe_peer(self, address: str) -> None:
         """Restart the timeout of the links with `address` if that process answers a new connection."""
-        if address not in self._probes:
-            self._probes[address] = self.loop.create_task(self._run_probe(address))
+        if address not in self._probed_addresses:
+            self._probed_addresses.add(address)
+            self._probes.add(task := self.loop.create_task(self._run_probe(address)))
+            task.add_done_callback(self._probes.discard)
 
     def count_timeout_ticks(self) -> float:
         """Return the silence that closes a link. It grows with the longest round trip of this process's links.

@@ -32,6 +32,8 @@ from kinetic.runtime.storage.versions import VersionService
 _TURN_SECONDS = 0.008
 # Opening a link takes about ten iterations of the event loop, so a long turn is followed by further, almost free ones.
 _POLL_SECONDS, _POLL_COUNT_MAX = 0.0007, 8
+# After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
+_RECOVERY_SHARE = 0.02
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -50,6 +52,7 @@ class Driver:
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
         self._meter = LoadMeter()
+        self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
         self._store_threads = ThreadPoolExecutor(3, "store")
@@ -179,6 +182,7 @@ class Driver:
     def _handle_tick(self) -> None:
         if group := self.group:
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
+            self._delay_passes_after_stall()
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 self._meter.take_sample(self.network.messages_sent, self.network.bytes_sent)
@@ -186,6 +190,13 @@ class Driver:
                 self._activity.has_guest = False
                 gc.collect()  # a node has reference cycles, and full collections are otherwise rare
             self._call_node(group.handle_tick)
+
+    def _delay_passes_after_stall(self) -> None:
+        previous_time, self._ticked_at = self._ticked_at, time.monotonic()
+        if not self._is_brief and self._ticked_at - previous_time > self._plan.heartbeat_seconds:
+            seconds = min(self._plan.tick_seconds, _RECOVERY_SHARE * (self._ticked_at - previous_time))
+            self._recovered_at = self._ticked_at + seconds
+            self.wake_after(seconds)
 
     def _schedule_turn(self, poll_count: int = 0) -> None:
         if not self._is_turn_scheduled:
@@ -200,7 +211,7 @@ class Driver:
         self._is_turn_scheduled = False
         if group := self.group:
             try:
-                group.advance(can_start_pass=self.can_start_pass)
+                group.advance(can_start_pass=self.can_start_pass and time.monotonic() >= self._recovered_at)
                 if self._passes or self._steps:
                     self._run_brief_jobs(group)
                 self.network.flush()
