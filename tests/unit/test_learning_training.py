@@ -5,6 +5,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
+from kinetic.backends.dense.boundary import decode_boundary, encode_boundary
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
@@ -301,3 +302,10 @@ def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient(
     stage_size = chain.optimizers[0].dump_state()["optimizer/moments"].shape[1]
     assert len(terms[1]) > len(terms[0])
     np.testing.assert_allclose(terms[1][:stage_size], terms[0][:stage_size], atol=1e-5)
+
+
+def test_int8_boundaries_round_each_row_relative_to_its_own_magnitude():
+    values_WR = np.random.default_rng(0).standard_normal((7, 5), np.float32) * np.float32([0, 1e-20, 1e-3, 1, 1e18])
+    data = encode_boundary(b"head", values_WR, "int8")
+    errors_WR = np.abs(decode_boundary(memoryview(b"x" + data)[1:], 4, 7, "int8", "test") - values_WR)
+    assert len(data) == 4 + 5 * (4 + 7) and (errors_WR <= np.abs(values_WR).max(axis=0) / 253).all()

@@ -97,6 +97,8 @@ def list_valid_calls():
         "backpropagate_norm": (matrix(), matrix(), vector(), vector()),
         "backpropagate_softmax": (matrix(), labels, vector()),
         "decode_bfloat16": (bits, vector()),
+        "dequantize_columns": (np.ones((6, 6), np.int8), vector(), matrix()),
+        "quantize_columns": (matrix(), np.ones((6, 6), np.int8), vector()),
         "encode_bfloat16": (vector(), bits),
         "gather_windows": (vector(), labels, 1, matrix()),
         "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix()),
@@ -121,7 +123,7 @@ def test_kernels_refuse_each_invalid_argument(name):
         if isinstance(argument, np.ndarray):
             short = argument[:-1] if argument.ndim == 1 or name in ("sum_rows", "gather_windows") else argument[:, :-1]
             swapped = argument.astype(argument.dtype.newbyteorder())
-            invalid_values += [short.copy(), argument[None], argument.astype(np.int8), swapped]
+            invalid_values += [short.copy(), argument[None], argument.astype(np.int32), swapped]
         for value in invalid_values:
             with pytest.raises((TypeError, ValueError)):
                 kernel(*arguments[:index], value, *arguments[index + 1 :])

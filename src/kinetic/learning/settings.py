@@ -38,6 +38,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     clip_norm: Annotated[float, Meta(gt=0)] | None = None
     # Type of activations, gradients, replicas' weights and remote terms. The optimizer's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
+    # With "bfloat16", the built-in model sends activations and their gradients as int8 (journal/step-speed.md).
+    quantize_boundaries: bool = True
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
