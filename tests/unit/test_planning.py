@@ -28,3 +28,12 @@ def test_default_staleness_limit_depends_only_on_the_rule(overrides, expected):
 )
 def test_default_buffer_of_a_large_stage_holds_a_round_trip_of_versions_on_disk(overrides, parameter_count, expected):
     assert size_buffer(load_config(None, CLUSTER + overrides), parameter_count) == expected
+
+
+@pytest.mark.parametrize(
+    ("overrides", "state_bytes", "expected"),
+    [([], 10**6, 0.25), ([], 10**9, 40), (["cluster.commit_seconds=2"], 10**9, 2)],
+)
+def test_default_commit_period_grows_with_the_saved_state(overrides, state_bytes, expected):
+    plan = create_plan(load_config(None, CLUSTER + overrides), 800, GIB, None, None, state_bytes=state_bytes)
+    assert plan.commit_seconds == expected

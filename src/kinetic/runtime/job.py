@@ -139,7 +139,14 @@ def create_job(
         config, max(map(model.count_parameters, range(model.stage_count)))
     )
     previous_plan = previous.plan if previous else None
-    plan = create_plan(config, dataset.microbatch_count, buffer_bytes, previous_plan, first_microbatch)
+    plan = create_plan(
+        config,
+        dataset.microbatch_count,
+        buffer_bytes,
+        previous_plan,
+        first_microbatch,
+        state_bytes=model.profile.state_bytes,
+    )
     return Job(
         run_id=secrets.token_hex(8),
         config=config,

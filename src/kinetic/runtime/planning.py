@@ -6,6 +6,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.resources import count_cores, read_memory_limit
 
 _BATCH_FRAMES_MAX = 1024
+_COMMITTED_BYTES_PER_SECOND = 25e6  # copying and hashing these takes under a tenth of a core (journal/pytorch-cost.md)
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
 _TREE_REPLICAS_MIN = 8
@@ -50,7 +51,13 @@ def _scale_time(config: JobConfig) -> float:
 
 
 def create_plan(
-    config: JobConfig, microbatch_count: int, buffer_bytes: int, previous: Plan | None, first_microbatch: int | None
+    config: JobConfig,
+    microbatch_count: int,
+    buffer_bytes: int,
+    previous: Plan | None,
+    first_microbatch: int | None,
+    *,
+    state_bytes: int = 0,
 ) -> Plan:
     cluster, limits, stage_count = config.cluster, config.limits, config.model.stages or 0
     worker_count, is_local = stage_count * cluster.replicas, cluster.store is None
@@ -75,6 +82,7 @@ def create_plan(
     parse_size("limits.record_bytes", limits.record_bytes)
     time_scale = _scale_time(config)
     staleness_steps = 2 * stage_count if config.training.rule == "delayed" else _STALENESS_STEPS
+    commit_seconds = max(0.1 * time_scale if is_local else 0.25, state_bytes / _COMMITTED_BYTES_PER_SECOND)
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -87,7 +95,7 @@ def create_plan(
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
-        commit_seconds=cluster.commit_seconds or (0.1 * time_scale if is_local else 0.25),
+        commit_seconds=cluster.commit_seconds or commit_seconds,
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         lends_workers=cluster.move_workers

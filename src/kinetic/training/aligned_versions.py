@@ -13,7 +13,7 @@ from kinetic.monitor.status.reports import select_newest_pins
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.runtime.run import Run, select_parameters
 
-_POLL_SECONDS_MIN = 0.2
+_POLL_SECONDS = 0.25
 _FETCH_ATTEMPTS_MAX = 8  # a busy stage may delete a file between the read of its head and the fetch
 
 
@@ -36,7 +36,7 @@ def fetch_aligned_parameters(run: Run, sleep: Callable[[float], None]) -> tuple[
         for stage in due:
             if stage not in versions and attempt_counts[stage] >= _FETCH_ATTEMPTS_MAX:
                 raise KineticError(f"no saved version is reachable for stage {stage}")
-        sleep(max(_POLL_SECONDS_MIN, run.plan.commit_seconds))
+        sleep(_POLL_SECONDS)
 
 
 def fetch_pinned_parameters(run: Run, microbatch_count: int) -> Tensors | None:

@@ -107,7 +107,7 @@ def _estimate_step_seconds(job: Job, heads: Mapping[int, Head]) -> float:
     plan = job.plan
     longest = [max((report.longest_pass_seconds for report in head.replicas), default=0.0) for head in heads.values()]
     pass_seconds = 2 * (sum(longest) + plan.get_share(plan.replica_count) * max(longest))
-    return pass_seconds + job.exit_seconds - plan.failure_timeout_seconds
+    return pass_seconds + plan.commit_seconds + job.exit_seconds - plan.failure_timeout_seconds
 
 
 def discard_replica_figures(stage: StageStatus) -> None:

@@ -16,9 +16,7 @@ from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.version_format import encode_block
 
 PIN_COUNT = 2
-_PERIOD_DURATIONS = (
-    20  # a commit keeps several cores busy, and a failure costs a period of work (journal/pytorch-cost.md)
-)
+_PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
 
 
 @dataclass(slots=True)
