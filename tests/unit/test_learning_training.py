@@ -147,8 +147,10 @@ def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
     chain = train_chain(build_model(2), 5, 0, 100)
     stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
     payload, stash = run_forward(chain, range(1))
+    gradient = bytearray(run_forward(chain, range(1), 1, payload)[0])
+    gradient[8:12] = np.float32(np.nan).tobytes()  # the first row's scale
     with pytest.raises(NonFiniteError):
-        stage.backward(stash, run_forward(chain, range(1), 1, payload)[0][:-2] + b"\xff\xff", accumulate=True)
+        stage.backward(stash, gradient, accumulate=True)
     assert decode_terms(stage.take_feedback(is_remote=False))[1][0] == 0
     terms = stage.take_update(is_remote=True)[:-2] + b"\xff\xff"
     for add_terms in (optimizer.add_update, lambda terms: optimizer.add_feedback(terms, Arrival(1, 1, 1))):

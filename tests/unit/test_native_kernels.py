@@ -112,7 +112,7 @@ def list_valid_calls():
 
 @pytest.mark.parametrize("name", sorted(list_valid_calls()))
 def test_kernels_refuse_each_invalid_argument(name):
-    any_size = {"add_to_sketch", "has_avx512", "sum_squares", "sum_squares_bfloat16"}
+    any_size = {"add_to_sketch", "answer_during_stalls", "has_avx512", "sum_squares", "sum_squares_bfloat16"}
     assert set(loader.load_kernels()) == {*list_valid_calls(), *any_size}
     kernel, arguments = getattr(native, name), list_valid_calls()[name]
     kernel(*arguments)
