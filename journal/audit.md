@@ -75,9 +75,9 @@ buffer limit changed between the two runs, so this is not a controlled compariso
 ## TensorBoard events
 
 Importing tensorboardX imports PyTorch where it is installed: 3.6 s without cached bytecode, in a launcher that shares
-its cores with the workers. The `tensorboard` package needs gRPC. The scalar format is four protocol buffer fields and a
-CRC, so `monitor/tensorboard.py` writes it. A test decodes it with tensorboardX, and TensorBoard 2.22's
-`EventAccumulator` read a real run's file once.
+its cores with the workers. The `tensorboard` package needs gRPC. So the first version encoded the four
+protocol buffer fields and the CRC itself. The objection to `tensorboard` was a wrong guess: it installs gRPC, but its
+record writer imports neither that nor PyTorch, and takes 0.23 s. It now writes the files.
 
 ## The aligned engine
 
@@ -101,3 +101,36 @@ at 40 to 100 MB/s, so the target of two minutes needs a fast link.
 
 Not built: threads, because zlib's short calls would each wait for the interpreter lock; processes, because a library
 call cannot safely fork or spawn; zlib level 6, which makes blocks only 1.3 to 1.5 times smaller for 3 to 4 times the leader's time.
+
+## Steps that close by count
+
+Once steps close by count, a batch meets a neighboring step at many stages, and the aligned tags above are gone. The
+generator now moves 40% of the batches by one step at each boundary, which is an assumption, and adds leader changes,
+interim gradients and the provisional ledger. The benchmark also serves 960 disks over TLS and paces them to 40 MB/s.
+At a tenth of the size, on two busy cores that also ran the servers, one run each:
+
+| Version | Fetched | Seconds |
+|---|---|---|
+| The audit above | 0.80 GB, so 8 GB and 200 s of transfer alone at full size | 54.1 |
+| All of the first three changes below, before the provisional ledger existed | 0.12 GB | 23.0 |
+
+| Change | Its own gain |
+|---|---|
+| Store tags as one-byte differences between consecutive stages, Huffman-coded | One copy shrinks from 0.27 to 0.12 GB |
+| List each segment's digests, and fetch only unseen blocks. Copies that differ are still both fetched | A third of the bytes |
+| Replay stages in separate processes. Each collects the range of steps that its tags name for each stage and term, and its tags are read again only if a range holds an unsaved step | About 150 s of processor time at full size, divided among the cores; not timed alone |
+| Fetch in a thread while the index is built | Not timed alone |
+| Check the order of gradients for a whole block | 7.8 to 7.4 s of replay at a twentieth of the size, which is within the noise |
+
+At full size with 8 cores: 82.9, 82.9 and 74.9 s, 1.54 GB, and 472 MiB in the main process. The link accounts for 38 s.
+The 1,200 TLS handshakes took 9 s of the client's time under the profiler, more than expected.
+
+- `joblib` answers the earlier objection to processes: its workers neither fork the caller nor import its script.
+- The shortcut of reading only a header needed two fetched copies, and is gone. A block that is damaged on every disk now
+  counts as missing, which widens its unverified range by one block.
+- Not built: summaries computed by the workers. They would shrink the transfer further, but the leaders hold most records
+  and have one core each, so an audit would slow a live run.
+- Wrong guess: the first stage's disks would come near `limits.record_bytes`. They held about 80 MiB even before packing.
+
+A status read at 48 x 20 against a local etcd took 24 ms of processor time. Reading all 960 worker records, which an
+evaluation does for each group of versions that it fetches, took 9 ms.

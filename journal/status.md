@@ -21,3 +21,39 @@ A hung pass does not stop heartbeats, so replicas report the age of their runnin
   similar run at 253 gave 126 to 324.
 - Under Slurm, `exec scontrol requeue` left the monitor running, and the next allocation found its output locked. The
   test with a stand-in for `srun` passed; a real Slurm showed it.
+
+## No progress
+
+Heartbeats alone left several stalls in the state `running`. The rejected "no progress for some time" is now built, with
+a time that follows from the job: four times the sum of the reported longest passes, a failover and a commit. Progress is
+a new maximum of the last stage's step or of the saved or complete batches, so a loop of rollbacks is none. A single
+`status` cannot wait minutes for a slow job, so it gives up after 10 s and says for how long it saw no step. Not built: an
+idle time in the leader's record, which would answer at once but restarts with each leader.
+
+After a resume, the old leaders' records looked like silent stages. The control record now lists the terms that the
+resume ended. A first version counted a run's first start as a resume, since the launcher uses one function for both.
+
+## Lag, as an operator sees it
+
+- A stopped or slow stage reports silence from the next one. That silence now counts only from the time at which the
+  reporter itself was last blocked or lagging.
+- Wrong guess: each change of `is_lagging` is an event. A 48 x 1 run on two shared cores logged about 80 of them in a
+  minute. Only the bottleneck with a backlog makes one now, which left 20 in five minutes.
+- Wrong guess: a stage is paused when most replicas are. With routing tables, one full buffer holds the whole stage.
+- The busiest of equal stages changed at almost every read. With smoothing and a margin it stayed the same in 12 of 12
+  reads of a 6 x 3 run, and the page kept its height at a width of 375 pixels.
+
+## The verdict on a finished run
+
+| Option | Outcome |
+|---|---|
+| Fail if the held-out loss is clearly above its lowest | Rejected: that is also ordinary overfitting. It is a warning. |
+| Fail if the training loss is above its best | Rejected alone: a curriculum or unshuffled data raises it too. |
+| Compare checkpoints only | Rejected: with one every 30 minutes, the 20-minute run that ended at 2.004 had none. |
+| Fail on the training loss unless the held-out loss refutes it | Chosen. The lowest periodic sample is saved with the scores, and the final model is evaluated on that same sample. |
+
+The 2% by which the held-out loss must confirm the rise was not tuned. One case gets only a warning: a collapse after the
+last evaluation that still ends below every earlier one.
+
+No fingerprint sees every change of held-out data or of a metric function, so a resumed run scores one kept checkpoint
+again, and all of them if that differs. Retention and early stopping wait for it.

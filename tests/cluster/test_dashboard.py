@@ -8,7 +8,7 @@ import pytest
 
 from kinetic import api
 from tests.browser import open_page
-from tests.cluster.support import THROTTLED, stop_processes
+from tests.cluster.support import THROTTLED, slow_processes, stop_processes
 from tests.etcd import EtcdCluster
 
 
@@ -29,7 +29,8 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
     with EtcdCluster(tmp_path / "etcd") as etcd:
         settings = {"model.stages": 2, "cluster.store": etcd.build_url(), "cluster.durable_copies": 2}
         settings |= {"cluster.credentials": tmp_path / "credentials", "monitor.checkpoint_seconds": 1}
-        job = create_job(settings | THROTTLED)
+        # Without loans, stopping the processes of a stage stops exactly that stage.
+        job = create_job(settings | THROTTLED | {"cluster.move_workers": False})
         for index in range(4):
             job.start_worker(f"machine-{index}")
         job.wait_for_replicas()
@@ -69,6 +70,20 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
         with api.serve_dashboard(job.job_file, log_directory=output_directory) as url:
             page.goto(url)
             wait_for_event(page, "Run stopped")
+
+
+def test_loan_to_a_slow_stage_is_shown(create_job, page):
+    job = create_job({"model.stages": 2, "model.width": 64, "data.microbatch_frames": 256})
+    job.start_training()
+    job.wait_for_replicas()
+    replicas = api.get_status(job.run_directory).stages[1].replicas
+    with (
+        api.serve_dashboard(job.run_directory) as url,
+        slow_processes([replica.pid for replica in replicas if replica.lent_by_stage is None], 20),
+    ):
+        page.goto(url)
+        page.click("#heat-map button[data-stage='1']")
+        page.wait_for_selector("#replicas td:has-text('on loan from stage 0')")
 
 
 def test_final_result_and_checkpoint_appear_when_training_ends(create_job, page):

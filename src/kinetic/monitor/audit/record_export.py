@@ -41,6 +41,7 @@ class RecordWriter:
                     for batch, tags in zip(record.fed_back, record.tags, strict=False)
                 ],
                 interim=[microbatch for batch in record.interim for microbatch in plan.get_microbatch_ids(batch)],
+                provisional=[item for batch in record.provisional for item in plan.get_microbatch_ids(batch)],
                 buffer_bytes=record.buffer_bytes,
                 buffer_bytes_max=block.buffer_bytes,
                 max_staleness_steps=block.max_staleness_steps,
