@@ -21,7 +21,6 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
 EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
-_GROUP_SIZE, _GROUPED_CLASS_COUNT_MIN = 64, 4096
 _WEIGHT_MIN = 1e-6  # a measured class weight below it is a rounding error
 
 
@@ -101,28 +100,18 @@ class ClassWeights:
 
     def list_weights(self, labels: Tensor, device: torch.device) -> Tensor:
         classes, indices = torch.unique(labels.cpu(), return_inverse=True)
-        missing = [label for label in classes.tolist() if label not in self._weights]
-        # One measurement shows that a group of a large vocabulary is unweighted, which is ten times faster.
-        is_grouped = math.prod(self._profile.output_shape) >= _GROUPED_CLASS_COUNT_MIN
-        for start in range(0, len(missing), _GROUP_SIZE):
-            group = missing[start : start + _GROUP_SIZE]
-            if (
-                is_grouped
-                and abs(self._measure_weight(group, device) - len(group)) <= 10 * self._profile.loss_tolerance
-            ):
-                self._weights |= dict.fromkeys(group, 1.0)
-            else:
-                self._weights |= {label: self._measure_weight([label], device) for label in group}
+        for label in set(classes.tolist()).difference(self._weights):
+            self._weights[label] = self._measure_weight(label, device)
         return torch.tensor([self._weights[label] for label in classes.tolist()], dtype=torch.float64)[indices]
 
-    def _measure_weight(self, classes: list[int], device: torch.device) -> float:
-        """Return the summed weight of `classes`. The reference has two rows, as a loss may squeeze a single one."""
-        profile, rows = self._profile, torch.arange(2 + len(classes))
+    def _measure_weight(self, label: int, device: torch.device) -> float:
+        profile = self._profile
         outputs = torch.rand(profile.output_shape, generator=torch.Generator().manual_seed(0)).to(device)
-        labels = torch.tensor([profile.reference_class] * 2 + classes, device=device)
-        arguments = Arguments(outputs.expand(len(rows), *outputs.shape), labels)
+        labels = torch.tensor([profile.reference_class, label], device=device)
+        arguments = Arguments(outputs.expand(2, *outputs.shape), labels)
+        rows = torch.tensor([0, 0]), torch.tensor([1])  # a loss might squeeze a single reference row
         with disable_training(self._module):
-            weight = 2 * measure_ratio(self._compute_mean, arguments, rows[:2], rows[2:], profile.loss_tolerance)
+            weight = 2 * measure_ratio(self._compute_mean, arguments, *rows, profile.loss_tolerance)
         return 0.0 if weight < _WEIGHT_MIN else float(f"{weight:.6g}")
 
 
