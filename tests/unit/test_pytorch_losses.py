@@ -8,7 +8,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.boundary import Targets, decode_payload
 from kinetic.data.factory.collation import join_batches
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL, Batch
@@ -374,3 +374,38 @@ def test_the_ignored_class_of_a_large_vocabulary_is_found_behind_a_traced_stage(
     batches = [Batch(features, np.arange(200).clip(max=70)), Batch(9 * features, np.arange(200))]
     parts, whole = (chain.model.evaluate(chain.get_parameters(), items) for items in (batches, [join_batches(batches)]))
     assert parts == pytest.approx(whole, rel=1e-5)
+
+
+class JointNetwork(nn.Linear):
+    """Like a transducer's, it has outputs for each pair of a frame and a token."""
+
+    def forward(self, values, lengths, labels):
+        return super().forward(values)[:, :, None].expand(-1, -1, labels.shape[1], -1), lengths
+
+
+def compute_token_loss(logits, labels, *_):
+    return functional.cross_entropy(logits.mT, labels, ignore_index=0)
+
+
+def build_transducer():
+    return Pipeline(
+        [Stage(FEATURE_COUNT, WIDTH), JointNetwork(WIDTH, CLASS_COUNT)],
+        loss=lambda logits, labels, *_: compute_token_loss(logits[:, ::4].diagonal(0, 1, 2).mT, labels),
+    )
+
+
+@pytest.mark.parametrize(
+    "factory", [create_factory(compute_token_loss, after=lambda values, _: values[:, ::4]), build_transducer]
+)
+def test_the_encoder_of_a_model_without_ctc_gets_a_head_that_learns_the_tokens(factory):
+    def add_positions(batch):
+        return replace(
+            batch,
+            features=batch.features + 4 * np.eye(FEATURE_COUNT, dtype="f")[np.arange(batch.features.shape[1]) // 4],
+        )
+
+    chain = Chain(factory, "transcripts", transform=add_positions).train_steps(range(200), delay=200)
+    payloads = [chain.run_forward(index)[1][1].payload for index in range(200, 220)]
+    samples = [decode_payload(payload, torch.device("cpu")) for payload in payloads]
+    head_losses = [chain.stages[0]._head.predict_gradients(*sample, 0)[0] for sample in samples]
+    assert np.mean(head_losses) < np.log(2)  # the least entropy of a token without the frames

@@ -16,12 +16,9 @@ def compute_ctc_loss(logits: Tensor, labels: Tensor, lengths: Tensor, label_leng
 
     A clip with too few output frames for its transcript has an infinite loss, which is counted as 0.
     """
-    return compute_ctc_sum(logits, labels, lengths, label_lengths) / max(int(label_lengths.sum()), 1)
-
-
-def compute_ctc_sum(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> Tensor:
     log_probabilities = logits.float().log_softmax(-1).transpose(0, 1)
-    return functional.ctc_loss(log_probabilities, labels, lengths, label_lengths, reduction="sum", zero_infinity=True)
+    total = functional.ctc_loss(log_probabilities, labels, lengths, label_lengths, reduction="sum", zero_infinity=True)
+    return total / max(int(label_lengths.sum()), 1)
 
 
 def list_unalignable_clips(labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> list[int]:

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from kinetic.backends.pytorch.boundary import Targets
-from kinetic.backends.pytorch.ctc import compute_ctc_loss, compute_ctc_sum
+from kinetic.backends.pytorch.ctc import compute_ctc_loss
 from kinetic.backends.pytorch.denominators import EMPTY_COUNT, Arguments, ClassWeights, count_rows
 from kinetic.backends.pytorch.frames import (
     arrange_frames,
@@ -24,7 +24,6 @@ from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
-_HEAD_TOKEN_COUNT_MAX = 256  # an encoder's head predicts token ids modulo this, which bounds its outputs for each frame
 _BUILT_IN_LOSSES: dict[str, LossFunction] = {
     "cross_entropy": lambda outputs, labels: functional.cross_entropy(outputs, labels),
     "regression": lambda outputs, labels: functional.mse_loss(outputs, labels),
@@ -133,23 +132,12 @@ class Loss:
 
 
 class FrameHeadLoss(Loss):
-    """The loss for the built-in head of `stage`, whose outputs have that stage's frames and not the last stage's.
-
-    An attention decoder's loss cannot score the frames of its encoder, so those get a CTC loss with an added blank.
-    """
-
-    def __init__(self, pipeline: Pipeline, profile: ChainProfile, stage: int, class_count: int) -> None:
-        super().__init__(pipeline, profile)
-        self._adds_blank = self.kind == "ctc" and not (profile.uses_ctc or profile.has_output_time[stage])
-        self.output_shape = (min(class_count, _HEAD_TOKEN_COUNT_MAX) + 1,) if self._adds_blank else profile.output_shape
+    """The loss for the built-in head, whose outputs have its own stage's frames and not the last stage's."""
 
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
-        if (row_lengths := targets.row_lengths) is None:
+        if targets.lengths is None:
             return super().compute_sum(tensors, targets)
         frames, lengths = tensors
-        if self._adds_blank:
-            labels = targets.labels.to(frames.device).long().clamp(min=0) % _HEAD_TOKEN_COUNT_MAX + 1
-            return compute_ctc_sum(frames, labels, lengths, row_lengths)
         if self._axes is None:
             return super().compute_sum([pool_frames(frames, lengths)], targets)
         if self.kind != "ctc":

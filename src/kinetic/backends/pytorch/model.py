@@ -15,6 +15,7 @@ from torch import nn
 from kinetic.backends.pytorch import checks
 from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
 from kinetic.backends.pytorch.definition import StageDefinition
+from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import (
     attach_loss,
@@ -183,20 +184,20 @@ class PytorchModel:
     def _create_head(self, pipeline: Pipeline, stage: int) -> Head | None:
         if self._training.rule != "synthetic" or stage == self.stage_count - 1:
             return None
-        if pipeline.create_head is not None:
-            with seed_generators(derive_seed(self._training.seed, stage), CPU):
+        chain, device, seed = self._chain, self._devices[stage], self._training.seed
+        options: dict[str, Any] = {
+            "hidden_width": self._predictor.hidden_width,
+            "parameter_budget": compute_parameter_budget(pipeline.stages[stage]),
+            "seed": seed,
+        }
+        with seed_generators(derive_seed(seed, stage), CPU):
+            if pipeline.create_head is not None:
                 module = _call_head_factory(pipeline.create_head, stage, get_unsplit_model(pipeline))
-            loss = Loss(pipeline, self._chain)
-        else:
-            loss = FrameHeadLoss(pipeline, self._chain, stage, self._dataset.class_count)
-            module = FrameHead(
-                self._chain.head_inputs[stage],
-                loss.output_shape,
-                hidden_width=self._predictor.hidden_width,
-                parameter_budget=compute_parameter_budget(pipeline.stages[stage]),
-                seed=self._training.seed,
-            )
-        return Head(module, loss, self._devices[stage])
+                return Head(module, Loss(pipeline, chain), device)
+            if is_encoder_stage(chain, stage):
+                return Head(EncoderHead(chain.head_inputs[stage], **options), EncoderHeadLoss(pipeline, chain), device)
+            module = FrameHead(chain.head_inputs[stage], chain.output_shape, **options)
+            return Head(module, FrameHeadLoss(pipeline, chain), device)
 
     def _get_updater_factory(
         self, parameters: Mapping[str, nn.Parameter]
