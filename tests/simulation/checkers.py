@@ -340,7 +340,9 @@ class PushbackChecker:
         scenario, usage, version_count = self._scenario, host.model.usage, len(host.model.stashed_versions)
         payload_count = usage["stashes"] if host.stage else 0
         byte_count = (payload_count + usage["outputs"] + usage["gradients"]) * scenario.activation_bytes
-        byte_count += usage["stashes"] * STASH_BYTES + version_count * scenario.weights_bytes
+        byte_count += usage["stash bytes"] + version_count * scenario.weights_bytes
+        if scenario.has_uneven_batches and host.node.replica.is_busy:  # the size of a stash is known after its pass
+            byte_count -= STASH_BYTES
         if byte_count > (limit := self._plan.buffer_bytes) and max(usage["stashes"], usage["outputs"]) > 1:
             raise Violation("P4", f"{host.address} holds {byte_count} bytes in {dict(usage)}, above {limit}")
         if usage["versions"] > version_count + 2:  # the newest, and that of a running pass
@@ -394,6 +396,7 @@ class PushbackChecker:
     def _is_buffer_full(self, host):
         """Return whether the buffer lacks space for one more batch and its version."""
         byte_count = (host.model.usage["stashes"] + 1) * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
+        byte_count += host.model.usage["stash bytes"] - host.model.usage["stashes"] * STASH_BYTES
         byte_count += (len(host.model.stashed_versions) + 1) * self._scenario.weights_bytes
         return host.model.usage["stashes"] and byte_count > self._plan.buffer_bytes
 

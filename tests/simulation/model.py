@@ -26,6 +26,11 @@ def list_batches(mask):
     return [batch for batch in range(mask.bit_length()) if mask >> batch & 1]
 
 
+def get_stash_bytes(scenario, batch):
+    """With `has_uneven_batches`, most batches are short, and one longer than all before it keeps appearing."""
+    return round(STASH_BYTES * (batch * 0.618 % 1) ** 3) if scenario.has_uneven_batches else STASH_BYTES
+
+
 def get_batch(plan, ids):
     batch = (ids.start - plan.first_microbatch) // plan.batch_microbatches
     if ids.stop != min(ids.start + plan.batch_microbatches, plan.microbatch_count) or batch < 0:
@@ -128,10 +133,11 @@ class Stash:
 
     is_head_unused = False
 
-    def __init__(self, model, weights, payload, output, interim):
+    def __init__(self, model, weights, payload, output, interim, nbytes):
         self._model, self.weights, self.payload, self.output, self._interim = model, weights, payload, output, interim
-        self.nbytes, self.is_consumed = STASH_BYTES, False
+        self.nbytes, self.is_consumed = nbytes, False
         model.usage["stashes"] += 1
+        model.usage["stash bytes"] += nbytes
         model.stashed_versions[weights] += 1
         model.stashed_batches[output.batch] += 1
 
@@ -144,6 +150,7 @@ class Stash:
     def __del__(self):
         versions = self._model.stashed_versions
         self._model.usage["stashes"] -= 1
+        self._model.usage["stash bytes"] -= self.nbytes
         self._model.stashed_batches[self.output.batch] -= 1
         versions[self.weights] -= 1
         if not versions[self.weights]:
@@ -183,7 +190,7 @@ class FakeStageModel:
         if needs_interim and (batch + stage) % 3 == 0:  # a head without trust has none to give
             interim = b""
         output = Blob(activation, byte_count).count_in(self.usage, "outputs")
-        return output, Stash(self, weights, payload, activation, interim)
+        return output, Stash(self, weights, payload, activation, interim, get_stash_bytes(self._scenario, batch))
 
     def backward(self, stash, gradient, *, accumulate, is_interim):
         gradient, batch, state = gradient.value, stash.output.batch, stash.weights.value

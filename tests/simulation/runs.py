@@ -114,8 +114,13 @@ def is_exporting(cluster):
 def get_max_forward_ratio(cluster):
     """Return the forward passes that a stage may make for each batch in a run without failures."""
     plan = cluster.plan
-    if len(cluster.disks) == plan.stage_count:  # only the replays of a restore can be overtaken
-        return 2 if cluster.checkpoint and plan.buffer_bytes < UNLIMITED_BYTES else 1
+    if len(cluster.disks) == plan.stage_count:
+        # A full buffer gives up batches for a restore's replays, and for a batch that is larger than all before it.
+        return (
+            2
+            if (cluster.checkpoint or cluster.scenario.has_uneven_batches) and plan.buffer_bytes < UNLIMITED_BYTES
+            else 1
+        )
     # Batches that overtake each other can be evicted from a full buffer, and a straggler's term can exceed K.
     is_tight = plan.buffer_bytes < UNLIMITED_BYTES or (plan.rule == "synthetic" and plan.max_staleness_steps < 1000)
     return 2 if is_tight else 1

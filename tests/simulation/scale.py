@@ -6,6 +6,7 @@ Each replica handles the same number of batches a second at every size, and the 
 import argparse
 import time
 
+from kinetic.runtime.planning import _TREE_REPLICAS_MIN
 from tests.simulation.faults import FAULT_NAMES, Faults
 from tests.simulation.progress import run_until
 from tests.simulation.runs import check_audit, finish_job
@@ -56,6 +57,9 @@ def run_size(stage_count, replica_count, *, seed=0, fault_count=40):
         batches_per_step=replica_count,
         microbatch_count=2 * replica_count * (300 + 4 * stage_count),
         durable_copies=3,
+        reduction="tree" if replica_count >= _TREE_REPLICAS_MIN else "leader",
+        lends_workers=True,
+        interim_backlog_steps=10,
         failure_timeout_seconds=1.5,
     )
     run_until(cluster, lambda: cluster.checkers.histories[0].fed_back)
@@ -64,7 +68,7 @@ def run_size(stage_count, replica_count, *, seed=0, fault_count=40):
     faults = Faults(cluster)
     cluster.request_checkpoint()
     for _ in range(fault_count):
-        faults.inject_random_fault(FAULT_NAMES)
+        faults.inject_random_fault(FAULT_NAMES + ["slow_stage"] * 5)
         cluster.scheduler.run_for(0.4)
     finish_job(cluster, faults)
     check_audit(cluster)

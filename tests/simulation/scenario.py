@@ -46,6 +46,7 @@ class Scenario:
     clock_drift: float = 0.0
     event_delay_seconds: float = 0.0  # the longest time for which the control thread collects events
     spill_threshold_bytes: int | None = None
+    has_uneven_batches: bool = False
     trust: float = 1.0  # of every predictor
     passes_hold_lock: bool = False  # no other thread runs during a pass, although the links stay open
 
@@ -134,6 +135,7 @@ def draw_scenario(random):
         interim_backlog_steps=random.choice([None, 0, 1, 3, 10]),
         window_bytes=random.choice([1, 10_000, 1 << 20, 1 << 20]),
         host_count=host_count,
+        has_uneven_batches=random.random() < 0.2,
         trust=random.choice([1.0, 1.0, 1.0, 0.0]),
         spill_threshold_bytes=random.choice([None] * 5 + [batch_bytes * random.choice([0, 3])]),
         **costs,

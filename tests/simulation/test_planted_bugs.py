@@ -474,8 +474,9 @@ def run_congested_links(message_type, seed):
 
 
 def run_late_terms(seed):
-    cluster = start_training(create_cluster(seed, max_staleness_steps=2, pass_seconds=0.002))
-    cluster.network.filters.append(lambda _, __, message: 1.0 * (type(message) is Contribution and not message.kind))
+    cluster = start_training(create_cluster(seed, stage_count=2, replica_count=6, max_staleness_steps=2))
+    address = cluster.find_machine(0, is_leader=False).address
+    cluster.network.filters.append(lambda sender, _, message: sender == address and type(message) is Contribution)
     cluster.scheduler.run_for(8)
 
 
@@ -514,6 +515,10 @@ def run_fault_free(seed):
 
 def run_backprop(seed):
     run_without_failures(create_cluster(seed, rule="backprop"))
+
+
+def run_long_steps(seed):
+    run_without_failures(create_cluster(seed, step_seconds=0.2))
 
 
 def run_long_passes(seed):
@@ -569,7 +574,7 @@ def run_long_passes(seed):
         (forget_to_announce_cuts, run_fault_free, "P5: .* missed a cut"),
         (announce_cuts_in_late_replays, export_across_a_replay, "P5: .* inside a replayed range"),
         (forget_pinned_cuts_after_failover, kill_first_leader_after_its_pin, "P5: .* did not survive"),
-        (run_one_step_ahead, run_fault_free, "alignment: .* before step .* had closed"),
+        (run_one_step_ahead, run_long_steps, "alignment: .* before step .* had closed"),
         (run_one_step_ahead, run_backprop, "alignment: .* before step .* had closed"),
         (close_steps_without_a_quorum, run_slow_replica, "alignment: .* without a quorum"),
         (ignore_overdue_replicas, run_hung_pass, "progress: "),
