@@ -123,7 +123,8 @@ def test_kernels_refuse_each_invalid_argument(name):
         if isinstance(argument, np.ndarray):
             short = argument[:-1] if argument.ndim == 1 or name in ("sum_rows", "gather_windows") else argument[:, :-1]
             swapped = argument.astype(argument.dtype.newbyteorder())
-            invalid_values += [short.copy(), argument[None], argument.astype(np.int32), swapped]
+            invalid_values += [short.copy(), argument[None], argument.astype(np.int32)]
+            invalid_values += [swapped] if argument.itemsize > 1 else []
         for value in invalid_values:
             with pytest.raises((TypeError, ValueError)):
                 kernel(*arguments[:index], value, *arguments[index + 1 :])
