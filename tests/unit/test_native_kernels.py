@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from kinetic import native
-from kinetic.backends.dense import layers as kernels
+from kinetic.backends.dense import products
 from kinetic.backends.dense.losses import compute_loss
 from kinetic.errors import DataError, KineticError, NonFiniteError
 from kinetic.learning.wire import check_finite
@@ -38,15 +38,15 @@ def test_products_match_numpy_and_write_only_their_output(epilogue, is_transpose
             expected = np.full((row_count + 8, column_count + 70), 9, np.float32)
             padded = expected.copy()
             expected[1:-7, 1:-69] = compute_expected_product(left, right, epilogue, operand)
-            native.multiply_matrices(left, right, padded[1:-7, 1:-69], epilogue, operand)
+            native.multiply_matrices(left, right, padded[1:-7, 1:-69], epilogue, operand, False)
             np.testing.assert_allclose(padded, expected, atol=1e-5)
 
 
 @pytest.mark.parametrize("epilogue", Epilogue)
 def test_large_products_use_blas_with_the_same_epilogue(epilogue):
-    column_count = kernels.NATIVE_DIMENSION_MAX + 1
+    column_count = products.NATIVE_DIMENSION_MAX + 1
     left, right, operand = draw_array(5, 7), draw_array(7, column_count), draw_array(5, column_count)
-    product = kernels.multiply_matrices(left, right, "test", epilogue, operand)
+    product = products.FLOAT32_PRODUCTS.multiply_matrices(left, right, "test", epilogue, operand)
     np.testing.assert_allclose(product, compute_expected_product(left, right, epilogue, operand), atol=1e-5)
 
 
@@ -59,7 +59,7 @@ def test_products_do_not_read_past_their_inputs(tmp_path):
     matrix = page[-25:].reshape(5, 5)
     matrix[:] = draw_array(5, 5)
     out = np.empty((5, 5), np.float32)
-    native.multiply_matrices(matrix, matrix, out, Epilogue.ADD, matrix)
+    native.multiply_matrices(matrix, matrix, out, Epilogue.ADD, matrix, False)
     np.testing.assert_allclose(out, matrix @ matrix + matrix, atol=1e-5)
 
 
@@ -101,7 +101,9 @@ def list_valid_calls():
         "quantize_columns": (matrix(), np.ones((6, 6), np.int8), vector()),
         "encode_bfloat16": (vector(), bits),
         "gather_windows": (vector(), labels, 1, matrix()),
-        "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix()),
+        "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), 0),
+        "pack_columns": (matrix(), np.ones((6, 3), np.float32)),
+        "pack_rows": (matrix(), np.ones((3, 6), np.float32)),
         "normalize_columns": (matrix(), matrix(), vector(), 1.0),
         "shift_logits": (matrix(), labels, vector()),
         "step_adamw": (vector(), vector(), vector(), vector(), *[1.0] * 6),
@@ -112,7 +114,14 @@ def list_valid_calls():
 
 @pytest.mark.parametrize("name", sorted(list_valid_calls()))
 def test_kernels_refuse_each_invalid_argument(name):
-    any_size = {"add_to_sketch", "answer_during_stalls", "has_avx512", "sum_squares", "sum_squares_bfloat16"}
+    any_size = {
+        "add_to_sketch",
+        "answer_during_stalls",
+        "has_avx512",
+        "has_fast_bfloat16",
+        "sum_squares",
+        "sum_squares_bfloat16",
+    }
     assert set(loader.load_kernels()) == {*list_valid_calls(), *any_size}
     kernel, arguments = getattr(native, name), list_valid_calls()[name]
     kernel(*arguments)
@@ -139,7 +148,7 @@ def test_kernels_refuse_read_only_and_strided_outputs_and_release_their_argument
     native.sum_squares(values)
     assert sys.getrefcount(values) == reference_count
     with pytest.raises(ValueError, match="multiply_matrices"):
-        native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix)
+        native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix, False)
 
 
 @pytest.mark.parametrize("label", [-1, 4, 2**40])
@@ -156,7 +165,9 @@ def test_non_finite_values_propagate(value, index):
     with pytest.raises(NonFiniteError):
         check_finite(values, "the values")
     assert not np.isfinite(compute_loss(np.vstack([values, -values]).T, np.zeros(133, np.int32))[0])
-    hidden = kernels.multiply_matrices(np.array([[1], [-1]], np.float32), values, "test", Epilogue.RELU)
+    hidden = products.FLOAT32_PRODUCTS.multiply_matrices(
+        np.array([[1], [-1]], np.float32), values, "test", Epilogue.RELU
+    )
     assert not np.isfinite(hidden[:, index]).all()
 
 
@@ -242,3 +253,15 @@ def test_a_first_use_compiles_without_importing_numba(tmp_path):
     environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_DISABLE_JIT": "1"}
     assert subprocess.check_output([sys.executable, "-c", script], env=environment).split() == [b"3.0", b"False"]
     assert len(list(tmp_path.glob("kinetic/*.bin"))) == 1
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 65, 33), (128, 64, 1023), (30, 255, 64)])
+@pytest.mark.parametrize("order", "CF")
+def test_bfloat16_products_are_exact_for_bfloat16_operands_and_unbiased_for_others(shape, order):
+    generator, mixed = np.random.default_rng(0), products.Products(allows_bfloat16=True)
+    left, right = (generator.integers(-100, 100, size).astype(np.float32) for size in (shape[:2], shape[1:]))
+    np.testing.assert_array_equal(mixed.multiply_matrices(left.copy(order), right, "test"), left @ right)
+    left, right = (generator.uniform(1, 2, matrix.shape).astype(np.float32) for matrix in (left, right))
+    out = np.empty((shape[0], shape[2]), np.float32)
+    mixed.write_weight_gradient(left, right.T.copy(order), out)
+    np.testing.assert_allclose(out, left @ right, rtol=2**-6 / shape[1] ** 0.5)

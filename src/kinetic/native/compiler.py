@@ -150,6 +150,7 @@ class _EntryPointBuilder:
 
 def compile_kernels() -> bytes:
     """Return an object file with a PyMethodDef table of the public functions of `kernels` and `responder`."""
+    llvm.initialize_native_asmparser()
     context = cpu_target.target_context
     module, libraries, methods = context.create_module("entry_points"), [], []
     for name, kernel in (item for source in _SOURCES for item in inspect.getmembers(source, inspect.isfunction)):

@@ -12,6 +12,10 @@ from kinetic.native.epilogue import Epilogue
 
 TILE_SIZE = 16  # float32 values in a cache line, and in an AVX-512 register
 HAS_AVX512 = bool(llvm.get_host_cpu_features().get("avx512f"))
+# AMD's bfloat16 dot product has twice the rate of its float32 multiply-add. Intel's is no faster.
+HAS_FAST_BFLOAT16 = bool(llvm.get_host_cpu_features().get("avx512bf16")) and llvm.get_host_cpu_name().startswith(
+    "znver"
+)
 _INT, _INDEX = ir.IntType(32), ir.IntType(64)
 _MASKED_LOAD, _MASKED_STORE = "llvm.masked.load.v16f32.p0", "llvm.masked.store.v16f32.p0"
 _VECTOR, _MASK = ir.VectorType(ir.FloatType(), TILE_SIZE), ir.VectorType(ir.IntType(1), TILE_SIZE)
@@ -83,8 +87,8 @@ class _ProductTile:
             context.make_array(array_type)(context, builder, value)
             for array_type, value in zip(signature.args[:4], arguments, strict=False)
         )
-        self._epilogue, first_row, self._column = arguments[4:7]
-        row_count, self._vector_count = (literal.literal_value for literal in signature.args[7:])
+        self._epilogue, self._is_packed, first_row, self._column = arguments[4:8]
+        row_count, self._vector_count = (literal.literal_value for literal in signature.args[8:])
         out_rows, out_columns = cgutils.unpack_tuple(builder, self._out.shape)
         last_row = builder.sub(out_rows, _INDEX(1))
         self._rows = [self._select_minimum(builder.add(first_row, _INDEX(i)), last_row) for i in range(row_count)]
@@ -100,19 +104,31 @@ class _ProductTile:
         for sums in self._sums:
             for total in sums:
                 builder.store(zero, total)
-        with cgutils.for_range(builder, builder.extract_value(self._left.shape, 1)) as loop:
-            vectors = self._load_vectors(self._right, loop.index)
-            for row, sums in zip(self._rows, self._sums, strict=True):
-                factor = _broadcast_scalar(builder, builder.load(self._get_address(self._left, row, loop.index)))
-                for vector, total in zip(vectors, sums, strict=True):
-                    result = call_function(builder, "llvm.fmuladd.v16f32", _VECTOR, factor, vector, builder.load(total))
-                    builder.store(result, total)
+        with builder.if_else(builder.icmp_signed("!=", self._is_packed, _INDEX(0))) as (packed, plain):
+            with packed:
+                self._sum_products(is_packed=HAS_FAST_BFLOAT16)
+            with plain:
+                self._sum_products(is_packed=False)
         for epilogue in (Epilogue.RELU, Epilogue.MASK, Epilogue.ADD):
             with builder.if_then(builder.icmp_signed("==", self._epilogue, _INDEX(epilogue.value))):
                 self._apply_epilogue(epilogue)
         for row, sums in zip(self._rows, self._sums, strict=True):
             for pointer, mask, total in zip(self._list_pointers(self._out, row), self._masks, sums, strict=True):
                 call_function(builder, _MASKED_STORE, ir.VoidType(), builder.load(total), pointer, _INT(4), mask)
+
+    def _sum_products(self, *, is_packed: bool) -> None:
+        builder, signature = self._builder, ir.FunctionType(_VECTOR, [_VECTOR] * 3)
+        with cgutils.for_range(builder, builder.extract_value(self._left.shape, 1)) as loop:
+            vectors = self._load_vectors(self._right, loop.index)
+            for row, sums in zip(self._rows, self._sums, strict=True):
+                factor = _broadcast_scalar(builder, builder.load(self._get_address(self._left, row, loop.index)))
+                for vector, total in zip(vectors, sums, strict=True):
+                    operands = factor, vector, builder.load(total)
+                    if is_packed:  # llvmlite lacks the bfloat16 type of LLVM's intrinsic
+                        result = builder.asm(signature, "vdpbf16ps $1, $2, $0", "=v,v,v,0", operands, False)
+                    else:
+                        result = call_function(builder, "llvm.fmuladd.v16f32", _VECTOR, *operands)
+                    builder.store(result, total)
 
     def _apply_epilogue(self, epilogue: Epilogue) -> None:
         builder, zero = self._builder, _VECTOR(None)
@@ -150,8 +166,18 @@ class _ProductTile:
 
 @intrinsic(prefer_literal=True)
 def multiply_tile(
-    _: Any, left: Any, right: Any, operand: Any, out: Any, epilogue: Any, row: Any, column: Any, rows: Any, vectors: Any
+    _: Any,
+    left: Any,
+    right: Any,
+    operand: Any,
+    out: Any,
+    epilogue: Any,
+    is_packed: Any,
+    row: Any,
+    column: Any,
+    rows: Any,
+    vectors: Any,
 ) -> Any:
     """Write `rows` x `vectors` vectors of the product from `out[row, column]` on. Both counts must be literals."""
-    signature = types.void(left, right, operand, out, types.intp, types.intp, types.intp, rows, vectors)
+    signature = types.void(left, right, operand, out, types.intp, types.intp, types.intp, types.intp, rows, vectors)
     return signature, lambda *arguments: _ProductTile(*arguments).generate_code()

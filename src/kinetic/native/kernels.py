@@ -14,7 +14,14 @@ from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 from kinetic.native.epilogue import Epilogue
-from kinetic.native.intrinsics import HAS_AVX512, TILE_SIZE, multiply_tile, prefetch_item, transpose_tile
+from kinetic.native.intrinsics import (
+    HAS_AVX512,
+    HAS_FAST_BFLOAT16,
+    TILE_SIZE,
+    multiply_tile,
+    prefetch_item,
+    transpose_tile,
+)
 
 Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=True)]
 Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
@@ -45,6 +52,12 @@ def _convert_bfloat16(bits: Any) -> Any:
 def _flush_small(value: Any) -> Any:
     """Zero a value that would otherwise decay to a subnormal, which is slow."""
     return _ZERO if abs(value) < _SMALL_VALUE_MAX else value
+
+
+@register_jitable(_nrt=False, inline="always")
+def _pack_pair(low: Any, high: Any) -> Any:
+    low_bits, high_bits = np.float32(low).view(np.uint32) + 0x8000, np.float32(high).view(np.uint32) + 0x8000
+    return np.uint32(np.uint32(low_bits) >> 16 | high_bits & 0xFFFF0000).view(np.float32)
 
 
 def encode_bfloat16(values: Vector, out: MutableBfloat16Vector) -> None:
@@ -123,13 +136,39 @@ def has_avx512() -> bool:
     return HAS_AVX512
 
 
+def has_fast_bfloat16() -> bool:
+    return HAS_FAST_BFLOAT16
+
+
+def pack_rows(matrix: Matrix, out: MutableMatrix) -> None:
+    """Round each two successive rows to bfloat16, into the halves of one row's items. An odd count is padded with 0."""
+    if out.shape != ((len(matrix) + 1) // 2, matrix.shape[1]):
+        raise ValueError
+    for row in range(len(matrix) // 2):
+        for column in range(matrix.shape[1]):
+            out[row, column] = _pack_pair(matrix[2 * row, column], matrix[2 * row + 1, column])
+    for column in range(len(matrix) % 2 * matrix.shape[1]):
+        out[-1, column] = _pack_pair(matrix[-1, column], _ZERO)
+
+
+def pack_columns(matrix: Matrix, out: MutableMatrix) -> None:
+    """Like `pack_rows`, for each two successive columns."""
+    if out.shape != (len(matrix), (matrix.shape[1] + 1) // 2):
+        raise ValueError
+    for row in range(len(matrix)):
+        for column in range(matrix.shape[1] // 2):
+            out[row, column] = _pack_pair(matrix[row, np.uintp(2 * column)], matrix[row, np.uintp(2 * column + 1)])
+        if matrix.shape[1] % 2:
+            out[row, -1] = _pack_pair(matrix[row, -1], _ZERO)
+
+
 def multiply_matrices(
-    left: StridedMatrix, right: Matrix, out: MutableStridedMatrix, epilogue: int, operand: StridedMatrix
+    left: StridedMatrix, right: Matrix, out: MutableStridedMatrix, epilogue: int, operand: StridedMatrix, is_packed: int
 ) -> None:
     """Write `left @ right` after the `Epilogue`. `operand` has the shape of `out`; both have dense rows.
 
     It reads the matrices in place, so it is fast only while they fit the cache. A tile of 6 x 4 vectors takes 24 of
-    AVX-512's 32 registers.
+    AVX-512's 32 registers. With `is_packed`, `left` is from `pack_columns` and `right` from `pack_rows`.
     """
     row_count, column_count = out.shape
     if left.shape != (row_count, len(right)) or right.shape[1] != column_count or operand.shape != out.shape:
@@ -140,17 +179,17 @@ def multiply_matrices(
         row, vector_count = 0, min(4, (column_count - column + TILE_SIZE - 1) // TILE_SIZE)
         while row < row_count:
             if vector_count == 4 and row_count - row in (4, 8):  # no power of two is a multiple of 6
-                multiply_tile(left, right, operand, out, epilogue, row, column, 4, 4)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 4, 4)
                 row += 4
                 continue
             if vector_count == 4:
-                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 4)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 4)
             elif vector_count == 3:
-                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 3)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 3)
             elif vector_count == 2:
-                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 2)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 2)
             else:
-                multiply_tile(left, right, operand, out, epilogue, row, column, 6, 1)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 1)
             row += 6
 
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from kinetic.backends.dense.layers import Branch, OutputLayer, backpropagate_norm, draw_matrix
 from kinetic.backends.dense.losses import compute_loss
+from kinetic.backends.dense.products import FLOAT32_PRODUCTS, Products
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
@@ -58,12 +59,16 @@ def widen_saved_head(state: Tensors, layout: Layout, seed: int) -> Tensors:
 
 
 def predict_gradient(
-    parameters: Sequence[Array], x_WR: Array, labels: Array, gradients: Sequence[Array]
+    parameters: Sequence[Array],
+    x_WR: Array,
+    labels: Array,
+    gradients: Sequence[Array],
+    products: Products = FLOAT32_PRODUCTS,
 ) -> tuple[float, Array]:
     """Return the head's summed loss and the synthetic gradient, in a scratch array. Write the head's `gradients`."""
     up, down, out = parameters
-    branch = Branch(up, down, x_WR, "head")
-    layer = OutputLayer(out, branch.compute_output("temporary", branch.normalized_WR))
+    branch = Branch(up, down, x_WR, "head", products)
+    layer = OutputLayer(out, branch.compute_output("temporary", branch.normalized_WR), products)
     loss_sum, gradient_RC = compute_loss(layer.logits_CR.T, labels)
     gradient_WR = layer.backpropagate(gradient_RC.T, gradients[2])
     gradient_HR = branch.compute_hidden_gradient(gradient_WR)

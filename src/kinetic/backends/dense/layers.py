@@ -10,52 +10,17 @@ import math
 import numpy as np
 
 from kinetic import native
+from kinetic.backends.dense.products import FLOAT32_PRODUCTS, Products
 from kinetic.learning.layout import Array
 from kinetic.learning.workspace import get_scratch
 from kinetic.native.epilogue import Epilogue
 
 NORM_EPSILON = 1e-6
-# Larger products go to BLAS, whose packed blocks then repay their cost.
-NATIVE_DIMENSION_MAX, NATIVE_LEFT_SIZE_MAX = 1024, 500_000
 
 
 def draw_matrix(generator: np.random.Generator, shape: tuple[int, ...], gain: float) -> Array:
     """Return a normal (outputs, inputs) matrix that multiplies the scale of its input by `gain`."""
     return generator.standard_normal(shape, np.float32) * np.float32(gain / math.sqrt(shape[-1]))
-
-
-def write_product(
-    left: Array, right: Array, out: Array, epilogue: Epilogue = Epilogue.NONE, operand: Array | None = None
-) -> Array:
-    """Write `left @ right` after `epilogue` to `out`, and return `out`. `right` is C-contiguous."""
-    if left.size <= NATIVE_LEFT_SIZE_MAX and max(right.shape) <= NATIVE_DIMENSION_MAX and native.has_avx512():
-        native.multiply_matrices(left, right, out, epilogue, out if operand is None else operand)
-        return out
-    np.matmul(left, right, out)
-    if epilogue != Epilogue.NONE:
-        native.apply_epilogue(out.ravel(), epilogue, (out if operand is None else operand).ravel())
-    return out
-
-
-def multiply_matrices(
-    left: Array, right: Array, name: str, epilogue: Epilogue = Epilogue.NONE, operand: Array | None = None
-) -> Array:
-    """Return `left @ right` after `epilogue`, in the scratch array `name`."""
-    return write_product(left, right, get_scratch(name, len(left), right.shape[1]), epilogue, operand)
-
-
-def transpose_matrix(matrix: Array, name: str) -> Array:
-    """Return a C-contiguous `matrix.T`, which is in the scratch array `name` if it has to be copied."""
-    if matrix.flags.f_contiguous:
-        return matrix.T
-    out = get_scratch(name, matrix.shape[1], len(matrix))
-    native.transpose_matrix(np.ascontiguousarray(matrix), out)
-    return out
-
-
-def write_weight_gradient(gradient: Array, inputs: Array, out: Array) -> None:
-    """Write `gradient @ inputs.T`."""
-    write_product(gradient, transpose_matrix(inputs, "transposed"), out)
 
 
 def add_scaled(total: Array, values: Array, factor: float = 1.0) -> None:
@@ -78,53 +43,58 @@ def backpropagate_norm(gradient_WR: Array, normalized_WR: Array, scale_R: Array)
 class Branch:
     """One evaluation of `down @ relu(up @ [rms_norm(x); 1])`. The last column of `up` is the bias.
 
-    It is valid until this thread creates another with the same `name`. `hidden_HR` is computed unless it is given.
+    It is valid until this thread creates another with the same `name`.
     """
 
-    __slots__ = ("augmented", "down_WH", "hidden_HR", "normalized_WR", "scale_R", "up")
+    __slots__ = ("_products", "augmented", "down_WH", "hidden_HR", "normalized_WR", "scale_R", "up")
 
-    def __init__(self, up: Array, down_WH: Array, x_WR: Array, name: str, hidden_HR: Array | None = None) -> None:
-        self.up, self.down_WH = up, down_WH
+    def __init__(
+        self, up: Array, down_WH: Array, x_WR: Array, name: str, products: Products = FLOAT32_PRODUCTS
+    ) -> None:
+        self.up, self.down_WH, self._products = up, down_WH, products
         self.augmented = get_scratch(name + ".augmented", len(x_WR) + 1, x_WR.shape[1])
         self.augmented[-1] = 1
         self.normalized_WR = self.augmented[:-1]
         self.scale_R = normalize_columns(x_WR, self.normalized_WR, name + ".scale")
-        if hidden_HR is None:
-            hidden_HR = multiply_matrices(up, self.augmented, name + ".hidden", Epilogue.RELU)
-        self.hidden_HR = hidden_HR
+        self.hidden_HR = self._products.multiply_matrices(up, self.augmented, name + ".hidden", Epilogue.RELU)
 
     def compute_output(self, name: str, residual_WR: Array | None = None) -> Array:
         epilogue = Epilogue.NONE if residual_WR is None else Epilogue.ADD
-        return multiply_matrices(self.down_WH, self.hidden_HR, name, epilogue, residual_WR)
+        return self._products.multiply_matrices(self.down_WH, self.hidden_HR, name, epilogue, residual_WR)
 
     def compute_hidden_gradient(self, gradient_WR: Array) -> Array:
         """Return the gradient before the ReLU, given the gradient of the output."""
-        return multiply_matrices(self.down_WH.T, gradient_WR, "hidden_gradient", Epilogue.MASK, self.hidden_HR)
+        return self._products.multiply_matrices(
+            self.down_WH.T, gradient_WR, "hidden_gradient", Epilogue.MASK, self.hidden_HR
+        )
 
     def write_weight_gradients(self, gradient_WR: Array, gradient_HR: Array, up_out: Array, down_out: Array) -> None:
-        write_weight_gradient(gradient_HR, self.normalized_WR, up_out[:, :-1])
+        self._products.write_weight_gradient(gradient_HR, self.normalized_WR, up_out[:, :-1])
         native.sum_rows(gradient_HR, up_out[:, -1])
-        write_weight_gradient(gradient_WR, self.hidden_HR, down_out)
+        self._products.write_weight_gradient(gradient_WR, self.hidden_HR, down_out)
 
     def compute_normalized_gradient(self, gradient_HR: Array, name: str, residual_WR: Array | None = None) -> Array:
         """Return the gradient of `rms_norm(x)` through the branch, plus `residual_WR`."""
         epilogue = Epilogue.NONE if residual_WR is None else Epilogue.ADD
-        return multiply_matrices(self.up[:, :-1].T, gradient_HR, name, epilogue, residual_WR)
+        return self._products.multiply_matrices(self.up[:, :-1].T, gradient_HR, name, epilogue, residual_WR)
 
 
 class OutputLayer:
     """One evaluation of `out @ rms_norm(x)`. It is valid until this thread creates another."""
 
-    __slots__ = ("_normalized_WR", "_out_CW", "_scale_R", "logits_CR")
+    __slots__ = ("_normalized_WR", "_out_CW", "_products", "_scale_R", "logits_CR")
 
-    def __init__(self, out_CW: Array, x_WR: Array) -> None:
+    def __init__(self, out_CW: Array, x_WR: Array, products: Products = FLOAT32_PRODUCTS) -> None:
+        self._products = products
         self._out_CW, self._normalized_WR = out_CW, get_scratch("output_layer.normalized", *x_WR.shape)
         self._scale_R = normalize_columns(x_WR, self._normalized_WR)
-        self.logits_CR = multiply_matrices(out_CW, self._normalized_WR, "logits")
+        self.logits_CR = self._products.multiply_matrices(out_CW, self._normalized_WR, "logits")
 
     def backpropagate(self, gradient_CR: Array, out_gradient_CW: Array | None) -> Array:
         """Return the gradient of `x`, and write that of `out` unless `out_gradient_CW` is None."""
         if out_gradient_CW is not None:
-            write_weight_gradient(gradient_CR, self._normalized_WR, out_gradient_CW)
-        gradient_WR = multiply_matrices(self._out_CW.T, np.ascontiguousarray(gradient_CR), "output_layer.gradient")
+            self._products.write_weight_gradient(gradient_CR, self._normalized_WR, out_gradient_CW)
+        gradient_WR = self._products.multiply_matrices(
+            self._out_CW.T, np.ascontiguousarray(gradient_CR), "output_layer.gradient"
+        )
         return backpropagate_norm(gradient_WR, self._normalized_WR, self._scale_R)

@@ -12,16 +12,9 @@ import numpy as np
 
 from kinetic.backends.dense.boundary import decode_boundary, encode_boundary
 from kinetic.backends.dense.head import predict_gradient
-from kinetic.backends.dense.layers import (
-    Branch,
-    OutputLayer,
-    add_scaled,
-    backpropagate_norm,
-    multiply_matrices,
-    transpose_matrix,
-    write_product,
-)
+from kinetic.backends.dense.layers import Branch, OutputLayer, add_scaled, backpropagate_norm
 from kinetic.backends.dense.losses import compute_loss
+from kinetic.backends.dense.products import FLOAT32_PRODUCTS, Products, transpose_matrix
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
 from kinetic.learning.accumulator import Estimate, TermAccumulator, Weights
@@ -61,7 +54,7 @@ def select_frames(batch: Batch) -> Batch:
 
 def project_features(input_WF: Array, features_RF: Array) -> Array:
     """Return `input @ features.T`. Transposing the weights and the result costs less than transposing the features."""
-    product_RW = multiply_matrices(features_RF, transpose_matrix(input_WF, "transposed"), "projection")
+    product_RW = FLOAT32_PRODUCTS.multiply_matrices(features_RF, transpose_matrix(input_WF, "transposed"), "projection")
     return transpose_matrix(product_RW, "x")
 
 
@@ -113,6 +106,7 @@ class DenseStage:
     ) -> None:
         self._terms, self._dataset = TermAccumulator(layout, head_layout, wire_dtype), dataset
         self._wire_dtype, self._boundary_dtype, self._has_head = wire_dtype, boundary_dtype, bool(head_layout.size)
+        self._products = Products(allows_bfloat16=wire_dtype == "bfloat16")
         self._is_last = "output" in layout.shapes
         self._width = list(layout.shapes.values())[1][0]
         self._forward_weights, self._gradients = (_ParameterViews(layout, head_layout) for _ in range(2))
@@ -153,7 +147,7 @@ class DenseStage:
         elif len(payload) == len(_EMPTY_MESSAGE):
             return _EMPTY_MESSAGE, stash
         x_WR, labels = self._decode_payload(payload)
-        branch = Branch(views.stage[0], views.stage[1], x_WR, "block")
+        branch = Branch(views.stage[0], views.stage[1], x_WR, "block", self._products)
         output_WR = branch.compute_output("output", x_WR)
         check_finite(output_WR, "the stage's output")
         if self._is_last:
@@ -167,7 +161,7 @@ class DenseStage:
             if accumulate:
                 self._terms.add_shed(row_count)
             return output, stash
-        loss_sum, synthetic_WR = predict_gradient(views.head, output_WR, labels, gradients.head)
+        loss_sum, synthetic_WR = predict_gradient(views.head, output_WR, labels, gradients.head, self._products)
         synthetic_HR = branch.compute_hidden_gradient(synthetic_WR)
         if needs_interim:
             input_gradient_WR = _compute_input_gradient(branch, synthetic_WR, synthetic_HR)
@@ -211,7 +205,7 @@ class DenseStage:
         elif self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(stash.ids))
             features, payload = batch.features, self._encode_projection(parameters[2], batch)
-        return features, Branch(parameters[0], parameters[1], self._decode_payload(payload)[0], "block")
+        return features, Branch(parameters[0], parameters[1], self._decode_payload(payload)[0], "block", self._products)
 
     def _encode_projection(self, input_WF: Array, batch: Batch) -> bytes:
         x_WR = project_features(input_WF, batch.features)
@@ -237,7 +231,7 @@ class DenseStage:
     def _backpropagate_loss(
         self, out_CW: Array, branch: Branch, features: Array | None, output_WR: Array, labels: Array, accumulate: bool
     ) -> bytes:
-        layer, row_count = OutputLayer(out_CW, output_WR), len(labels)
+        layer, row_count = OutputLayer(out_CW, output_WR, self._products), len(labels)
         loss_sum, gradient_RC = compute_loss(layer.logits_CR.T, labels)
         if not math.isfinite(loss_sum):
             raise NonFiniteError(f"The loss is {loss_sum}.")
@@ -256,7 +250,7 @@ class DenseStage:
         branch.write_weight_gradients(gradient_WR, gradient_HR, out[0], out[1])
         if features is not None:
             input_gradient_WR = _compute_input_gradient(branch, gradient_WR, gradient_HR)
-            write_product(input_gradient_WR, np.ascontiguousarray(features), out[2])
+            self._products.write_product(input_gradient_WR, np.ascontiguousarray(features), out[2])
 
     def _encode_gradient(self, gradient_WR: Array, loss: float, trust: float = 0.0) -> bytes:
         check_finite(gradient_WR, "the gradient of the stage's input")
