@@ -223,7 +223,8 @@ class Replica:
 
     def _announce_route(self) -> None:
         if self._has_started and self._sync and isinstance(self.inbox, HopInbox):
-            is_lagging = self._sync.is_lagging or self._is_leader_silent
+            is_waiting = self._get_pause(self._contributor.version) == "window"  # so its speed is not the limit
+            is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
             self.inbox.announce_route(Route(self._sync.routing, is_lagging, has_lag_downstream))
 
