@@ -1,4 +1,4 @@
-"""Apply this machine's part of a lag schedule to the worker that uses DATA_DIR, across its restarts and moves.
+"""Apply this machine's part of a lag schedule to the worker that uses DATA_DIR, across its restarts.
 
 python -m benchmarks.multi_machine.inject JOB.toml DATA_DIR/0 --lag moving --start-time UNIX_TIME
 """
@@ -11,10 +11,11 @@ import signal
 import sys
 import time
 from pathlib import Path
+from typing import get_args
 
 import psutil
 
-from benchmarks.lag import SCHEDULE_NAMES, build_schedule, inject_lag
+from benchmarks.lag import SCHEDULE_NAMES, LagInterval, LagMethod, build_schedule, inject_contention, inject_lag
 from kinetic.config import load_config
 from kinetic.runtime.process.logs import LOG_NAME
 
@@ -40,20 +41,29 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--lag", choices=SCHEDULE_NAMES, default="moving")
     parser.add_argument("--start-time", type=float, required=True, help="the same on every machine")
+    parser.add_argument("--method", choices=get_args(LagMethod), default="signals")
+    parser.add_argument(
+        "--slow-stage", type=int, nargs=3, metavar=("STAGE", "START_S", "END_S"), help="also keep this stage 4x slower"
+    )
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))  # unwinds `inject_lag`, which resumes the worker
     config = load_config(options.job_file)
     schedule = build_schedule(
         options.lag, config.model.stages, config.cluster.replicas, DURATION_S, config.training.seed
     )
+    log_path = options.data_directory / LOG_NAME
+    slot = wait_for_slot(log_path)[0]
+    schedule = [interval for interval in schedule if slot in interval.slots]
+    if options.slow_stage and options.slow_stage[0] == slot[0]:
+        _, start_s, end_s = options.slow_stage
+        schedule = [interval for interval in schedule if interval.end_s <= start_s or interval.start_s >= end_s]
+        schedule = sorted([*schedule, LagInterval(start_s, end_s, (slot,), 4.0)], key=lambda item: item.start_s)
+    inject = inject_contention if options.method == "contention" else inject_lag
     for interval in schedule:
-        if options.start_time + interval.end_s <= time.time():
-            continue
-        time.sleep(max(0.0, options.start_time + interval.start_s - time.time()))
-        (stage, slot_number), pid = wait_for_slot(options.data_directory / LOG_NAME)
-        slot = (stage, min(slot_number, config.cluster.replicas - 1))  # a moved worker may have a higher slot number
-        with contextlib.suppress(ProcessLookupError):
-            inject_lag([interval], {slot: pid}, options.start_time, DURATION_S)
+        if options.start_time + interval.end_s > time.time():
+            time.sleep(max(0.0, options.start_time + interval.start_s - time.time()))
+            with contextlib.suppress(ProcessLookupError):
+                inject([interval], {slot: wait_for_slot(log_path)[1]}, options.start_time, DURATION_S)
 
 
 if __name__ == "__main__":

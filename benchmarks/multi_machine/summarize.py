@@ -33,7 +33,7 @@ def summarize_samples(samples: list[dict]) -> dict[str, float]:
         "save_interval_max_s": intervals_s.max(),
         "sample_period_p99_s": np.percentile(np.diff(times), 99),
         "election_count": compute_increase("terms"),
-        "moved_worker_count": compute_increase("moved_worker_count"),
+        "mean_guest_count": get_series("guest_count").mean(),
         "peak_staleness_steps": get_series("staleness_steps").max(),
         "peak_buffer_mib": get_series("buffer_bytes").max() / 2**20,
         "peak_rss_mib": get_series("peak_rss_bytes").max() / 2**20,
