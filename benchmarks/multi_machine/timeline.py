@@ -46,6 +46,8 @@ def read_sample(run: Run) -> dict:
         "terms": [head.term for head in heads.values()],
         "replica_counts": [len(head.replicas) for head in heads.values()],
         "guest_count": sum(run.plan.is_guest(replica.member.slot) for replica in replicas),
+        "lagging_stages": [stage for stage, head in heads.items() if head.is_lagging],
+        "delay_steps": heads[0].metrics.get("delay_steps") if is_started else None,
         "pauses": Counter(replica.pause for replica in replicas if replica.pause),
         "buffer_bytes": max((replica.buffer_bytes for replica in replicas), default=0),
         "peak_rss_bytes": max((replica.load.peak_rss_bytes for replica in replicas), default=0),

@@ -49,7 +49,7 @@ class Replica:
             on_confirmed=self._handle_confirmed,
             on_complete=self._handle_complete,
             on_lost=self._handle_lost,
-            on_lag_change=self._announce_route,
+            on_lag_change=self._relay_lag_change,
         )
         self._buffer = Buffer(plan, spill)
         self._passes = Passes(context, model, self._buffer)
@@ -67,6 +67,7 @@ class Replica:
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_completed_batch = False
         self._added_at = context.host.now  # the end of the last pass that added to the update
         self.time_share = 1.0  # see `ReplicaReport`
+        self._had_lag_downstream, self._lag_change_quota = False, 0
         self._backward_quota = 0.0
         self._replay_quota = 0
         self.forward_count = self.backward_count = self._interim_count = self._restart_count = self._replay_count = 0
@@ -133,7 +134,7 @@ class Replica:
             self.inbox.give_up_attempts()
         version = self._contributor.version
         self._meter.take_sample(version.message.step if version else None)
-        self._is_leader_silent = is_leader_silent
+        self._is_leader_silent, self._lag_change_quota = is_leader_silent, 2  # one change each way
         self._outbox.handle_tick()
         self._announce_route()
         if isinstance(self.inbox, HopInbox):
@@ -221,10 +222,17 @@ class Replica:
         self._announce_route()
         return self._has_started
 
+    def _relay_lag_change(self) -> None:
+        """A change arrives over several links at different times, so without a limit each hop would multiply it."""
+        if self._outbox.has_lag_downstream != self._had_lag_downstream and self._lag_change_quota:
+            self._lag_change_quota -= 1
+            self._announce_route()
+
     def _announce_route(self) -> None:
         if self._has_started and self._sync and isinstance(self.inbox, HopInbox):
             is_waiting = self._get_pause(self._contributor.version) == "window"  # so its speed is not the limit
             is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
+            self._had_lag_downstream = self._outbox.has_lag_downstream
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
             self.inbox.announce_route(Route(self._sync.routing, is_lagging, has_lag_downstream))
 
