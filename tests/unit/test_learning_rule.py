@@ -58,10 +58,10 @@ def test_a_trusted_head_is_corrected_towards_the_true_gradient(options):
     assert compute_cosine(gradient, [1, -0.5, 0]) > (0.85 if "interim" in options else 0.99)
 
 
-@pytest.mark.parametrize("delay_steps", [100, 300])
+@pytest.mark.parametrize("delay_steps", [100, 500])
 def test_a_correction_loses_weight_with_its_delay(delay_steps):
-    rule = run_rule([1, -0.5, 0], delay_steps, step_count=8000)[0]
-    for step in range(8000, 8012):  # until the direct term has decayed
+    rule = run_rule([1, -0.5, 0], delay_steps, step_count=18000)[0]
+    for step in range(18000, 18012):  # until the direct term has decayed
         rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step)
     expected_weight = FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
     assert 0.5 - gradient[1] / gradient[0] == pytest.approx(expected_weight, rel=0.05)
@@ -69,7 +69,7 @@ def test_a_correction_loses_weight_with_its_delay(delay_steps):
 
 def test_the_rate_falls_while_no_true_gradient_arrives():
     rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
-    rates = [rule.mix_gradient(SYNTHETIC.copy(), Statistics(1.0), 0, 1.0, lead_steps) for lead_steps in (0, 300, 1500)]
+    rates = [rule.mix_gradient(SYNTHETIC.copy(), Statistics(1.0), 0, 1.0, lead_steps) for lead_steps in (0, 900, 4500)]
     assert rates == pytest.approx([1, 0.5, 0.25])
 
 

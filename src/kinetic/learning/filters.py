@@ -16,7 +16,7 @@ from kinetic.learning.layout import Array, copy_tensors
 MEMORY_DELAYS = 6.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
 MEMORY_STEPS_MIN = 150.0
 # A later correction loses weight in proportion, because corrections form a feedback loop with that delay.
-FULL_WEIGHT_STEPS = 100.0
+FULL_WEIGHT_STEPS = 250.0
 _BANK_COUNT = 16
 
 

@@ -9,7 +9,7 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
     c      = 1 / sqrt(1 + 4 d)
     w      = c * (1 + g * a * s / max(1, d / 32))
     u      = (a * (S + r * bias) * |F| / |S| + w * F) / sqrt((a s)^2 + w^2)
-    m      = sqrt((a s)^2 / (1 + lead / 100) + c^2)
+    m      = sqrt((a s)^2 / (1 + lead / 300) + c^2)
 
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
 bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both.
@@ -31,7 +31,7 @@ TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted
 AVERAGE_STEPS_MIN = 20.0
 BIAS_RAMP_DELAYS = 10.0  # early corrections are outdated when they arrive
 BIAS_RAMP_STEPS, HELD_BIAS_RAMP_STEPS = 200.0, 1500.0
-LEAD_STEPS = 100.0  # the lead that halves the square of the synthetic gradient's rate
+LEAD_STEPS = 300.0  # the lead that halves the square of the synthetic gradient's rate
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
 SHORT_DELAY_STEPS = 32.0  # beyond this delay, the extra weight of late gradients beside a trusted head fades
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
