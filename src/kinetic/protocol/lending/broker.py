@@ -6,19 +6,25 @@ its failure only returns every follower to its own stage.
 
 import math
 from functools import partial
+from typing import NamedTuple
 
 from kinetic.protocol.host import Host, Link
-from kinetic.protocol.lending.policy import Allocation, Loan, find_slow_stages
+from kinetic.protocol.lending.policy import Allocation, Loan, estimate_own_capacity, find_slow_stages
 from kinetic.protocol.messages import Lend, LoanRefusal, StageLoad
 from kinetic.protocol.plan import Plan
+
+
+class _Sample(NamedTuple):
+    capacity: float
+    time: float
+    load: StageLoad
 
 
 class Broker:
     def __init__(self, plan: Plan, host: Host, setup_seconds: float) -> None:
         """A stage borrows once it has been slow for `setup_seconds`, the time that it takes to build a guest."""
         self._plan, self._host, self._setup_seconds = plan, host, setup_seconds
-        self._loads: dict[int, StageLoad] = {}
-        self._reported_at: dict[int, float] = {}
+        self._samples: dict[int, list[_Sample]] = {}  # by stage, oldest first
         self._slow_since: dict[int, float] = {}
         self._borrowers: list[int] = []
         self._loans: dict[str, Loan] = {}  # by follower address, until its guest has drained
@@ -32,18 +38,29 @@ class Broker:
     def handle_tick(self) -> None:
         """A load outlasts its link, so that the loans of a stage survive a change of its leader."""
         limit = self._host.now - 2 * self._plan.failure_timeout_seconds
-        self._loads = {stage: load for stage, load in self._loads.items() if self._reported_at[stage] > limit}
+        self._samples = {stage: samples for stage, samples in self._samples.items() if samples[-1].time > limit}
         self._update_loans()
 
     def _handle_load(self, message: StageLoad) -> None:
-        previous = self._loads.get(message.stage)
-        if not previous or message.term >= previous.term:
-            self._loads[message.stage], self._reported_at[message.stage] = message, self._host.now
-            if message.is_urgent:
-                self._update_loans()
+        """A slow stage counts with its lowest recent capacity, since a starved process seems fast at a low load."""
+        now, samples = self._host.now, self._samples.get(message.stage, [])
+        if samples and message.term < samples[-1].load.term:
+            return
+        limit = now
+        if (since := self._slow_since.get(message.stage)) is not None:
+            has_lag_moved = any(self._slow_since[stage] > since for stage in self._borrowers)
+            limit -= self._plan.tick_seconds if has_lag_moved else self._plan.failure_timeout_seconds
+        sample = _Sample(estimate_own_capacity(message.replicas), now, message)
+        self._samples[message.stage] = [*(item for item in samples if item.time > limit and message.has_work), sample]
+        if message.is_urgent:
+            self._update_loans()
 
     def _update_loans(self) -> None:
-        now, slow_stages = self._host.now, find_slow_stages(self._loads, self._slow_since)
+        loads = {
+            stage: min(samples, key=lambda item: item.capacity or math.inf).load
+            for stage, samples in self._samples.items()
+        }
+        now, slow_stages = self._host.now, find_slow_stages(loads, self._slow_since)
         self._slow_since = {stage: self._slow_since.get(stage, now) for stage in slow_stages}
         borrowers = [
             stage
@@ -55,7 +72,7 @@ class Broker:
         self._borrowers = borrowers
         if not (borrowers or self._loans):
             return
-        allocation = Allocation(self._loads, borrowers, self._plan.replica_count)
+        allocation = Allocation(loads, borrowers, self._plan.replica_count)
         allocation.balance_loans(self._loans, {key for key, until in self._unavailable_until.items() if now < until})
         for address, loan in allocation.loans.items():
             if address not in self._links:

@@ -15,6 +15,7 @@ _LAG_DEFICIT_RATIOS = (1.3, 1.1)  # of the median stage's capacity to that of a 
 _DEFICIT_RATIOS = (2.0, 1.5)  # the same for any stage; on unequal machines the slowest is always below the median
 _CERTAIN_DEFICIT_RATIO = 3.0
 _RECALL_RATIO = 1.2  # a lender takes time back if its borrower would still be this many times faster
+_TRANSFER_RATIO = 1.1  # or if another lender would
 _UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
 
 
@@ -50,6 +51,12 @@ def _estimate_usual_capacity(load: StageLoad) -> float:
     return estimate_own_capacity([replace(item, capacity=item.capacity * item.slowdown) for item in load.replicas])
 
 
+class _Offer(NamedTuple):
+    remainder: float  # the lender's capacity without one more unit of the follower at `address`
+    lender: int
+    address: str
+
+
 class Allocation:
     """Changes `loans`, by follower address, as little as balances the borrowers' capacities with their lenders'."""
 
@@ -60,6 +67,8 @@ class Allocation:
         self._capacities = dict.fromkeys(loads, 0.0)
         self._borrowed_shares = dict.fromkeys(borrowers, 0.0)
         self._followers: dict[int, dict[str, float]] = {}  # the capacities of those that may be lent, by stage
+        self._unavailable: Collection[str] = ()
+        self._offers: dict[int, dict[int, _Offer | None]] = {}  # a cache, by lender and borrower
         self._guests: dict[tuple[int, str], ReplicaSpeed] = {}
         usual = {stage: _estimate_usual_capacity(load) / replica_count for stage, load in loads.items()}
         median = statistics.median_low(usual.values() or [0.0])
@@ -77,6 +86,7 @@ class Allocation:
 
     def balance_loans(self, loans: Mapping[str, Loan], unavailable: Collection[str]) -> None:
         """A loan without time is ending, and its follower can serve no other borrower yet."""
+        self._unavailable, self._offers = unavailable, {lender: {} for lender in self._followers}
         for address, loan in loans.items():
             self.loans[address] = loan._replace(time_share=0.0)
             if loan.borrower in self._borrowers and address in self._followers.get(loan.lender, ()):
@@ -84,34 +94,51 @@ class Allocation:
         for address, loan in loans.items():
             while self.loans[address].time_share and self._is_excessive(address, loan):
                 self._add_time(address, loan, -self._unit)
-        while self._lend_unit(unavailable):
+        while self._lend_unit():
             pass
 
     def _is_excessive(self, address: str, loan: Loan) -> bool:
+        """Return whether the borrower does not need a unit of the loan, or another stage can spare it more easily."""
+        capacity, offer = self._capacities[loan.lender], self._find_offer(loan.borrower)
         remainder = self._capacities[loan.borrower] - self._unit * self._get_guest_capacity(address, loan)
-        return remainder > _RECALL_RATIO * self._capacities[loan.lender]
+        return remainder > _RECALL_RATIO * capacity or (
+            offer is not None and offer.remainder > _TRANSFER_RATIO * capacity
+        )
 
-    def _lend_unit(self, unavailable: Collection[str]) -> bool:
-        """Lend to the slowest borrower from the stage that then remains fastest, if that raises the slower of them."""
+    def _lend_unit(self) -> bool:
+        """Lend to the slowest borrower, unless the lender would then be slower than that one is now."""
         borrowers = [stage for stage, share in self._borrowed_shares.items() if share < self._replica_count]
-        if not borrowers:
+        borrower = min(borrowers, key=self._capacities.__getitem__, default=None)
+        if (
+            borrower is None
+            or not (offer := self._find_offer(borrower))
+            or offer.remainder <= self._capacities[borrower]
+        ):
             return False
-        borrower = min(borrowers, key=self._capacities.__getitem__)
-        for lender in sorted(self._followers, key=self._capacities.__getitem__, reverse=True):
-            followers, new_loan = self._followers[lender], Loan(lender, borrower, 0.0)
-            surplus = self._capacities[lender] - self._capacities[borrower]
-            offers = [  # fewer and faster guests are less work for the borrower's leader
-                (address in self.loans, capacity, address)
-                for address, capacity in followers.items()
-                if (loan := self.loans.get(address, new_loan)).borrower == borrower
-                and loan.time_share < 1
-                and address not in unavailable
-                and self._unit * capacity < surplus
-            ]
-            if offers:
-                self._add_time(max(offers)[2], new_loan, self._unit)
-                return True
-        return False
+        self._add_time(offer.address, Loan(offer.lender, borrower, 0.0), self._unit)
+        return True
+
+    def _find_offer(self, borrower: int) -> _Offer | None:
+        """Return the offer of the stage that would remain fastest."""
+        for lender, offers in self._offers.items():
+            if borrower not in offers:
+                offers[borrower] = self._create_offer(lender, borrower)
+        return max(filter(None, (offers[borrower] for offers in self._offers.values())), default=None)
+
+    def _create_offer(self, lender: int, borrower: int) -> _Offer | None:
+        """Fewer and faster guests are less work for the borrower's leader."""
+        new_loan = Loan(lender, borrower, 0.0)
+        candidates = [
+            (address in self.loans, capacity, address)
+            for address, capacity in self._followers[lender].items()
+            if (loan := self.loans.get(address, new_loan)).borrower == borrower
+            and loan.time_share < 1
+            and address not in self._unavailable
+        ]
+        if not candidates:
+            return None
+        _, capacity, address = max(candidates)
+        return _Offer(self._capacities[lender] - self._unit * capacity, lender, address)
 
     def _get_guest_capacity(self, address: str, loan: Loan) -> float:
         guest = self._guests.get((loan.borrower, address))
@@ -123,3 +150,4 @@ class Allocation:
         self._capacities[loan.lender] -= time_share * self._followers[loan.lender][address]
         self._capacities[loan.borrower] += time_share * self._get_guest_capacity(address, loan)
         self._borrowed_shares[loan.borrower] += time_share
+        self._offers[loan.lender].clear()

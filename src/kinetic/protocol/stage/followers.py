@@ -27,6 +27,7 @@ class Follower:
     held: BitMap  # at the first stage, the incomplete batches that it has
     reported_at: float
     rank: int = 0  # its slot, or for a guest the first number from the replica count on that was free
+    routed_capacity: float = math.inf  # from which its share was last derived
     is_relay: bool = False
     is_silent: bool = False  # its reports are late, although its link is still open
     routed_at: float = -math.inf  # when the routing table last gave it batches
@@ -108,11 +109,13 @@ class Followers:
             self._step, self._stepped_at = step, now
         guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
         guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity), default=None)
-        if not (self._handover_step and guest and guest.report.capacity > LAG_SLOWDOWN * own.capacity):
+        if not (self._handover_step and guest) or plan.is_guest(self.leader.slot):
             self._handover_at = now + _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
             self._handover_step = step + _GUEST_HANDOVER_STEPS
         elif now > self._handover_at and step > self._handover_step:
-            return guest if guest.report.capacity > LAG_SLOWDOWN * best.report.capacity else None
+            capacities = [item.report.capacity for item in self.members if not plan.is_guest(item.rank)]
+            if guest.report.capacity > LAG_SLOWDOWN * statistics.median_high(capacities):
+                return guest
         if own.load.slowdown >= SLOWDOWN_RATIO * best.report.load.slowdown and own.capacity <= best.report.capacity:
             self._slow_counts.add(own.forward_count + self._long_step_count)
         else:

@@ -229,7 +229,8 @@ class Leader:
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
-        has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
+        if not self._plan.is_guest(self.followers.members[-1].rank):  # a slow leader with guests saves its time
+            has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         returned = follower.held if message.replica.pause == "stranded" else BitMap(message.returned)
         if allocator := self._allocator:

@@ -19,7 +19,8 @@ class Router:
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
         self._term, self.is_lagging = term, False
-        self._divided_at = -math.inf
+        self._divided_at = self._limited_at = -math.inf
+        self._time_shares: list[float] = []
 
     def update_routing(self, followers: list[Follower], *, is_complete: bool) -> bool:
         """Return whether the table or `is_lagging` has changed.
@@ -36,12 +37,24 @@ class Router:
         active = [item for item in present if item.report.time_share] or present or followers
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
+        self._limit_own_replicas(capacities, has_guests=any(item.report.time_share for item in guests))
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
         previous, number = self.routing, self.routing.version[1]
         table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
         if Routing(previous.version, *table) != previous or (is_complete and not number):
             self.routing = Routing((self._term, number + 1) if is_complete or number else (0, 0), *table)
         return self.routing is not previous or self.is_lagging != was_lagging
+
+    def _limit_own_replicas(self, capacities: dict[Follower, float], *, has_guests: bool) -> None:
+        """Beside guests a slow leader only leads, and one that seems fast at a low load regains work gradually."""
+        now, previous_time = self._host.now, self._limited_at
+        growth, self._limited_at = 2 ** min(1.0, (now - previous_time) / self._plan.heartbeat_seconds), now
+        own_count = sum(not self._plan.is_guest(follower.rank) for follower in capacities)
+        for follower, capacity in capacities.items():
+            if has_guests and not self._plan.is_guest(follower.rank):
+                capacity = min(capacity, max(capacity / 4, growth * follower.routed_capacity))
+                capacities[follower] = 0.0 if follower.report.member == self._member and own_count > 1 else capacity
+            follower.routed_capacity = capacity
 
     def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
         """A pass that ends raises the timeout, so a long one is repeated at most once on each other replica."""
@@ -64,11 +77,12 @@ class Router:
         is_current = self.routing.addresses == _list_addresses(followers)
         seconds = _compute_cycle_seconds(counts, capacities) if is_current else math.inf
         has_guests = any(self._plan.is_guest(item.rank) for item in followers)
-        is_lending = any(item.report.time_share < 1 for item in followers)
-        is_recent = now - self._divided_at < 2 * self._plan.heartbeat_seconds  # each new table costs many messages
-        gain_ratio = LAG_SLOWDOWN if is_recent and not (has_guests or is_lending) else _GAIN_RATIO_MIN
+        time_shares = [item.report.time_share for item in followers]
+        is_recent = now - self._divided_at < (1 if has_guests else 2) * self._plan.heartbeat_seconds
+        # Each new table costs many messages.
+        gain_ratio = LAG_SLOWDOWN if is_recent and time_shares == self._time_shares else _GAIN_RATIO_MIN
         if seconds > gain_ratio * self._cycle_batches / sum(capacities):
-            self._divided_at = -math.inf if has_guests or is_lending else now
+            self._divided_at, self._time_shares = now, time_shares
             best = divide_batches(self._cycle_batches, capacities)
             counts = best if seconds > _GAIN_RATIO_MIN * _compute_cycle_seconds(best, capacities) else counts
         for index, follower in enumerate(followers):

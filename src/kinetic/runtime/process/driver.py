@@ -30,8 +30,6 @@ from kinetic.runtime.storage.versions import VersionService
 # Brief passes that fit in this time share one poll and one write for each link. Replicas that share a stage poll after
 # every pass instead, because the others wait for them, and so do the baseline rules, which wait for each message.
 _TURN_SECONDS = 0.008
-# Opening a link takes about ten iterations of the event loop, so a long turn is followed by further, almost free ones.
-_POLL_SECONDS, _POLL_COUNT_MAX = 0.0007, 8
 # After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
 _RECOVERY_SHARE = 0.02
 
@@ -198,16 +196,13 @@ class Driver:
             self._recovered_at = self._ticked_at + seconds
             self.wake_after(seconds)
 
-    def _schedule_turn(self, poll_count: int = 0) -> None:
+    def _schedule_turn(self) -> None:
         if not self._is_turn_scheduled:
             self._is_turn_scheduled = True
-            self._loop.call_soon(self._run_turn, poll_count)
+            self._loop.call_soon(self._run_turn)
 
-    def _run_turn(self, poll_count: int) -> None:
+    def _run_turn(self) -> None:
         """Let the node start its work, and write its messages. The event loop polls the sockets between turns."""
-        if poll_count:
-            self._loop.call_soon(self._run_turn, poll_count - 1)
-            return
         self._is_turn_scheduled = False
         if group := self.group:
             try:
@@ -243,4 +238,4 @@ class Driver:
         meter.busy_seconds += now - started_at
         meter.busy_process_seconds += time.process_time() - process_seconds
         if not has_time:
-            self._schedule_turn(min(_POLL_COUNT_MAX, int((now - started_at) / _POLL_SECONDS)))
+            self._schedule_turn()
