@@ -14,7 +14,7 @@ def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(cre
     job = create_job({"cluster.replicas": 1, "limits.max_staleness_steps": 700})
     job.start_training()
     with job.check_promises() as report:
-        job.wait_for_replicas()
+        job.wait_for_heads(lambda heads: heads[2].step > 2000)  # lag is relative to the median pass so far
         with slow_processes(job.get_pids(2), 20):
             # Nothing but K holds the first stage back, so its lead grows until it is exactly K.
             heads = job.wait_for_heads(lambda heads: heads[0].step - heads[0].feedback_step == 700)

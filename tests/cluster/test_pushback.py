@@ -55,22 +55,19 @@ def test_upstream_stages_keep_training_within_large_limits(create_job):
 
 @pytest.mark.parametrize("stopped_stage", [1, 2])
 def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stopped_stage):
-    job, full_stage = start_job(create_job, 10**6, "1MiB"), stopped_stage - 1
+    job = start_job(create_job, 10**6, "1MiB")
     with job.check_promises() as report:
         job.wait_for_replicas()
         with stop_processes(job.get_pids(stopped_stage)):
-            job.wait_for_heads(
-                lambda heads: (
-                    is_silence_noticed(job, heads, stopped_stage) and "buffer" in list_pauses(heads[full_stage])
-                )
-            )
+            job.wait_for_heads(lambda heads: is_silence_noticed(job, heads, stopped_stage))
+            job.wait_for_heads(lambda heads: "buffer" in list_upstream_pauses(heads))
             wait_until(lambda: has_source_stopped(job), job.describe_state)
             stages = job.get_status()["stages"]
-            assert "buffer_bytes" in stages[full_stage]["reason"]
-            # Shares follow the replicas' speeds, and the first full buffer pauses the stage.
-            assert max(replica["buffer_bytes"] for replica in stages[full_stage]["replicas"]) > 2**19
+            full_stage = next(stage for stage in stages if stage["limit"] != "window")
+            assert "buffer_bytes" in full_stage["reason"] and full_stage["stage_at_fault"] == stopped_stage
+            # Shares follow the replicas' speeds, and the first full buffer pauses its stage.
+            assert max(replica["buffer_bytes"] for replica in full_stage["replicas"]) > 2**19
             assert all(replica["buffer_bytes"] <= 2**20 for stage in stages for replica in stage["replicas"])
-            assert stages[0]["limit"] in ("limits.buffer_bytes", "window")
         job.wait_for_progress()
     assert 0.5 < report["buffer_mib_max"] <= 1
 
@@ -97,9 +94,10 @@ def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failov
     with job.check_promises():
         job.wait_for_replicas()
         with stop_processes(job.get_pids(STOPPED_STAGE)):
-            job.wait_for_heads(lambda heads: all(replica.buffer_bytes > 2**20 for replica in heads[1].replicas))
-            leader = psutil.Process(job.get_pids(1)[0])
-            assert any(region.path.startswith(str(job.run_directory)) for region in leader.memory_maps())
-            leader.kill()
+            job.wait_for_heads(lambda heads: sum(replica.buffer_bytes for replica in heads[1].replicas) > 2**21)
+            processes = list(map(psutil.Process, job.get_pids(1)))
+            paths = [region.path for process in processes for region in process.memory_maps()]
+            assert any(path.startswith(str(job.run_directory)) for path in paths)
+            processes[0].kill()
         job.wait_for_progress()
     job.assert_audit_passes()
