@@ -8,8 +8,9 @@ import torch
 from safetensors.torch import save_file, save_model
 from torch import nn
 
+from kinetic.backends.models import select_evaluation_device
 from kinetic.backends.pytorch.model import PytorchModel
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, DeviceError
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.pytorch import Pipeline, split_sequential
 from tests.pytorch_support import Chain, SampleDataset, convert_to_tensors, create_model
@@ -284,3 +285,27 @@ def test_initial_weights_of_another_model_are_refused_by_name(tmp_path):
     message = r"missing: 1.weight, 1.bias; unexpected: extra; wrong shape: 0.weight is \(2, 2\).*NaN: 0.bias"
     with pytest.raises(ConfigError, match=message):
         create_model(build_stages, model={"initial_weights": path})
+
+
+@pytest.mark.parametrize(("device", "expected"), [("cuda", "cuda"), ("cuda:1", "cuda:1"), ("cuda:2", "cpu")])
+def test_evaluation_uses_the_device_of_the_job_if_this_machine_has_it(device, expected, monkeypatch):
+    monkeypatch.setattr(torch.cuda, "device_count", lambda: 2)
+    assert select_evaluation_device(ModelSettings(factory="model:build", device=device)) == expected
+
+
+@pytest.mark.parametrize(
+    ("message", "expected_type"),
+    [("uncorrectable ECC error encountered", DeviceError), ("device-side assert triggered", RuntimeError)],
+)
+def test_only_a_hardware_fault_becomes_a_device_error(message, expected_type):
+    errors = []
+
+    def raise_pending_error(values):
+        if errors:
+            raise errors[0]
+        return values
+
+    chain = Chain(lambda: [nn.Linear(6, 4), Function(raise_pending_error)])
+    errors.append(RuntimeError(f"CUDA error: {message}"))
+    with pytest.raises(expected_type, match=message):
+        chain.run_forward(0)
