@@ -32,7 +32,7 @@ def test_default_buffer_of_a_large_stage_holds_a_round_trip_of_versions_on_disk(
 
 @pytest.mark.parametrize(
     ("overrides", "state_bytes", "expected"),
-    [([], 10**6, 0.25), ([], 10**9, 40), (["cluster.commit_seconds=2"], 10**9, 2)],
+    [([], 10**6, 0.25), ([], 10**8, 10), ([], 10**10, 30), (["cluster.commit_seconds=2"], 10**9, 2)],
 )
 def test_default_commit_period_grows_with_the_saved_state(overrides, state_bytes, expected):
     plan = create_plan(load_config(None, CLUSTER + overrides), 800, GIB, None, None, state_bytes=state_bytes)

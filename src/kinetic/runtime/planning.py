@@ -6,7 +6,8 @@ from kinetic.protocol.plan import Plan
 from kinetic.resources import count_cores, read_memory_limit
 
 _BATCH_FRAMES_MAX = 1024
-_COMMITTED_BYTES_PER_SECOND = 25e6  # copying and hashing these takes under a tenth of a core (journal/pytorch-cost.md)
+_COMMITTED_BYTES_PER_SECOND = 10e6  # copying and hashing these takes up to a tenth of a core (journal/pytorch-cost.md)
+_COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
 _TREE_REPLICAS_MIN = 8
@@ -82,7 +83,8 @@ def create_plan(
     parse_size("limits.record_bytes", limits.record_bytes)
     time_scale = _scale_time(config)
     staleness_steps = 2 * stage_count if config.training.rule == "delayed" else _STALENESS_STEPS
-    commit_seconds = max(0.1 * time_scale if is_local else 0.25, state_bytes / _COMMITTED_BYTES_PER_SECOND)
+    size_seconds = min(_COMMIT_SECONDS_MAX, state_bytes / _COMMITTED_BYTES_PER_SECOND)
+    commit_seconds = max(0.1 * time_scale if is_local else 0.25, size_seconds)
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
