@@ -20,9 +20,10 @@ def describe_gradient(gradient, trust=1.0):
     return Statistics(trust, 0.0, 0.0, trust, *(trust * float(value) for value in products))
 
 
-def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, true_weight=1.0):
+def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, true_weight=1.0, **options):
     """Return the rule, the last descended gradient and its rate factor, for gradients that never change."""
-    rule, true = SyntheticRule(3, true_weight=true_weight, is_trusted=False), np.array(true, np.float32)
+    rule = SyntheticRule(3, true_weight=true_weight, **{"is_trusted": False} | options)
+    true = np.array(true, np.float32)
     for step in range(step_count):
         if interim is not None and step >= 2:
             values = np.array(interim, np.float32)
@@ -45,6 +46,23 @@ def test_a_head_that_disagrees_leaves_the_late_gradient_at_a_rate_that_suits_its
     assert rule.trust == rule.interim_trust == 0
     assert rate_factor == pytest.approx((1 + 4 * delay_steps) ** -0.5)
     np.testing.assert_allclose(gradient, [-1, 0, 2], atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("is_trusted", "lead_steps", "expected"), [(False, 3, False), (False, 100, True), (True, 3, True)]
+)
+def test_pretrained_weights_use_a_weak_head_only_when_gradients_are_late(is_trusted, lead_steps, expected):
+    rule = run_rule([0.1, 0.05, 0.8], 3, step_count=300, is_trusted=is_trusted)[0]  # a cosine of 0.14
+    assert rule.is_head_useful(lead_steps) == expected
+
+
+@pytest.mark.parametrize(("delay_steps", "expected"), [(2, 4 / 3), (96, 2 / 385**0.5)])
+def test_the_late_gain_fades_with_the_delay(delay_steps, expected):
+    true = np.array([1, 0, 0.5], np.float32)
+    rule, gradient = run_rule(true, delay_steps, step_count=300, late_gain=3.0)[0], SYNTHETIC.copy()
+    rule.add_feedback(true, describe_gradient(true), Arrival(1, delay_steps, delay_steps), 1.0)
+    rule.mix_gradient(gradient, Statistics(1.0), 0)  # step 0 has no bias
+    assert gradient[2] / gradient[1] == pytest.approx(expected, rel=1e-3)
 
 
 def test_no_step_is_made_without_trust_or_feedback():

@@ -13,7 +13,7 @@ from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
-from kinetic.learning.rule import SyntheticRule, compute_late_weight, get_delay_steps
+from kinetic.learning.rule import SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
     StepRate,
@@ -175,7 +175,8 @@ class FlatOptimizer:
             if statistics.has_vector:  # otherwise the flags stay, because arrivals are spread over several steps
                 self._late_flags = [False] * parameter_count
                 self._step_head(flags[parameter_count:], step, progress)
-            trust_factor = self._advance_release(step, progress)
+            self._advance_release(step, progress)
+            trust_factor = self._get_trust_factor(self._rule)
             rule_factor = self._rule.mix_gradient(self._gradient, statistics, step, trust_factor, averages.delay_steps)
         scale = 0.0
         if rule_factor:
@@ -211,7 +212,7 @@ class FlatOptimizer:
         averages = self._averages
         metrics = {"loss": averages.loss, "gradient_norm": averages.gradient_norm}
         if rule := self._rule:
-            metrics |= {"trust": rule.trust * averages.release_factor, "agreement": rule.true_agreement.cosine}
+            metrics |= {"trust": rule.trust * self._get_trust_factor(rule), "agreement": rule.true_agreement.cosine}
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
         return metrics | (self._detector.get_metrics() if self._detector else {})
 
@@ -227,8 +228,8 @@ class FlatOptimizer:
         write_items(self._head_weights, items[size:-2])
         scalars, averages = np.zeros(2, np.float32), self._averages
         if rule := self._rule:
-            needs_head = averages.release_factor < 1 or rule.trust >= compute_late_weight(averages.delay_steps)
-            scalars[:] = needs_head, needs_head * rule.interim_trust * averages.release_factor
+            needs_head = averages.release_factor < 1 or rule.is_head_useful(averages.delay_steps)
+            scalars[:] = needs_head, needs_head * rule.interim_trust * self._get_trust_factor(rule)
         write_items(scalars, items[-2:])
 
     def _split_late_items(self, items: Array) -> Array:
@@ -246,13 +247,17 @@ class FlatOptimizer:
         rate = StepRate(step, warmup_factor * compute_decay_factor(self._training, progress), 1.0)
         self._head_updater.apply_gradient(scale, has_gradient, rate)
 
-    def _advance_release(self, step: int, progress: float) -> float:
-        """Return 0 during the head's warm-up, and then a factor that rises to 1 over a period of the same length."""
+    def _advance_release(self, step: int, progress: float) -> None:
+        """`release_factor` is 0 during the head's warm-up, and then rises to 1 over a period of the same length."""
         averages = self._averages
         if averages.release_factor < 1 and compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress) == 1:
             increment = compute_warmup_factor(HEAD_WARMUP_STEPS, 0, progress / (step + 1))
             averages.release_factor = min(1.0, averages.release_factor + increment)
-        return averages.release_factor
+
+    def _get_trust_factor(self, rule: SyntheticRule) -> float:
+        """A weak head degrades pretrained weights, so those follow it only while it is better than late gradients."""
+        is_followed = self._stage.has_random_weights or rule.is_head_useful(self._averages.delay_steps)
+        return is_followed * self._averages.release_factor
 
     def _scale_gradient(
         self, updater: Updater, gradient: Array, usual_norm: float, step_count: float

@@ -95,6 +95,7 @@ class SyntheticRule:
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
+        self._has_prior_trust = is_trusted
         self.first_agreement, self.true_agreement = Agreement(float(is_trusted)), Agreement(float(is_trusted))
 
     @property
@@ -105,6 +106,12 @@ class SyntheticRule:
     def interim_trust(self) -> float:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
         return self.true_agreement.trust if self._true_weight else 1.0
+
+    def is_head_useful(self, lead_steps: float) -> bool:
+        """A step along S advances along F by its cosine, and a late step by c. Random weights need less agreement."""
+        if self._has_prior_trust or not self._true_weight:
+            return self.trust >= compute_late_weight(lead_steps)
+        return max(self.first_agreement.prior_trust, self.first_agreement.cosine) >= compute_late_weight(lead_steps)
 
     def add_interim(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
         delay_steps = get_delay_steps(arrival)
