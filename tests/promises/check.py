@@ -97,6 +97,8 @@ class Checker:
                 if not complete <= (applied & fed_back if self._plan.has_predictor(stage) else applied):
                     yield "P4", f"stage {stage} at {poll.time:.2f}: a batch is complete but not saved at this stage"
         self.figures["seen_commit_count"] = sum(map(len, self._seen.values()))
+        changes = (head for poll in self._select_events(events.Poll) for head in poll.changes)
+        self.figures["guest_term_count"] = len({(head.stage, head.term) for head in changes if head.is_led_by_guest})
         self.figures["final_terms"] = [heads[stage].term if stage in heads else 0 for stage in self._stages]
         self.figures["complete_batch_count"] = len(ledgers[0][2])
 
@@ -153,6 +155,7 @@ class Checker:
         yield from check_tags(self._plan, lineages)
         self.figures["replayed_commit_count"] = sum(len(lineage.blocks) for lineage in lineages.values())
         self.figures["interim_batch_count"] = sum(lineage.interim_count for lineage in lineages.values())
+        self.figures["repeated_gradient_count"] = sum(lineage.repeated_count for lineage in lineages.values())
         self.figures["staleness_steps_max"] = max((item.staleness_steps_max for item in lineages.values()), default=0)
 
     def _check_buffer(self, stage: int, excess_bytes: int) -> Iterator[Violation]:
@@ -179,13 +182,15 @@ class Checker:
             yield "P4", f"a worker's RSS was {rss_bytes / MIB:.0f} MiB, above buffer_bytes + {overhead_mib} MiB"
         self.figures |= {"buffer_mib_max": round(buffer_bytes / MIB, 1), "rss_mib_max": round(rss_bytes / MIB, 1)}
         for name in ("forward_count", "interim_count", "restart_count", "replay_count"):
-            totals: Counter[str] = Counter()
-            latest: Counter[str] = Counter()
-            for replica in replicas:  # a counter restarts from 0 with its process
-                value, previous = getattr(replica, name), latest[replica.worker_id]
-                totals[replica.worker_id] += value - previous if value >= previous else value
-                latest[replica.worker_id] = value
-            self.figures[name] = totals.total()
+            self.figures[name] = 0
+            latest: Counter[tuple[str, int]] = Counter()
+            for replica in replicas:  # a counter restarts from 0 with its process, and a guest has its own
+                key = replica.worker_id, replica.slot
+                value, previous = getattr(replica, name), latest[key]
+                self.figures[name] += value - previous if value >= previous else value
+                latest[key] = value
+        self.figures["guest_sample_count"] = sum(plan.is_guest(replica.slot) for replica in replicas)
+        self.figures["shedding_sample_count"] = sum(replica.is_shedding for replica in replicas)
 
     def _check_checkpoints(self) -> Iterator[Violation]:
         samples = self._select_events(events.CheckpointSample)

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit
 
-RECORD_VERSION = 2
+RECORD_VERSION = 3
 
 
 class Event(Struct, tag=True, kw_only=True):
@@ -29,6 +29,7 @@ class HeadChange(Struct):
     term: int
     commit: Commit | None
     pins: tuple[Commit, ...] | None  # None if unchanged
+    is_led_by_guest: bool = False
 
 
 class Poll(Event):
@@ -46,6 +47,8 @@ class ReplicaSample(Struct, array_like=True):
     interim_count: int
     restart_count: int
     replay_count: int
+    slot: int
+    is_shedding: bool
 
 
 class StageSample(Event):

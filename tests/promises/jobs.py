@@ -49,19 +49,25 @@ def inject_random_fault(run: Run, launcher_pid: int, generator: random.Random, s
     pids, all_pids = list_pids(run, stage), [worker.pid for worker in run.read_workers().values()]
     targets = {"leader": pids[:1], "followers": pids[1:], "stage": pids, "job": all_pids}
     target = generator.choice(list(targets))
-    processes = [item for item in psutil.Process(launcher_pid).children(recursive=True) if item.pid in targets[target]]
+    stop_s = None if generator.random() < 0.5 else generator.uniform(0, stop_s_max)
+    interrupt_workers(launcher_pid, targets[target], stop_s)
+    return f"{'kill' if stop_s is None else 'stop'} {target}"
+
+
+def interrupt_workers(launcher_pid: int, pids: list[int], stop_s: float | None) -> None:
+    """Stop those of `pids` that descend from the launcher for `stop_s`, or kill them if it is None."""
+    processes = [item for item in psutil.Process(launcher_pid).children(recursive=True) if item.pid in pids]
 
     def send_signal(number: int) -> None:
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.send_signal(number)
 
-    if generator.random() < 0.5:
+    if stop_s is None:
         send_signal(signal.SIGKILL)
-        return f"kill {target}"
+        return
     send_signal(signal.SIGSTOP)
     try:
-        time.sleep(generator.uniform(0, stop_s_max))
+        time.sleep(stop_s)
     finally:
         send_signal(signal.SIGCONT)
-    return f"stop {target}"

@@ -27,6 +27,7 @@ class Lineage:
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
+    repeated_count: int = 0  # true gradients of batches that already had an unconfirmed one
 
     @property
     def is_whole(self) -> bool:
@@ -79,6 +80,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                 yield "P2", f"{name}: one of the batches {record.interim} got an interim gradient after its true one"
             if any(batch in fed_back for batch in record.provisional):
                 yield "P2", f"{name}: one of the batches {record.provisional} was counted after its confirmation"
+            lineage.repeated_count += len(record.provisional) - len(BitMap(record.provisional) - provisional)
             provisional.update(record.provisional)
             if not BitMap(record.fed_back) <= provisional:
                 yield "P2", f"{name}: one of the batches {record.fed_back} is confirmed without a true gradient"

@@ -81,7 +81,8 @@ class HeadSampler:
             previous = self._heads.get(stage)
             if not previous or (previous.term, previous.commit) != (head.term, head.commit):
                 pins = None if previous and previous.pins == head.pins else head.pins
-                changes.append(events.HeadChange(stage, head.term, head.commit, pins))
+                is_led_by_guest = run.plan.is_guest(head.leader.slot)
+                changes.append(events.HeadChange(stage, head.term, head.commit, pins, is_led_by_guest))
         self._heads = heads
         yield events.Poll(changes)
         if time.monotonic() - self._sampled_at < STAGE_SAMPLE_SECONDS:
@@ -98,6 +99,8 @@ class HeadSampler:
                     report.interim_count,
                     report.restart_count,
                     report.replay_count,
+                    report.member.slot,
+                    report.is_shedding,
                 )
                 for report in head.replicas
             ]

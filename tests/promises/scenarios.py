@@ -9,6 +9,7 @@ slow_follower, slow_leader               slow one replica down tenfold
 random                                   kill and stop replicas, stages and all workers, while checkpoints are requested
 disks                                    kill one or two workers and empty their directories, with checkpoints too
 loans                                    slow stages until they borrow workers, with random faults and checkpoints
+mixed                                    under tree reduction and lag, kill, stop and empty guests, leaders and stages
 """
 
 import argparse
@@ -21,6 +22,7 @@ import signal
 import statistics
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -33,7 +35,7 @@ from kinetic import api
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.runtime.run import Run
 from tests.promises import check
-from tests.promises.jobs import inject_random_fault, launch_job, list_overrides, list_pids
+from tests.promises.jobs import inject_random_fault, interrupt_workers, launch_job, list_overrides, list_pids
 from tests.promises.observe import DEFAULT_PERIODS_S, Observer
 
 FAULTY_STAGE = 2
@@ -55,9 +57,17 @@ SCENARIO_SETTINGS = {
     "random": {},
     "disks": {},
     "loans": {"model.stages": 3, "model.width": 64, "cluster.replicas": 3},
+    "mixed": {
+        "model.width": 64,
+        "data.microbatch_frames": 256,
+        "training.microbatches_per_step": 8,
+        "cluster.replicas": 4,
+        "cluster.reduction": "tree",
+    },
 }
 WARM_UP_S = 10.0
 PAUSE_S_MAX = 3.0
+LOAN_TIMEOUT_S = 12.0
 DEATH_REPEAT_COUNT = 3
 DEATH_WINDOW_S = 6.0
 RECOVERY_TIMEOUT_S = 900.0
@@ -187,26 +197,72 @@ def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, An
     return {"loan_count": loan_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
+def empty_disks(run: Run, worker_ids: set[str]) -> None:
+    """Kill the workers, delete their directories, and wait until every stage has new copies of its saved version."""
+    workers = [worker for worker_id, worker in run.read_workers().items() if worker_id in worker_ids]
+    processes = [psutil.Process(worker.pid) for worker in workers]
+    for process in processes:
+        process.suspend()
+    for worker, process in zip(workers, processes, strict=True):
+        wait_until(lambda process=process: process.status() == psutil.STATUS_STOPPED)
+        shutil.rmtree(worker.data_dir)
+    for process in processes:
+        process.kill()
+    wait_until(lambda: has_replaced_workers(run, worker_ids))
+
+
 def lose_disks(run: Run, duration_s: float) -> dict[str, Any]:
-    """Empty fewer than `durable_copies` directories of a stage at once, and wait until every head has new copies."""
+    """Empty fewer than `durable_copies` directories of a stage at once."""
     generator, disk_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
     while time.monotonic() < deadline:
-        head, workers = run.read_heads()[generator.randrange(run.plan.stage_count)], run.read_workers()
+        head = run.read_heads()[generator.randrange(run.plan.stage_count)]
         members = sorted(head.get_members(), key=lambda member: member.slot)
         members = generator.sample(members, generator.randint(1, min(len(members), run.plan.durable_copies - 1)))
-        processes = [psutil.Process(workers[member.worker_id].pid) for member in members]
-        for process in processes:
-            process.suspend()
-        for member, process in zip(members, processes, strict=True):
-            wait_until(lambda process=process: process.status() == psutil.STATUS_STOPPED)
-            shutil.rmtree(workers[member.worker_id].data_dir)
-        for process in processes:
-            process.kill()
-        lost_ids = {member.worker_id for member in members}
-        wait_until(lambda lost_ids=lost_ids: has_replaced_workers(run, lost_ids))
+        empty_disks(run, {member.worker_id for member in members})
         disk_count += len(members)
         time.sleep(generator.uniform(0, PAUSE_S_MAX))
     return {"lost_disk_count": disk_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
+
+
+def slow_stage_until(run: Run, stage: int, predicate: Callable[[], bool], timeout_s: float) -> None:
+    """Slow the stage's own workers, and not its guests."""
+    deadline = time.monotonic() + timeout_s
+    while not predicate() and time.monotonic() < deadline:
+        workers = (worker for worker in run.read_workers().values() if worker.stage == stage)
+        pids = {(stage, worker.pid): worker.pid for worker in workers if worker.pid in list_pids(run, stage)}
+        with suppress(ProcessLookupError):  # the head may still list a killed process
+            inject_lag([LagInterval(0.0, math.inf, tuple(pids), 10.0)], pids, time.time(), 0.5)
+
+
+def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random) -> str:
+    """Slow a stage until a guest leads it, inject a fault, and let it recover under lag. Describe the fault."""
+    stage = generator.randrange(run.plan.stage_count)
+    slow_stage_until(run, stage, lambda: run.plan.is_guest(run.read_heads()[stage].leader.slot), LOAN_TIMEOUT_S)
+    head, workers = run.read_heads()[stage], run.read_workers()
+    guests = [member for member in head.get_members() if run.plan.is_guest(member.slot)]
+    targets = {"guest leader" if run.plan.is_guest(head.leader.slot) else "leader": [head.leader], "guests": guests}
+    target = generator.choice([name for name, members in targets.items() if members])
+    members, action = targets[target], generator.choice(["kill", "stop", "empty", "random", "random"])
+    if action == "random":
+        description = inject_random_fault(run, launcher_pid, generator, 2 * PAUSE_S_MAX)
+    else:
+        description = f"{action} {target}"
+        if action == "empty":
+            empty_disks(run, {member.worker_id for member in members[: run.plan.durable_copies - 1]})
+        else:
+            stop_s = generator.uniform(0, 2 * PAUSE_S_MAX) if action == "stop" else None
+            interrupt_workers(launcher_pid, [workers[member.worker_id].pid for member in members], stop_s)
+    slow_stage_until(run, stage, lambda: False, generator.uniform(0, PAUSE_S_MAX))
+    wait_until(lambda: is_whole(run))
+    return description
+
+
+def inject_mixed_faults(run: Run, launcher_pid: int, duration_s: float) -> dict[str, Any]:
+    generator, deadline = random.Random(run.config.training.seed), time.monotonic() + duration_s
+    fault_counts: Counter[str] = Counter()
+    while time.monotonic() < deadline:
+        fault_counts[inject_fault_under_lag(run, launcher_pid, generator)] += 1
+    return {"fault_counts": fault_counts, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
 def has_replaced_workers(run: Run, worker_ids: set[str]) -> bool:
@@ -219,9 +275,9 @@ def has_replaced_workers(run: Run, worker_ids: set[str]) -> bool:
 def run_scenario(name: str, output_directory: Path, duration_s: float, overrides: list[str]) -> dict[str, Any]:
     settings = list_overrides(BASE_SETTINGS | SCENARIO_SETTINGS[name])
     # The commands compete for the cores, which would distort the other scenarios' rates and gaps.
-    command_period_s = 2.0 if name in ("random", "disks", "loans") else 0.0
+    command_period_s = 2.0 if name in ("random", "disks", "loans", "mixed") else 0.0
     periods_s = DEFAULT_PERIODS_S | {"checkpoints": command_period_s, "status": command_period_s}
-    if name == "disks":
+    if name in ("disks", "mixed"):
         periods_s["blocks"] = 1.0  # lost step records are not copied again
     with (
         launch_job(output_directory, settings + overrides) as launcher,
@@ -240,6 +296,8 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
             result |= inject_random_faults(run, launcher.pid, duration_s)
         elif name == "loans":
             result |= lend_workers(run, launcher.pid, duration_s)
+        elif name == "mixed":
+            result |= inject_mixed_faults(run, launcher.pid, duration_s)
         elif name == "disks":
             result |= lose_disks(run, duration_s)
         else:
