@@ -9,7 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 from kinetic.protocol.host import Host, Link
-from kinetic.protocol.lending.policy import Allocation, Loan, estimate_own_capacity, find_slow_stages
+from kinetic.protocol.lending.policy import UNIT_COUNT_MIN, Allocation, Loan, estimate_own_capacity, find_slow_stages
 from kinetic.protocol.messages import Lend, LoanRefusal, StageLoad
 from kinetic.protocol.plan import Plan
 
@@ -24,6 +24,9 @@ class Broker:
     def __init__(self, plan: Plan, host: Host, setup_seconds: float) -> None:
         """A stage borrows once it has been slow for `setup_seconds`, the time that it takes to build a guest."""
         self._plan, self._host, self._setup_seconds = plan, host, setup_seconds
+        # Many guests need many new links, which take longer to open than brief lag lasts (journal/step-speed.md).
+        self._inertia_seconds = 2 * plan.failure_timeout_seconds if plan.replica_count >= UNIT_COUNT_MIN else 0.0
+        self._balanced_at = -math.inf
         self._samples: dict[int, list[_Sample]] = {}  # by stage, oldest first
         self._slow_since: dict[int, float] = {}
         self._borrowers: list[int] = []
@@ -47,7 +50,8 @@ class Broker:
         if samples and message.term < samples[-1].load.term:
             return
         limit = now
-        if (since := self._slow_since.get(message.stage)) is not None:
+        since = self._slow_since.get(message.stage)
+        if since is not None and now - since >= self._inertia_seconds:
             has_lag_moved = any(self._slow_since[stage] > since for stage in self._borrowers)
             limit -= self._plan.tick_seconds if has_lag_moved else self._plan.failure_timeout_seconds
         sample = _Sample(estimate_own_capacity(message.replicas), now, message)
@@ -67,11 +71,13 @@ class Broker:
             for stage, is_lagging in slow_stages.items()
             if stage in self._borrowers
             or now - self._slow_since[stage]
-            >= self._setup_seconds + (0 if is_lagging else self._plan.failure_timeout_seconds)
+            >= self._setup_seconds + self._inertia_seconds + (0 if is_lagging else self._plan.failure_timeout_seconds)
         ]
+        is_due = borrowers != self._borrowers or now - self._balanced_at >= self._inertia_seconds
         self._borrowers = borrowers
-        if not (borrowers or self._loans):
+        if not (is_due and (borrowers or self._loans)):
             return
+        self._balanced_at = now
         allocation = Allocation(loads, borrowers, self._plan.replica_count)
         allocation.balance_loans(self._loans, {key for key, until in self._unavailable_until.items() if now < until})
         for address, loan in allocation.loans.items():

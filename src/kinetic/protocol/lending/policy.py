@@ -16,7 +16,7 @@ _DEFICIT_RATIOS = (2.0, 1.5)  # the same for any stage; on unequal machines the 
 _CERTAIN_DEFICIT_RATIO = 3.0
 _RECALL_RATIO = 1.2  # a lender takes time back if its borrower would still be this many times faster
 _TRANSFER_RATIO = 1.1  # or if another lender would
-_UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
+UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
 
 
 class Loan(NamedTuple):
@@ -62,7 +62,7 @@ class Allocation:
 
     def __init__(self, loads: Mapping[int, StageLoad], borrowers: Collection[int], replica_count: int) -> None:
         self._borrowers, self._replica_count = borrowers, replica_count
-        self._unit = 1.0 if replica_count >= _UNIT_COUNT_MIN else 0.5
+        self._unit = 1.0 if replica_count >= UNIT_COUNT_MIN else 0.5
         self.loans: dict[str, Loan] = {}
         self._capacities = dict.fromkeys(loads, 0.0)
         self._borrowed_shares = dict.fromkeys(borrowers, 0.0)

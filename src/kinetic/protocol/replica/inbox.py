@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.host import Link
@@ -137,9 +138,13 @@ class HopInbox(Inbox):
 
     def announce_route(self, route: Route) -> None:
         """The first call tells the senders that this replica is ready for batches."""
-        if route != self._route:
-            self._route = route
-            for sender in self._senders:
+        previous, self._route = self._route, route
+        if route == previous:
+            return
+        is_urgent = not previous or previous.routing.overdue != route.routing.overdue
+        is_urgent = is_urgent or (previous is not None and replace(previous, routing=route.routing) != route)
+        for sender in self._senders:
+            if is_urgent or sender.attempts:  # any other gets new shares from the receivers that it uses
                 sender.link.send(route)
 
     def pop_attempt(self, attempt: Attempt) -> None:

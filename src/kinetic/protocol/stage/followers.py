@@ -41,7 +41,7 @@ class Followers:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.leader = context.member
-        self.members: list[Follower] = []  # by rank
+        self.members: list[Follower] = []  # in the order of the routing table
         self._handover_at = self._stepped_at = context.host.now
         self._step = self._handover_step = self._long_step_count = 0
         self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
@@ -57,7 +57,8 @@ class Followers:
         free_ranks = (rank for rank in itertools.count(plan.replica_count) if rank not in ranks)
         follower.rank = next(free_ranks) if plan.is_guest(slot) else slot
         self.members.append(follower)
-        self.members.sort(key=lambda other: other.rank)
+        # A guest takes over the interval of the replica before it, so that most senders keep their receivers.
+        self.members.sort(key=lambda other: (other.rank % plan.replica_count, other.rank))
 
     def list_groups(self) -> list[list[int]]:
         """Return the groups of tree reduction, as indices of about sqrt(R) consecutive ranks. The first one relays.

@@ -31,6 +31,7 @@ CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
 ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
 
 _COMMITS_PER_HORIZON = 4
+_SYNC_SECONDS_PER_FOLLOWER = 0.005
 _IDLE_COMMIT_PERIODS = 2  # a version that differs only in its feedback waits this long for a step to join it
 
 
@@ -61,6 +62,7 @@ class Leader:
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
         self._heads: dict[int, Head] = {}
         self._started_at = self._synced_at = self._host.now
+        self._sync_due_at = math.inf
         self._polled_at = float("-inf")
         self._is_polling = self._is_leaving = self._has_unsaved_completion = False
         self._successor: Follower | None = None
@@ -149,7 +151,7 @@ class Leader:
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
         self._update_routing()
-        self._send_syncs()
+        self._request_syncs()
 
     def handle_tick(self) -> None:
         now = self._host.now
@@ -172,6 +174,11 @@ class Leader:
 
     def advance(self) -> None:
         """Make the step, the assignments and the commit that are due."""
+        if self._host.now >= self._sync_due_at:
+            self._sync_due_at = math.inf
+            self.on_speed_change()
+            self._update_routing()
+            self._send_syncs()
         if not (stepper := self._stepper):
             return
         committer = self._committer
@@ -225,7 +232,7 @@ class Leader:
             self._writer.is_fenced = True
         self._update_disks()
         self._update_routing()
-        self._send_syncs()
+        self._request_syncs()
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
@@ -241,9 +248,7 @@ class Leader:
         else:
             follower.held = follower.held - returned
         if has_changed:
-            self.on_speed_change()
-            if self._update_routing():
-                self._send_syncs()
+            self._request_syncs()
 
     def _handle_contribution(self, subscription: Subscription, message: Contribution | Confirmation) -> None:
         self._contributions.append((subscription, message))
@@ -307,6 +312,13 @@ class Leader:
 
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
+
+    def _request_syncs(self) -> None:
+        """Lag or a loan changes many replicas at once, and a sync for each change would cost quadratic time."""
+        if self._sync_due_at == math.inf:
+            self._sync_due_at = self._synced_at + _SYNC_SECONDS_PER_FOLLOWER * len(self.followers.members)
+            if self._sync_due_at > self._host.now:
+                self._host.wake_after(self._sync_due_at - self._host.now)
 
     def _send_syncs(self) -> None:
         self._synced_at = self._host.now
