@@ -77,7 +77,7 @@ class Node:
             return replica.is_stranded or not replica.term
         is_routed = sync.routing.list_counts()[sync.routing.addresses.index(address)]
         has_unsaved_completion = isinstance(replica.inbox, SourceInbox) and replica.inbox.complete
-        return not (is_routed or has_unsaved_completion or sync.parent == address)
+        return not (is_routed or has_unsaved_completion or sync.parent == address or self._relay)
 
     def set_time_share(self, time_share: float) -> None:
         if time_share != self.replica.time_share:
