@@ -3,8 +3,7 @@
     python -m benchmarks.stage_size --parameters 20e6 --replicas 4 --frames 2048 --steps 40
 
 The workers get one core each. It prints one line of JSON; `pass_share` is the time that the first stage's forward and
-backward passes take in one process, over the time of a step. `busy_share` is the share of their time that the
-first stage's replicas spend in those passes, which does not depend on how much busy cores slow each other.
+backward passes take in one process, over the time of a step.
 """
 
 import argparse
@@ -109,7 +108,6 @@ def main() -> None:
         parser.error(f"--steps must be at least {WARM_UP_STEPS + 2}")
     config, import_paths = load_config(None, list_overrides(options, options.steps)), list_import_paths(None)
     reached_at: dict[int, float] = {}  # when each step was first seen at every stage
-    busy_shares: list[float] = []
     with tempfile.TemporaryDirectory() as directory:
         with launch_local_run(config, Path(directory), import_paths, None) as (run, check_health):
             pin_workers(run, options.stages * options.replicas)
@@ -118,8 +116,6 @@ def main() -> None:
                 step = min((head.step for head in heads.values()), default=0)
                 if WARM_UP_STEPS <= step < options.steps:
                     reached_at.setdefault(step, time.monotonic())
-                if options.steps // 2 <= step and heads[0].step < options.steps - 1:  # reports are moving averages
-                    busy_shares += (report.pass_share for report in heads[0].replicas)
                 time.sleep(POLL_SECONDS)
             job, parameters = run.job, run.fetch_saved_parameters()
         is_verified = api.audit_run(directory).is_verified
@@ -132,7 +128,6 @@ def main() -> None:
         "step_seconds": round(step_seconds, 4),
         "pass_seconds": round(pass_seconds, 4),
         "pass_share": round(pass_seconds / step_seconds, 3) if step_seconds else None,
-        "busy_share": round(statistics.mean(busy_shares), 3) if busy_shares else None,
         "elections": sum(head.term - 1 for head in heads.values()),
         "restarts": sum(report.restart_count for report in reports),
         "peak_rss_mib": max(report.load.peak_rss_bytes for report in reports) >> 20,

@@ -33,9 +33,11 @@ Links were only the first of the timers that such a pass broke:
 
 Six steps of 2.5 s passes now finish in 34 s with start-up, and six of 8 s passes on three replicas in 73 s, all in term 1.
 
-Those short runs hid one more stall. Between consecutive passes the disk and store threads rarely got the lock, so a stage
-with 2 s passes had made 30 steps after 80 s and saved 1. The next pass now waits for 2% of the stall, at most a tick, and
-the same run had saved 27.
+Those short runs hid one more delay. Between consecutive passes the disk and store threads rarely got the lock, and a slow
+commit lengthens the commit period: a stage with 2 s passes on two replicas had made 30 steps after 80 s and saved 1. The
+next pass now waits for 2% of the stall, at most a tick. With 1.5 s passes on one replica, the saved step then rose at every
+3 s sample instead of every 6 to 12 s; 5% gained nothing more. With two replicas and two guests, all in such passes, gaps of
+up to 40 s remained, because the disks that hold the copies stall too.
 
 ## Overlapping checkpoint requests
 
