@@ -17,6 +17,7 @@ from kinetic.protocol.version_format import encode_block
 
 PIN_COUNT = 2
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
+_GAP_SECONDS_MAX = 60.0  # between commits, each of which takes minutes on a slow network
 
 
 @dataclass(slots=True)
@@ -46,7 +47,8 @@ class Committer:
         return not self._replication and self._writer.proposed.commit is self._writer.confirmed.commit
 
     def count_elapsed_periods(self) -> float:
-        period_seconds = max(self._plan.commit_seconds, _PERIOD_DURATIONS * min(self._durations, default=0))
+        seconds = min(self._durations, default=0)
+        period_seconds = max(self._plan.commit_seconds, min(_PERIOD_DURATIONS * seconds, seconds + _GAP_SECONDS_MAX))
         return (self._host.now - self._started_at) / period_seconds
 
     def set_disks(self, replicas: Iterable[ReplicaReport], borrowed: Iterable[ReplicaReport]) -> None:

@@ -129,8 +129,8 @@ class Leader:
             return True
         is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self.followers.list_others())
         commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
-        if is_alone:
-            stall_seconds = max(stall_seconds, self._writer.get_silence_seconds())
+        if is_alone:  # before the first commit, the other workers may simply not have started
+            stall_seconds = max(stall_seconds if commit else 0.0, self._writer.get_silence_seconds())
         elif not (commit and commit.id.term == self.term and self.followers.list_others()):
             return False  # so disks that fail for every replica cost one election
         return stall_seconds > STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds
