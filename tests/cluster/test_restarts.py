@@ -71,7 +71,7 @@ def test_job_fails_after_five_crashes_without_progress(run_faulty_job):
 
 
 def test_any_number_of_crashes_with_progress_between_them_is_survived(run_faulty_job):
-    job, result, fault_count = run_faulty_job(["out of memory"] * 6, 80, 600)
+    job, result, fault_count = run_faulty_job(["device error", "out of memory"] * 3, 80, 600)
     assert (result.returncode, fault_count) == (0, 6), result.stderr
     job.assert_audit_passes()
 

@@ -26,7 +26,7 @@ def test_slow_stage_borrows_and_the_job_regains_its_whole_capacity_afterwards(cl
     scale_slowdown(cluster, stage, 1 / 4)
     cluster.scheduler.run_for(6)
     assert not list_guests(cluster)
-    assert measure_goodput(cluster, 4) > 0.95 * goodput
+    assert measure_goodput(cluster, 10) > 0.95 * goodput  # one commit is 6% of 4 s
 
 
 @pytest.mark.parametrize("is_power_loss", [False, True])

@@ -11,9 +11,10 @@ from kinetic.protocol.messages import ReplicaSpeed, StageLoad
 
 # Each pair is the ratio from which a stage starts to borrow, and the one below which it stops.
 _SLOWDOWN_RATIOS = (1.6, 1.3)  # of its usual capacity to its present one
-_LAG_DEFICIT_RATIOS = (1.3, 1.1)  # of the median stage's capacity to that of a stage that is slower than usual
+_LAG_DEFICIT_RATIOS = (1.4, 1.2)  # of the reference capacity to that of a stage that is slower than usual
 _DEFICIT_RATIOS = (2.0, 1.5)  # the same for any stage; on unequal machines the slowest is always below the median
 _CERTAIN_DEFICIT_RATIO = 3.0
+_QUARTILE_STAGES_MIN = 12
 _RECALL_RATIO = 1.2  # a lender takes time back if its borrower would still be this many times faster
 _TRANSFER_RATIO = 1.1  # or if another lender would
 UNIT_COUNT_MIN = 8  # a stage with fewer replicas lends half of a follower's time at once
@@ -26,17 +27,23 @@ class Loan(NamedTuple):
 
 
 def find_slow_stages(loads: Mapping[int, StageLoad], previous: Collection[int]) -> dict[int, bool]:
-    """Return the stages far below the median, and whether that is beyond doubt. `previous` is the last result."""
+    """Return the stages far below the others, and whether that is beyond doubt. `previous` is the last result."""
     capacities = {stage: value for stage, load in loads.items() if (value := estimate_own_capacity(load.replicas))}
-    values, slow_stages = capacities.values() or [0.0], {}
-    median = math.sqrt(statistics.median_low(values) * statistics.median_high(values))
+    reference, slow_stages = _select_reference(sorted(capacities.values()) or [0.0]), {}
     for stage, capacity in capacities.items():
-        load, deficit, was_slow = loads[stage], median / capacity, stage in previous
+        load, deficit, was_slow = loads[stage], reference / capacity, stage in previous
         if load.has_work and deficit > _LAG_DEFICIT_RATIOS[was_slow]:
             is_lagging = _estimate_usual_capacity(load) > _SLOWDOWN_RATIOS[was_slow] * capacity
             if is_lagging or deficit > _DEFICIT_RATIOS[was_slow]:
                 slow_stages[stage] = is_lagging or deficit > _CERTAIN_DEFICIT_RATIO
     return slow_stages
+
+
+def _select_reference(capacities: list[float]) -> float:
+    """Return the median of the sorted `capacities`, or the lower quartile of many, since noise slows a part of them."""
+    if len(capacities) >= _QUARTILE_STAGES_MIN:
+        return capacities[len(capacities) // 4]
+    return math.sqrt(statistics.median_low(capacities) * statistics.median_high(capacities))
 
 
 def estimate_own_capacity(replicas: list[ReplicaSpeed]) -> float:

@@ -68,7 +68,9 @@ class Leader:
         self._successor: Follower | None = None
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
-        self._awaited_ids = {member.worker_id for member in head.get_members()} - {head.leader.worker_id}
+        self._awaited_ids = {
+            member.worker_id for member in head.get_members() if not self._plan.is_guest(member.slot)
+        } - {head.leader.worker_id}
         self._loader = Loader(context, head.commit, head.replicas, self._start_optimizer) if head.commit else None
         if not head.commit:
             self._host.run_step(read_initial_state, self._start_initial_state)

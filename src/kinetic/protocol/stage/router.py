@@ -37,7 +37,9 @@ class Router:
         active = [item for item in present if item.report.time_share] or present or followers
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
-        self._limit_own_replicas(capacities, has_guests=any(item.report.time_share for item in guests))
+        self._limit_own_replicas(
+            capacities, has_guests=self._plan.lends_workers and any(item.report.time_share for item in guests)
+        )
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
         previous, number = self.routing, self.routing.version[1]
         table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
