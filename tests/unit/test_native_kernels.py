@@ -117,7 +117,7 @@ def test_kernels_refuse_each_invalid_argument(name):
     any_size = {
         "add_to_sketch",
         "answer_during_stalls",
-        "has_avx512",
+        "has_avx2",
         "has_fast_bfloat16",
         "sum_squares",
         "sum_squares_bfloat16",

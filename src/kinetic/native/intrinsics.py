@@ -11,6 +11,7 @@ from numba.extending import intrinsic
 from kinetic.native.epilogue import Epilogue
 
 TILE_SIZE = 16  # float32 values in a cache line, and in an AVX-512 register
+HAS_AVX2 = bool(llvm.get_host_cpu_features().get("avx2"))
 HAS_AVX512 = bool(llvm.get_host_cpu_features().get("avx512f"))
 # AMD's bfloat16 dot product has twice the rate of its float32 multiply-add. Intel's is no faster.
 HAS_FAST_BFLOAT16 = bool(llvm.get_host_cpu_features().get("avx512bf16")) and llvm.get_host_cpu_name().startswith(
@@ -78,7 +79,7 @@ def transpose_tile(_: Any, source: Any, out: Any, row: Any, column: Any) -> Any:
 class _ProductTile:
     """Generates the code for `row_count` x `vector_count` vectors of a matrix product, which stay in registers.
 
-    Rows past the end repeat the last row, and the columns past the end of the last vector are masked.
+    Rows past the end repeat the last row, and the columns past the end of the last vector can be masked.
     """
 
     def __init__(self, context: Any, builder: Any, signature: Any, arguments: Any) -> None:
@@ -88,7 +89,7 @@ class _ProductTile:
             for array_type, value in zip(signature.args[:4], arguments, strict=False)
         )
         self._epilogue, self._is_packed, first_row, self._column = arguments[4:8]
-        row_count, self._vector_count = (literal.literal_value for literal in signature.args[8:])
+        row_count, self._vector_count, is_masked = (literal.literal_value for literal in signature.args[8:])
         out_rows, out_columns = cgutils.unpack_tuple(builder, self._out.shape)
         last_row = builder.sub(out_rows, _INDEX(1))
         self._rows = [self._select_minimum(builder.add(first_row, _INDEX(i)), last_row) for i in range(row_count)]
@@ -96,7 +97,7 @@ class _ProductTile:
         lane_count = builder.trunc(self._select_minimum(builder.sub(out_columns, last_start), _INDEX(TILE_SIZE)), _INT)
         lanes = ir.VectorType(_INT, TILE_SIZE)(list(range(TILE_SIZE)))
         last_mask = builder.icmp_signed("<", lanes, _broadcast_scalar(builder, lane_count))
-        self._masks = [*[_MASK([1] * TILE_SIZE)] * (self._vector_count - 1), last_mask]
+        self._masks = [_MASK([1] * TILE_SIZE)] * (self._vector_count - is_masked) + [last_mask] * is_masked
         self._sums = [[cgutils.alloca_once(builder, _VECTOR) for _ in self._masks] for _ in self._rows]
 
     def generate_code(self) -> None:
@@ -177,7 +178,10 @@ def multiply_tile(
     column: Any,
     rows: Any,
     vectors: Any,
+    is_masked: Any,
 ) -> Any:
-    """Write `rows` x `vectors` vectors of the product from `out[row, column]` on. Both counts must be literals."""
-    signature = types.void(left, right, operand, out, types.intp, types.intp, types.intp, types.intp, rows, vectors)
+    """Write `rows` x `vectors` vectors of the product from `out[row, column]` on. The last three are literals."""
+    signature = types.void(
+        left, right, operand, out, types.intp, types.intp, types.intp, types.intp, rows, vectors, is_masked
+    )
     return signature, lambda *arguments: _ProductTile(*arguments).generate_code()

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from kinetic.native.epilogue import Epilogue
 from kinetic.native.intrinsics import (
+    HAS_AVX2,
     HAS_AVX512,
     HAS_FAST_BFLOAT16,
     TILE_SIZE,
@@ -40,6 +41,7 @@ _ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the
 _SMALL_VALUE_MAX = np.float32(1e-24)
 _INT8_MAX = np.float32(127)
 _PREFETCH_ROW_COUNT = 4
+_TILE_VECTORS = 4 if HAS_AVX512 else 1
 _SKETCH_STRIDE = 1543  # a prime, so that consecutive blocks visit every window
 
 
@@ -132,8 +134,8 @@ def sum_rows(matrix: Matrix, out: MutableStridedVector) -> None:
         out[row] = total
 
 
-def has_avx512() -> bool:
-    return HAS_AVX512
+def has_avx2() -> bool:
+    return HAS_AVX2
 
 
 def has_fast_bfloat16() -> bool:
@@ -168,28 +170,32 @@ def multiply_matrices(
     """Write `left @ right` after the `Epilogue`. `operand` has the shape of `out`; both have dense rows.
 
     It reads the matrices in place, so it is fast only while they fit the cache. A tile of 6 x 4 vectors takes 24 of
-    AVX-512's 32 registers. With `is_packed`, `left` is from `pack_columns` and `right` from `pack_rows`.
+    AVX-512's 32 registers, and one of 6 x 1 takes 12 of AVX2's 16. With `is_packed`, `left` is from `pack_columns` and
+    `right` from `pack_rows`.
     """
     row_count, column_count = out.shape
     if left.shape != (row_count, len(right)) or right.shape[1] != column_count or operand.shape != out.shape:
         raise ValueError
     if column_count > 1 and not out.strides[1] == operand.strides[1] == out.itemsize:
         raise ValueError
-    for column in range(0, column_count, 4 * TILE_SIZE):
-        row, vector_count = 0, min(4, (column_count - column + TILE_SIZE - 1) // TILE_SIZE)
+    for column in range(0, column_count, _TILE_VECTORS * TILE_SIZE):
+        row, vector_count = 0, min(_TILE_VECTORS, (column_count - column + TILE_SIZE - 1) // TILE_SIZE)
+        is_whole = column + _TILE_VECTORS * TILE_SIZE <= column_count  # AVX2's masked stores are slow
         while row < row_count:
-            if vector_count == 4 and row_count - row in (4, 8):  # no power of two is a multiple of 6
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 4, 4)
+            if is_whole and row_count - row in (4, 8):  # no power of two is a multiple of 6
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 4, _TILE_VECTORS, False)
                 row += 4
                 continue
-            if vector_count == 4:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 4)
+            if is_whole:
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, _TILE_VECTORS, False)
+            elif vector_count == 4:
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 4, True)
             elif vector_count == 3:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 3)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 3, True)
             elif vector_count == 2:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 2)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 2, True)
             else:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 1)
+                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 1, True)
             row += 6
 
 

@@ -60,7 +60,7 @@ def transpose_matrix(matrix: Array, name: str) -> Array:
 
 
 def _is_native(left: Array, right: Array) -> bool:
-    return left.size <= NATIVE_LEFT_SIZE_MAX and max(right.shape) <= NATIVE_DIMENSION_MAX and native.has_avx512()
+    return left.size <= NATIVE_LEFT_SIZE_MAX and max(right.shape) <= NATIVE_DIMENSION_MAX and native.has_avx2()
 
 
 def _pack_rows(matrix: Array, name: str) -> Array:
