@@ -1,5 +1,6 @@
 """The nodes of one process: that of its own stage, and at most one guest in a stage that has borrowed its time."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -26,6 +27,7 @@ class NodeGroup:
         self.guest: Node | None = None
         self._is_guest_turn = self._is_building = self._has_guest_started = False
         self._loan_link: Link | None = None
+        self._close_at = math.inf
         self._loan = Lend(0, 0.0)
         self._broker: Broker | None = None
         self._reporter = LoadReporter(self._plan, self._host)
@@ -135,11 +137,14 @@ class NodeGroup:
         if not guest:
             return
         guest.set_time_share(time_share if self._has_guest_started else 0.0)
-        if time_share:
-            return
-        if guest.leader:
+        if guest.leader and not time_share:
             guest.leader.prepare_exit()
-        elif guest.is_idle:
+        if time_share or not guest.is_idle:
+            self._close_at = math.inf
+            return
+        # Closing a link may lose its last acknowledgements, and their batches would then be replayed.
+        self._close_at = min(self._close_at, self._host.now + 2 * self._plan.tick_seconds)
+        if self._host.now > self._close_at:
             self._host.log_event(f"leaving stage {guest.context.stage} after {guest.replica.forward_count} batches")
             guest.close()
             self.guest = None
