@@ -16,7 +16,7 @@ from kinetic.learning.wire import decode_floats
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import TAG
 from kinetic.runtime.job import open_job_dataset
-from tests.replay.comparison import list_confirmed_passes, read_lineages
+from tests.replay.comparison import list_feedback_passes, read_lineages
 from tests.replay.replayer import Replayer
 from tests.replay.tracer import compute_digest
 
@@ -83,7 +83,7 @@ def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
 
     replayer, lineage = Replayer(job.run, job.read_trace()), read_lineages(job.run)[0]
     versions = list_published_parameters(replayer)
-    passes = list_confirmed_passes(replayer, replayer.snapshots[0, lineage.blocks[-1].id][1], lineage)
+    passes = list_feedback_passes(replayer.snapshots[0, lineage.blocks[-1].id][1], lineage)
     assert len(passes) == job.run.plan.batch_count
     samples = [(forward, list(TAG.iter_unpack(tags))) for forward, tags in passes[::3]]
     assert any(tags[1][0] > term for _, tags in samples), "no tag names the second term"

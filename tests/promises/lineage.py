@@ -27,7 +27,6 @@ class Lineage:
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
-    repeated_count: int = 0  # true gradients of batches that already had an unconfirmed one
 
     @property
     def is_whole(self) -> bool:
@@ -78,9 +77,8 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                     yield "P3", f"{name}: step {step} claims feedback of step {record.used_feedback_step}, unrecorded"
             if any(batch in fed_back or batch in provisional for batch in record.interim):
                 yield "P2", f"{name}: one of the batches {record.interim} got an interim gradient after its true one"
-            if any(batch in fed_back for batch in record.provisional):
-                yield "P2", f"{name}: one of the batches {record.provisional} was counted after its confirmation"
-            lineage.repeated_count += len(record.provisional) - len(BitMap(record.provisional) - provisional)
+            if len(BitMap(record.provisional) - provisional - fed_back) != len(record.provisional):
+                yield "P2", f"{name}: one of the batches {record.provisional} trained the predictor twice"
             provisional.update(record.provisional)
             if not BitMap(record.fed_back) <= provisional:
                 yield "P2", f"{name}: one of the batches {record.fed_back} is confirmed without a true gradient"
@@ -95,8 +93,9 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                 ledger.update(batches)
                 if len(ledger) != expected_count:
                     yield promise, f"{name}: one of the batches {batches} is recorded twice"
-            if [len(tags) for tags in record.tags] != [8 * (plan.stage_count - stage)] * len(record.fed_back):
-                yield "P2", f"{name}: the feedback of batches {record.fed_back} lacks version tags"
+            for batches, tags in ((record.fed_back, record.tags), (record.provisional, record.provisional_tags)):
+                if list(map(len, tags)) != [8 * (plan.stage_count - stage)] * len(batches):
+                    yield "P2", f"{name}: the feedback of batches {batches} lacks version tags"
             feedback_step = max([feedback_step, *(int.from_bytes(tags[4:8], "little") for tags in record.tags)])
             lineage.buffer_excess_bytes = max(lineage.buffer_excess_bytes, record.buffer_bytes - block.buffer_bytes)
         if commit := seen.get(block.id):

@@ -73,12 +73,10 @@ def compare_replay(run: Run, replayer: Replayer, saved_versions: SavedVersions) 
     return result
 
 
-def list_confirmed_passes(replayer: Replayer, history: History, lineage: Lineage) -> list[tuple[trace.Forward, bytes]]:
-    """Return for each confirmed batch the pass whose true gradient was counted last, and the recorded tags."""
-    passes = {replayer.get_batch(forward): forward for forward in history.corrections[Kind.FEEDBACK]}
-    records = (record for block in lineage.blocks for record in block.records)
-    pairs = (pair for record in records for pair in zip(record.fed_back, record.tags, strict=True))
-    return [(passes[batch], tags) for batch, tags in pairs if batch in passes]
+def list_feedback_passes(history: History, lineage: Lineage) -> list[tuple[trace.Forward, bytes]]:
+    """Return each pass whose true gradient trained the predictor, and its recorded tags."""
+    tags = (data for block in lineage.blocks for record in block.records for data in record.provisional_tags)
+    return list(zip(history.corrections[Kind.FEEDBACK], tags, strict=False))
 
 
 def _measure_error(replayed: Tensors, saved: Mapping[str, np.ndarray]) -> float:
@@ -100,7 +98,7 @@ def _compare_records(replayer: Replayer, history: History, lineage: Lineage) -> 
         recorded_batches = [batch for record in records for batch in getattr(record, name)]
         if list(map(replayer.get_batch, history.corrections[kind])) != recorded_batches:
             yield f"the predictor was corrected by other batches than `{name}` names"
-    for forward, tags in list_confirmed_passes(replayer, history, lineage):
+    for forward, tags in list_feedback_passes(history, lineage):
         if not any(
             all(_is_tag_of(replayer, item.weights, *tag) for item, tag in zip(path, TAG.iter_unpack(tags), strict=True))
             for path in replayer.list_gradient_paths(forward)

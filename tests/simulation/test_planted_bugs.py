@@ -25,7 +25,6 @@ from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
 from kinetic.protocol.subscription import Subscription, count_bytes
 from tests.simulation import environment
-from tests.simulation.checkers import FeedbackChecker
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.runs import (
@@ -65,6 +64,7 @@ def skip_ledger_check(monkeypatch, kind):
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == kind:
             stepper.accepted[kind] -= BitMap(contribution.batches)
+            stepper.provisional -= BitMap(contribution.batches * (kind == Kind.FEEDBACK))
         return original(stepper, contribution, on_added)
 
     def claim_batch(original, contributor, claimed_kind, attempt):
@@ -82,7 +82,6 @@ def skip_update_ledger_check(monkeypatch):
 
 def skip_feedback_ledger_check(monkeypatch):
     skip_ledger_check(monkeypatch, Kind.FEEDBACK)
-    monkeypatch.setattr(FeedbackChecker, "check_arrival", lambda *_: None)  # it would report the bug first
 
 
 def skip_interim_ledger_check(monkeypatch):
@@ -152,20 +151,18 @@ def confirm_gradients_of_unsaved_weights(monkeypatch):
     wrap_method(monkeypatch, Replica, "_confirm_attempt", confirm_attempt)
 
 
-def confirm_without_comparing_tags(monkeypatch):
-    def confirm_feedback(original, stepper, message):
-        pairs = zip(message.batches, message.tags, strict=True)
-        stepper._provisional_tags |= {batch: tags for batch, tags in pairs if batch in stepper._provisional}
-        return original(stepper, message)
+def record_the_tags_of_another_batch(monkeypatch):
+    def count_arrival(original, stepper, message, batches):
+        return original(stepper, replace(message, tags=message.tags[::-1]), batches)
 
-    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
+    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
 
 
 def confirm_twice(monkeypatch):
     def confirm_feedback(original, stepper, message):
-        tags = stepper._provisional_tags.copy()
+        provisional = stepper.provisional.copy()
         original(stepper, message)
-        stepper._provisional_tags = tags
+        stepper.provisional = provisional
         return original(stepper, message)
 
     wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
@@ -173,22 +170,17 @@ def confirm_twice(monkeypatch):
 
 def count_provisional_gradients_against_staleness(monkeypatch):
     def get_staleness_steps(stepper):
-        counted = stepper._provisional | stepper.accepted[Kind.FEEDBACK]
+        counted = stepper.provisional | stepper.accepted[Kind.FEEDBACK]
         return stepper.step - (counted.max() // stepper._plan.batches_per_step if counted else 0)
 
     monkeypatch.setattr(Stepper, "staleness_steps", property(get_staleness_steps))
 
 
-def falsify_arrivals(monkeypatch, **changes):
-    wrap_method(monkeypatch, Stepper, "_count_arrival", lambda original, *values: replace(original(*values), **changes))
-
-
-def hide_repeated_gradients(monkeypatch):
-    falsify_arrivals(monkeypatch, repeated_count=0)
-
-
 def hide_interim_estimates(monkeypatch):
-    falsify_arrivals(monkeypatch, interim_count=0)
+    def count_arrival(original, *arguments):
+        return replace(original(*arguments), interim_count=0)
+
+    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
 
 
 def tag_with_the_current_step(monkeypatch):
@@ -542,9 +534,8 @@ def run_long_passes(seed):
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_terms_as_feedback, run_faults, "P2: .* terms of another kind"),
         (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
-        (confirm_without_comparing_tags, run_faults, "P2: .* has tags"),
+        (record_the_tags_of_another_batch, run_faults, "P2: .* has tags"),
         (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
-        (hide_repeated_gradients, run_faults, "P2: .* passed Arrival"),
         (hide_interim_estimates, run_faults, "P2: .* passed Arrival"),
         (count_provisional_gradients_against_staleness, run_store_outage, "P3: .* has staleness"),
         (tag_with_the_current_step, run_faults, "P2: .* has tags"),

@@ -196,6 +196,7 @@ def test_stage_that_is_cut_off_for_90_seconds(limits, expected_pause):
         assert (count_applied(cluster)[stage] > applied_counts[stage]) == (expected_pause is None)
     # Without a limit, stage 0 is paced by healthy stage 1 through its window.
     assert {report.pause for report in cluster.heads[0 if expected_pause else 1].replicas} == {expected_pause}
+    assert {report.pause for report in cluster.heads[0].replicas} <= {expected_pause, "window"}
     assert all(report.downstream_silence_seconds > 80 for report in cluster.heads[1].replicas)
     finish_job(cluster, faults)
 

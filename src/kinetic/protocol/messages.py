@@ -83,6 +83,7 @@ class Sync(_Message):
     base_step: int
     saved_step: int
     accepted: list[bytes]  # the ledgers, by kind
+    provisional: bytes  # see `StageState`
     saved_updates: bytes
     saved_feedback: bytes
     saved_complete: bytes
@@ -126,7 +127,7 @@ class Contribution(_Message):
 
 
 class Confirmation(_Message):
-    """Follows the feedback contribution of its batches, once every version in their tags is saved."""
+    """Says that the batches have had a true gradient from saved versions. It follows their feedback contribution."""
 
     batches: list[Index]
     tags: list[bytes]

@@ -36,16 +36,19 @@ class RecordWriter:
                 sequence=record.sequence,
                 applied=[microbatch for batch in record.applied for microbatch in plan.get_microbatch_ids(batch)],
                 used_feedback_step=record.used_feedback_step if uses_predictor else None,
-                fed_back=[
-                    {"microbatches": list(plan.get_microbatch_ids(batch)), "tags": _decode_tags(block.stage, tags)}
-                    for batch, tags in zip(record.fed_back, record.tags, strict=False)
-                ],
+                fed_back=self._describe_gradients(block.stage, record.fed_back, record.tags),
                 interim=[microbatch for batch in record.interim for microbatch in plan.get_microbatch_ids(batch)],
-                provisional=[item for batch in record.provisional for item in plan.get_microbatch_ids(batch)],
+                provisional=self._describe_gradients(block.stage, record.provisional, record.provisional_tags),
                 buffer_bytes=record.buffer_bytes,
                 buffer_bytes_max=block.buffer_bytes,
                 max_staleness_steps=block.max_staleness_steps,
             )
+
+    def _describe_gradients(self, stage: int, batches: list[int], tags: list[bytes]) -> list[dict[str, object]]:
+        return [
+            {"microbatches": list(self._plan.get_microbatch_ids(batch)), "tags": _decode_tags(stage, data)}
+            for batch, data in zip(batches, tags, strict=False)
+        ]
 
     def _write_line(self, **fields: object) -> None:
         self._file.write(msgspec.json.encode(fields) + b"\n")

@@ -86,12 +86,13 @@ class Relay:
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
-            is_disjoint = kind == Kind.FEEDBACK or set(batches).isdisjoint(message.batches)
+            is_disjoint = set(batches).isdisjoint(message.batches)
             (parts if is_disjoint else self._pending[kind]).append((child, message))
             batches += message.batches if is_disjoint else ()
         messages = [message for _, message in parts]
         self._is_due[kind] = bool(self._pending[kind])
-        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK else 0  # they follow their feedback
+        # Confirmations follow their feedback.
+        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK and not self._pending[kind] else 0
 
         def send_sum(data: bytes) -> None:
             self._is_summing = False
