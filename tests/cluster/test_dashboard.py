@@ -22,6 +22,12 @@ def wait_for_event(page, text):
     page.wait_for_selector(f"#events td:has-text('{text}')")
 
 
+def list_own_pids(job, stage):
+    """Return the process ids of the stage's replicas without its guests, the leader's first."""
+    own_pids = {worker.pid for worker in job.run.read_workers().values() if worker.stage == stage}
+    return [pid for pid in job.get_pids(stage) if pid in own_pids]
+
+
 def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_path, page):
     api.create_credentials(tmp_path / "credentials")
     output_directory = tmp_path / "output"
@@ -29,8 +35,7 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
     with EtcdCluster(tmp_path / "etcd") as etcd:
         settings = {"model.stages": 2, "cluster.store": etcd.build_url(), "cluster.durable_copies": 2}
         settings |= {"cluster.credentials": tmp_path / "credentials", "monitor.checkpoint_seconds": 1}
-        # Without loans, stopping the processes of a stage stops exactly that stage.
-        job = create_job(settings | THROTTLED | {"cluster.move_workers": False})
+        job = create_job(settings | THROTTLED)
         for index in range(4):
             job.start_worker(f"machine-{index}")
         job.wait_for_replicas()
@@ -42,16 +47,16 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
             page.wait_for_selector("#figures div:has-text('Time left') dd:text-matches('[0-9]:[0-9]')")
             page.click("#heat-map button[data-stage='1']")
 
-            with stop_processes(job.get_pids(1)[1:]):
+            with stop_processes(list_own_pids(job, 1)[-1:]):
                 page.wait_for_selector("#replicas tr[data-state=missing]")
                 wait_for_event(page, "left stage 1")
             wait_for_event(page, "rejoined stage 1")
 
-            os.kill(job.get_pids(0)[-1], signal.SIGKILL)
+            os.kill(list_own_pids(job, 0)[-1], signal.SIGKILL)
             wait_for_event(page, "restarted and rejoined stage 0")
 
             job.wait_for_replicas()
-            with stop_processes(job.get_pids(1)):
+            with stop_processes(list_own_pids(job, 1)):
                 page.wait_for_selector("#state:text-is('stalled')")
                 page.wait_for_selector("#figures div:has-text('Stage 1'):has-text('does not answer')")
                 assert "%" not in page.inner_text("#replicas")

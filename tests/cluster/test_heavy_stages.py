@@ -31,7 +31,7 @@ class Layer(nn.Linear):
         is_out_of_memory = self.runs_out_of_memory and self.call_count == 20 and not LOG_PATH.exists()
         if is_out_of_memory or (self.sleep_seconds and self.training and self.call_count in (20, 21)):
             with LOG_PATH.open("a") as log:
-                print(self.out_features, file=log)
+                print(self.out_features, os.getpid(), file=log)
             if is_out_of_memory:
                 raise torch.OutOfMemoryError("CUDA out of memory")
             (ctypes.PyDLL if self.holds_gil else ctypes.CDLL)(None).usleep(round(1e6 * self.sleep_seconds))
@@ -89,7 +89,9 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     job = create_heavy_job(settings, 200)
     result = job.run_training()
     assert result.returncode == 0, result.stderr
-    long_passes = (job.directory / "faults.txt").read_text().split()
+    fields = (job.directory / "faults.txt").read_text().split()
+    long_passes, pids = fields[::2], set(map(int, fields[1::2]))
+    assert pids <= {worker.pid for worker in job.run.read_workers().values()}, "a worker was restarted"
     # A lent follower makes two more. After a silent pass, a replica may get no batch before the job ends.
     assert min(map(long_passes.count, ("16", "4"))) >= (replica_count + 1 if holds_gil else 2 * replica_count)
     for head in job.run.read_heads().values():
@@ -109,7 +111,7 @@ def test_one_out_of_memory_error_does_not_stop_the_job(create_heavy_job):
     job = create_heavy_job({"model.arguments.runs_out_of_memory": True, "cluster.replicas": 1}, 200)
     result = job.run_training()
     assert result.returncode == 0, result.stderr
-    assert (job.directory / "faults.txt").read_text().split() == ["4"]
+    assert (job.directory / "faults.txt").read_text().split()[::2] == ["4"]
     job.assert_audit_passes()
 
 

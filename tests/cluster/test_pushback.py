@@ -7,6 +7,7 @@ import pytest
 
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import stop_processes, wait_until
+from tests.promises.samplers import measure_admission_bytes
 
 STOPPED_STAGE = 2
 UPSTREAM_STAGES = range(STOPPED_STAGE)
@@ -30,6 +31,11 @@ def list_upstream_pauses(heads):
 def is_silence_noticed(job, heads, stopped_stage=STOPPED_STAGE):
     timeout_seconds = 2 * job.run.plan.failure_timeout_seconds
     return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[stopped_stage - 1].replicas)
+
+
+def has_stage_caught_up_or_filled_its_buffer(heads, stage):
+    first_applied, applied = (decode_ids(heads[index].commit.state.applied) for index in (0, stage))
+    return first_applied <= applied or "buffer" in list_pauses(heads[stage])
 
 
 def has_source_stopped(job):
@@ -62,14 +68,16 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stop
             job.wait_for_heads(lambda heads: is_silence_noticed(job, heads, stopped_stage))
             job.wait_for_heads(lambda heads: "buffer" in list_upstream_pauses(heads))
             wait_until(lambda: has_source_stopped(job), job.describe_state)
+            job.wait_for_heads(lambda heads: has_stage_caught_up_or_filled_its_buffer(heads, stopped_stage - 1))
             stages = job.get_status()["stages"]
             full_stage = next(stage for stage in stages if stage["limit"] != "window")
             assert "buffer_bytes" in full_stage["reason"] and full_stage["stage_at_fault"] == stopped_stage
             # Shares follow the replicas' speeds, and the first full buffer pauses its stage.
-            assert max(replica["buffer_bytes"] for replica in full_stage["replicas"]) > 2**19
+            admission_bytes = measure_admission_bytes(job.run)[stages.index(full_stage)]
+            assert max(replica["buffer_bytes"] for replica in full_stage["replicas"]) > 2**20 - admission_bytes
             assert all(replica["buffer_bytes"] <= 2**20 for stage in stages for replica in stage["replicas"])
         job.wait_for_progress()
-    assert 0.5 < report["buffer_mib_max"] <= 1
+    assert report["buffer_mib_max"] == 1
 
 
 def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
@@ -88,6 +96,10 @@ def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
     assert report["staleness_steps_max"] == 57
 
 
+def has_mapped_file(process, directory):
+    return any(region.path.startswith(str(directory)) for region in process.memory_maps())
+
+
 def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failover(create_job):
     job = create_job({"limits.spill_threshold_bytes": "64KiB", "limits.buffer_bytes": "4MiB"})
     job.start_training()
@@ -96,8 +108,9 @@ def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failov
         with stop_processes(job.get_pids(STOPPED_STAGE)):
             job.wait_for_heads(lambda heads: sum(replica.buffer_bytes for replica in heads[1].replicas) > 2**21)
             processes = list(map(psutil.Process, job.get_pids(1)))
-            paths = [region.path for process in processes for region in process.memory_maps()]
-            assert any(path.startswith(str(job.run_directory)) for path in paths)
-            processes[0].kill()
+            spilling = [process for process in processes if has_mapped_file(process, job.run_directory)]
+            assert spilling
+            for process in {processes[0], spilling[0]}:  # the leader's share may have been too small to spill
+                process.kill()
         job.wait_for_progress()
     job.assert_audit_passes()
