@@ -1,5 +1,7 @@
 # Machine moves
 
+Replaced by [lending](lending.md).
+
 ## Problem
 
 Buffers absorb lag that moves. With one stage's machines always 4x slower, 6 x 4 made about 25% of its lag-free goodput.

@@ -37,3 +37,11 @@ def test_lending_continues_after_the_broker_fails(cluster, is_power_loss):
     cluster.stop_process(cluster.get_machines(3)[-1], is_power_loss=is_power_loss)
     cluster.scheduler.run_for(10)
     assert measure_goodput(cluster, 4) > 0.6 * goodput
+
+
+def test_followers_that_refuse_loans_are_replaced_by_others(cluster):
+    for process in cluster.get_processes(3):
+        process._group._build_guest = None
+    scale_slowdown(cluster, 1, 4)
+    cluster.scheduler.run_for(2)
+    assert {guest.process.machine.stage for guest in list_guests(cluster)} == {0, 2}
