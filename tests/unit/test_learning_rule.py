@@ -5,6 +5,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
+from benchmarks.quality.tasks import open_task
 from kinetic.errors import DivergenceError
 from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
@@ -178,6 +179,17 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
     # With a perfect head, no correction builds up, and the pooled estimates are those of the outstanding batches.
     assert state["predictor/first_filter/rows"][0] == pytest.approx(len(outstanding), abs=1)
     assert np.abs(state["predictor/first_filter/corrections"]).max() < 0.02 * 3000
+
+
+@pytest.mark.parametrize("get_delay", [lambda stage, step: 200, lambda stage, step: 5 if step < 2000 else 10**6])
+def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay):
+    dataset, losses = open_task("generator", None, 0, 128, 3500), []
+    chain = Chain(build_model(4, dataset, learning_rate=0.01, decay_fraction=0), 3500, get_delay)
+    while chain.step < 3500:
+        chain.run_step()
+        if chain.step > 2000 and chain.step % 25 == 0:
+            losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
+    assert np.mean(losses[-20:]) < np.mean(losses[:20]) - 0.015
 
 
 def test_pretrained_weights_ignore_the_untrained_head_and_then_improve(tmp_path):

@@ -43,8 +43,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    hidden_width: Annotated[int, Meta(gt=0, le=8192)] | None = None  # None: the width up to 128, then half of it
-    # The head's learning rate over the stage's. None: 8, limited to a rate between 0.002 and 0.01.
+    hidden_width: Annotated[int, Meta(gt=0, le=8192)] | None = None  # None: from the width (docs/learning.md)
+    # The head's learning rate over the stage's. None: 8, limited to a rate from 0.002 to 0.01, or more if small.
     learning_rate_ratio: Annotated[float, Meta(gt=0, le=100)] | None = None
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.03  # decoupled weight decay of the predictor
     # The weight of true gradients. 0 ignores them and trusts every head, as a control in comparisons.
