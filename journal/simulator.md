@@ -17,6 +17,72 @@ python -m tests.simulation.scale 4x4 48x20         # traffic against size, then 
 pytest tests/simulation                            # 300 seeds, planted bugs and scripted cases
 ```
 
+The next section covers the engine with routing tables, windows, provisional gradients and lending. The sections from
+[Decisions](#decisions) on describe the aligned engine of commit 480e38d.
+
+## Routing tables, windows, provisional gradients and lending
+
+Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
+simulator had no fault that leaves links open, and its progress check was satisfied if *any* stage saved *anything*.
+
+| Addition | What it does |
+|---|---|
+| Faults that close no link | A pass or a step that returns late, a pass that never returns, and a held interpreter lock. In a fifth of the seeds with short passes, every pass holds the lock. |
+| Other faults and jobs | The partial partition, a slow stage, arbitrary loans, uneven stash sizes, predictors without trust, single faults of 10 and 40 failure timeouts, and lag that moves while other faults occur. |
+| Recovery bound | Without an active fault, a batch must complete at *every* stage within 12 failure timeouts plus the time of the work. The fault's duration is not part of it. On 480e38d, 3 of the first 600 seeds showed both stalls. |
+| Window | Once detection has had its time, no sender reports `window` in front of a cut-off or slowed stage. Without lag, no stage starts a step more than a window ahead of the next one, so a backlog must drain. |
+| P2 | One true gradient of a batch reaches the optimizer, with its own tags. The batch is confirmed once, with the tags of a gradient that was really computed from saved versions. Every field of `Arrival` is recomputed from the fake optimizer's state. |
+| Buffer | Strict, except for a single batch that exceeds the limit by itself. With uneven batches the running pass is left out, since its size is not known before it ends. |
+| Cuts | No stage ran the step before an exported cut on inputs from weights more than 50 steps after it. The real exporter runs against the simulator, and must request another cut. |
+| Steps | Without a failure, the job makes exactly its number of steps. |
+
+### Bugs
+
+The new protocol passed 495 of its first 500 seeds, and one of the five was a checker's error. Random seeds found only three
+of these twelve bugs. Scripted cases with a bound on time found most.
+
+| # | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | Deadlock: later batches held a hop's credit, so the replay that they waited for was never sent. Pulls used to hide this | 4 of 500 seeds | an earlier step needs no credit |
+| 2 | Replays starved for 125 steps, because an update that was already due still counted as open | the pinned-cut case | alternate once the share is complete |
+| 3 | A cut was pinned although a part of its step was replayed long after it: one fresh batch announced it | the same case, with the new checker | every batch of the step must announce it |
+| 4 | Passes of 10 s that hold the lock caused 173 elections and no step | a scripted case | a leader that is still heard gets four of the longest passes more |
+| 5 | A follower that lost power stalled its stage for 1.11 s against a limit of 1 s, since steps now close by count | the gap test | a silent replica is overdue |
+| 6 | The first leader dealt the first steps to itself, so a hung first pass stalled the job | a scripted case | it awaits its replicas for a failure timeout |
+| 7 | The routing table gave a slow leader too few passes for it ever to hand over | the handover case | also hand over after five failure timeouts |
+| 8 | A replica ten times slower got 1 batch in 48, fell 25 steps behind, and held its stage to 66% | the relay test | its capacity counts half. Not waiting for it at the relay, the first guess, gave 65% |
+| 9 | The router divided by zero when every replica was lent | 10 of 600 seeds, and real workers | lent replicas serve if no other can |
+| 10 | Steps merged without a fault: 33 for 40. An update that awaited credit took the next step's batches, and a paused leader kept adding | real workers; 6 of 700 seeds once it was checked | both wait |
+| 11 | After a rollback, a replay's gradient reached the optimizer in one sum with new ones, and only the replay's tags were saved | a review by another model | a replay only confirms; both sets of tags are saved |
+| 12 | With a commit period of 20 durations, a stage with steps of 1 s saved nothing for 20 s | 1 of 3,000 seeds, and eight scripted cases | back to 4 |
+
+Bug 11 passed because the checker had been written from the design, "the gradient that was counted last", while the rule
+kept the first. A checker must follow the promise instead.
+
+With fixes 5 and 8 and the routing table, the three relay cases that were expected failures pass with their limits unchanged.
+
+### Changed tests
+
+| Change | Why |
+|---|---|
+| The slow stage becomes slow after two thirds of a job that is three times as long, without lending, and the bound allows for detection | A stage that was always slow is not lagging, so its window binds by design |
+| The restart at K slows its last stage after 2 s; the contention test on real workers waits for 2,000 steps first | The same |
+| Alignment counts batches, and allows weights one step old with several replicas | Steps close by count and overlap. One replica and `backprop` stay exact |
+| Behind a cut-off, a stage may wait on its window if a later one has reached K or its buffer's limit | That is how pushback now travels |
+| A run without failures may repeat work for an overdue replica, if some pass can take four times as long as another | That is the remedy for a hung pass. It also makes `backprop` inexact for those batches |
+| A restore or uneven batches may take two passes a batch with one replica and a finite buffer | The buffer evicts for an earlier replay, or to keep its limit |
+| `delayed` with several replicas may miss one cut | Its terms announce the cut after later passes have begun. The exporter asks again |
+| The 90 s cut-off has 5,000 microbatches for 3,000 and K = 2,000 for 1,000; the slow handover has 120 for 40 | The job ended before the part under test |
+| A spare or a restarted machine takes only a vacant slot | Further slots now belong to guests, which the `loan` fault covers |
+| Two planted bugs run on other workloads | Overlap and steps by count hid them in the old ones |
+
+### Found and not fixed
+
+- One full buffer pauses its stage, and shares follow speed. On real workers under contention, the other replica of two held
+  7 to 90% as much, so an outage can use less than the stage's total buffer.
+- If the very first pass of a stage hangs and no other replica gets a batch, no duration is known and nothing is overdue.
+- A slowdown that covers half of a replica's passes becomes its usual speed, and the window closes.
+
 ## Decisions
 
 - **Sizes are virtual.** A `Blob` has a length and a value but no bytes, so a 1.2 GB version file costs nothing to
