@@ -332,8 +332,9 @@ function drawCharts({ training, held_out: heldOut }) {
   drawChart(getElement("goodput"), [goodput], listTimeTicks, { isFromZero: true });
 }
 
-function describeRole({ is_leader: isLeader, lent_by_stage: lender, time_share: timeShare }) {
+function describeRole({ state, is_leader: isLeader, lent_by_stage: lender, time_share: timeShare }) {
   const role = isLeader ? "leader" : "follower";
+  if (state === "unknown") return role; // its last report is outdated, and a loan ends with its link
   if (lender != null) return `${role}, ${formatPercent(timeShare)} on loan from stage ${lender}`;
   return timeShare < 1 ? `${role}, lends ${formatPercent(1 - timeShare)}` : role;
 }
