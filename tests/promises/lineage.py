@@ -27,6 +27,7 @@ class Lineage:
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
+    replay_confirmation_count: int = 0  # batches confirmed with other tags than those that trained the predictor
 
     @property
     def is_whole(self) -> bool:
@@ -51,6 +52,10 @@ def build_lineages(encoded_blocks: Iterable[bytes], commits: Mapping[int, Commit
     return lineages
 
 
+def get_forward_step(tags: bytes) -> int:
+    return int.from_bytes(tags[4:8], "little")
+
+
 def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[CommitId, Commit]) -> Iterator[Violation]:
     """Check exactly-once ledgers, staleness, and that each commit in `seen` is an ancestor with the state it showed."""
     if not lineage.blocks:
@@ -59,6 +64,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
     applied, fed_back = BitMap.deserialize(first.applied), BitMap.deserialize(first.fed_back)
     interim, provisional = BitMap.deserialize(first.interim), BitMap.deserialize(first.provisional)
     step, sequence, feedback_step = first.step, first.sequence, first.feedback_step
+    trained_step, provisional_tags = feedback_step, {}  # of the true gradients that trained the predictor
     lineage.terms[step] = first.weights_term
     for block in lineage.blocks:
         name = f"stage {stage}, commit {tuple(block.id)}"
@@ -69,7 +75,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             if record.applied:
                 lineage.terms[step] = block.id.term
             if record.applied and plan.has_predictor(stage):
-                staleness_steps = step - record.used_feedback_step
+                staleness_steps = step - min(record.used_feedback_step, trained_step)
                 lineage.staleness_steps_max = max(lineage.staleness_steps_max, staleness_steps)
                 if staleness_steps > block.max_staleness_steps:
                     yield "P3", f"{name}: step {step} used a predictor that was {staleness_steps} steps stale"
@@ -96,7 +102,11 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             for batches, tags in ((record.fed_back, record.tags), (record.provisional, record.provisional_tags)):
                 if list(map(len, tags)) != [8 * (plan.stage_count - stage)] * len(batches):
                     yield "P2", f"{name}: the feedback of batches {batches} lacks version tags"
-            feedback_step = max([feedback_step, *(int.from_bytes(tags[4:8], "little") for tags in record.tags)])
+            feedback_step = max([feedback_step, *map(get_forward_step, record.tags)])
+            trained_step = max([trained_step, *map(get_forward_step, record.provisional_tags)])
+            provisional_tags.update(zip(record.provisional, record.provisional_tags, strict=False))
+            for batch, data in zip(record.fed_back, record.tags, strict=False):
+                lineage.replay_confirmation_count += provisional_tags.pop(batch, data) != data
             lineage.buffer_excess_bytes = max(lineage.buffer_excess_bytes, record.buffer_bytes - block.buffer_bytes)
         if commit := seen.get(block.id):
             state = commit.state
