@@ -27,9 +27,6 @@ from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
 
-# Brief passes that fit in this time share one poll and one write for each link. Replicas that share a stage poll after
-# every pass instead, because the others wait for them, and so do the baseline rules, which wait for each message.
-_TURN_SECONDS = 0.008
 # After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
 _RECOVERY_SHARE = 0.02
 
@@ -59,7 +56,6 @@ class Driver:
         self._passes: deque[job_thread.Job] = deque()
         self._steps: deque[job_thread.Job] = deque()
         self._submit_pass, self._submit_step = self._passes.append, self._steps.append
-        self._turn_seconds = _TURN_SECONDS if job.plan.rule == "synthetic" and job.plan.replica_count == 1 else 0.0
         self._is_turn_scheduled = self._is_brief = False
 
     def start_nodes(self, group: NodeGroup, *, is_brief: bool) -> None:
@@ -214,14 +210,13 @@ class Driver:
                 self._stop_node(error)
 
     def _run_brief_jobs(self, group: NodeGroup) -> None:
-        """Run the steps, and the passes that fit in the turn, but at least one."""
+        """Run the steps, and at most one pass, so that no neighbour waits for a message or for credit."""
         meter, process_seconds = self._meter, time.process_time()
         started_at = now = time.monotonic()
-        has_time = True
+        has_run_pass = False
         self._activity.toggle_job(PASS_QUEUE)
-        while self._steps or (self._passes and has_time):
-            if not self._turn_seconds:
-                self.network.flush()
+        while self._steps or (self._passes and not has_run_pass):
+            self.network.flush()
             is_step, job_started_at, thread_seconds = bool(self._steps), time.monotonic(), time.thread_time()
             function, on_result = (self._steps if is_step else self._passes).popleft()
             result, now = function(), time.monotonic()
@@ -230,12 +225,12 @@ class Driver:
             else:
                 meter.pass_seconds += now - job_started_at
                 meter.pass_thread_seconds += time.thread_time() - thread_seconds
-                has_time = now - started_at < self._turn_seconds
+                has_run_pass = True
             on_result(result)
             # The next pass is chosen after the poll, which may bring new weights.
-            group.advance(can_start_pass=self.can_start_pass and has_time)
+            group.advance(can_start_pass=self.can_start_pass and not has_run_pass)
         self._activity.toggle_job(PASS_QUEUE)
         meter.busy_seconds += now - started_at
         meter.busy_process_seconds += time.process_time() - process_seconds
-        if not has_time:
+        if has_run_pass:
             self._schedule_turn()
