@@ -36,6 +36,9 @@ With steps of 4,096 frames, moving lag kept 66% before the last two rows and 63%
 is always slow kept 41% before them and 80% after, and moving lag 65% before them. Simulated at 8 x 20 with speeds that differ by 2x: 91% always slow, and
 no loan without lag. [step-speed.md](step-speed.md) has the runs on separate machines, after which large stages got their 2 F of delay.
 
+With 2 x 2 PyTorch stages of 20 million parameters on an overloaded machine, a guest ran its first batch 8 s after the lag began,
+its process's peak memory rose from 750 to 1,250 MiB, and it left 65 s after the lag had ended. That delay was not examined.
+
 ## What limits lag that moves every 2 s
 
 The aim was 74%. The stage runs at a quarter of its speed for the first 0.2 to 0.4 s: detection takes a tick or two, a guest needs two
