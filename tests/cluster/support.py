@@ -208,10 +208,12 @@ class Job:
         count = self.settings["cluster.replicas"]
         return self.wait_for_heads(
             lambda heads: all(
-                head.commit.state.step and sum(member.slot < count for member in head.get_members()) == count
-                for head in heads.values()
+                head.commit.state.step and self.count_own_replicas(head) == count for head in heads.values()
             )
         )
+
+    def count_own_replicas(self, head):
+        return sum(not self.run.plan.is_guest(member.slot) for member in head.get_members())
 
     def get_pids(self, stage):
         """Return the process ids of the stage's replicas, the leader's first."""

@@ -56,7 +56,7 @@ def test_stopped_leader_is_replaced_and_fenced_when_it_continues(create_job):
         job.wait_for_replicas()
         term = job.run.read_heads()[0].term
         with stop_processes(job.get_pids(0)[:1]):
-            job.wait_for_heads(lambda heads: heads[0].commit.id.term > term and len(heads[0].replicas) == 1)
+            job.wait_for_heads(lambda heads: heads[0].commit.id.term > term and job.count_own_replicas(heads[0]) == 1)
             job.wait_for_progress()
         job.wait_for_replicas()
         job.wait_for_progress()

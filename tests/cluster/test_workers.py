@@ -58,7 +58,8 @@ def test_spare_takes_the_slot_of_a_dead_leader_whose_disk_is_lost(job):
         )
         job.wait_for_progress()
         assert read_manifest(job.export_checkpoint("checkpoint"))["microbatch_count"] > 0
-        assert [len(stage["replicas"]) for stage in job.get_status()["stages"]] == [2, 2]
+        lenders = [[item["lent_by_stage"] for item in stage["replicas"]] for stage in job.get_status()["stages"]]
+        assert [stages.count(None) for stages in lenders] == [2, 2]
         job.assert_audit_passes()
 
 
