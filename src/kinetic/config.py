@@ -63,7 +63,7 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
     move_workers: bool = True  # lend followers to a slow stage, with two or more replicas
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
-    commit_seconds: Seconds | None = None  # None: 0.1 on one machine, 0.25 with etcd, or more for a large stage
+    commit_seconds: Seconds | None = None  # None: 0.5 on one machine, 0.25 with etcd, or more for a large stage
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores
     store: str | None = None  # etcd://host:port,.../job, or etcds:// for TLS; None selects the embedded store
     credentials: str | None = None  # the directory that `kinetic credentials` wrote; required with `store`

@@ -37,3 +37,8 @@ def test_default_buffer_of_a_large_stage_holds_a_round_trip_of_versions_on_disk(
 def test_default_commit_period_grows_with_the_saved_state(overrides, state_bytes, expected):
     plan = create_plan(load_config(None, CLUSTER + overrides), 800, GIB, None, None, state_bytes=state_bytes)
     assert plan.commit_seconds == expected
+
+
+def test_commit_period_on_one_machine_does_not_delay_lag_detection():
+    plan = create_plan(load_config(None, ["model.stages=2"]), 800, GIB, None, None)
+    assert (plan.commit_seconds, plan.tick_seconds) == (0.5, 0.05)

@@ -25,6 +25,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     durable_copies: int
     commit_seconds: float
     failure_timeout_seconds: float
+    tick_seconds_max: float | None = None
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     sends_early_gradients: bool = False
@@ -65,7 +66,7 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     @property
     def tick_seconds(self) -> float:
-        return min(self.commit_seconds, self.heartbeat_seconds) / 2
+        return min(self.commit_seconds / 2, self.heartbeat_seconds / 2, self.tick_seconds_max or math.inf)
 
     def has_predictor(self, stage: int) -> bool:
         return self.rule == "synthetic" and stage < self.stage_count - 1

@@ -84,7 +84,7 @@ def create_plan(
     time_scale = _scale_time(config)
     staleness_steps = 2 * stage_count if config.training.rule == "delayed" else _STALENESS_STEPS
     size_seconds = min(_COMMIT_SECONDS_MAX, state_bytes / _COMMITTED_BYTES_PER_SECOND)
-    commit_seconds = max(0.1 * time_scale if is_local else 0.25, size_seconds)
+    commit_seconds = max(0.5 if is_local else 0.25, size_seconds)
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -99,6 +99,7 @@ def create_plan(
         durable_copies=durable_copies,
         commit_seconds=cluster.commit_seconds or commit_seconds,
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
+        tick_seconds_max=0.05 * time_scale if is_local else None,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         lends_workers=cluster.move_workers
         and config.training.rule == "synthetic"
