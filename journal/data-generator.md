@@ -38,3 +38,25 @@ layers leave little for a long run to gain. Six start quickly and keep improving
 | 4 | 1.86 | 1.71 |
 | 16 | 1.52 | 1.32 |
 | 48 | 1.36 | not run |
+
+## A task for two billion frames
+
+A run on 960 machines should end below one process that sees a tenth of its frames. Small models of that comparison, at width 32,
+with true gradients about 90 steps late at the first stage and half of each step on the previous weights; one seed:
+
+| Task | Backpropagation | ... on 8 times the frames | The rule on 8 to 10 times the frames |
+|---|---|---|---|
+| The spectra above, 12 stages, 5 million frames | 1.391 (SOAP 1.304) | 1.267 | SOAP 1.348 |
+| 32 normal features, six layers of clipped units, 12 stages | 1.204 | 0.953; in four times the steps 0.587 | 1.117 |
+| **16 normal features, six tanh layers,** 8 stages, 4 million frames | 0.415 (SOAP 0.350) | not run | **0.340** |
+
+The spectra leave little room above their floor of 0.85, and 790,000 parameters can memorize 16,384 of them. **Wrong guess:** a
+harder teacher has more to gain from frames. It gains from steps instead, and a cluster makes fewer steps than one process. The
+third task became `data.generator = "teacher"`. It was chosen because large steps pay on it, which is not true of every task.
+
+Its teacher runs at read time. Activations are integers and weights are multiples of 1/256, so each float32 sum is exact in any
+order, which answers the objection above. The tanh is a table.
+
+Tuning on it. The rule, 48 stages of width 32, 6,000 steps of 2,048 rows: 0.370 at a rate of 0.001, and 0.361 at 0.003.
+Backpropagation, 48 stages of width 64, 6,000 steps of 512 rows: 0.284, 0.274 and 0.338 at 0.001, 0.002 and 0.004.
+Backpropagation, 6 stages of width 32, 66 million frames: 0.291, 0.297 and 0.305 in steps of 1,024, 2,048 and 4,096 rows.

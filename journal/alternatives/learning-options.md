@@ -12,3 +12,14 @@ All of them ran at commit 50aaeb8 (release 0.2.0), which holds their code and te
 | The drift monitor's damping and pauses | `learning/drift.py`, `benchmarks/quality/faults.py` | They slowed healthy runs and could leave a job paused for ever ([learning-drift.md](../learning-drift.md)). `learning/divergence.py` replaces them. |
 | The exact correction of each batch | `learning/terms.py`, `learning/dense.py` | It stashed a weight-sized array for each batch, or made a second backward pass. Pooled estimates reach the same loss ([learning-trust.md](../learning-trust.md)). |
 | The NumPy head for PyTorch stages | `backends/pytorch/heads.py` | It copied every activation to the host. |
+
+These last ran at commit 480e38d, in `backends/dense/stage.py`.
+
+| Option | What it did | Why it left |
+|---|---|---|
+| `predictor.transport_weight` | Added `weight * mean(s^2) * (output - input)` to the synthetic gradient s | It made long runs unstable ([learning-stability.md](../learning-stability.md)). |
+| `predictor.feedback_fraction` | Sent true gradients for the leading rows of each batch only | 0.25 raised the loss by 40% on tasks that need depth ([sampled-feedback.md](../sampled-feedback.md)). |
+| The early pass | Kept the results of an early gradient for its repetition as a true one | A true gradient is now sent once. |
+
+[soap.py](soap.py) was never released. It replaces `AdamW` in `FlatOptimizer`, for the stage and its head
+([learning-large-steps.md](../learning-large-steps.md)).
