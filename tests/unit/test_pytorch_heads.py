@@ -37,6 +37,11 @@ def build_skip_stages():
     ]
 
 
+def build_adapted_stage():
+    frozen = nn.Sequential(nn.Linear(FEATURE_COUNT, 2048), nn.Linear(2048, 384)).requires_grad_(False)
+    return nn.Sequential(frozen, nn.Linear(384, 8, False), nn.Linear(8, 384, False))
+
+
 def build_linear_stages():
     return [nn.Sequential(nn.Linear(FEATURE_COUNT, 8), nn.BatchNorm1d(8)), nn.Linear(8, CLASS_COUNT)]
 
@@ -56,11 +61,24 @@ def test_the_synthetic_gradient_reaches_the_weights_behind_a_skip_connection():
 @pytest.mark.parametrize("token_count", [CLASS_COUNT, 20_000])
 def test_the_built_in_head_has_at_most_half_of_the_trained_parameters(token_count):
     def build_stages():
-        frozen = nn.Sequential(nn.Linear(FEATURE_COUNT, 2048), nn.Linear(2048, 384)).requires_grad_(False)
-        return [nn.Sequential(frozen, nn.Linear(384, 8, False), nn.Linear(8, 384, False)), nn.Linear(384, token_count)]
+        return [build_adapted_stage(), nn.Linear(384, token_count)]
 
     trained_count = 16 * 384
     assert 0 < create_model(build_stages).count_parameters(0) - trained_count <= trained_count / 2
+
+
+def test_the_head_of_an_encoder_has_at_most_half_of_the_trained_parameters():
+    def build_pipeline():
+        decoder = Function(lambda layers, values: layers[0](values[:, :3]), nn.Linear(384, CLASS_COUNT))
+
+        def compute_loss(logits, labels, lengths, label_lengths):
+            return nn.functional.cross_entropy(logits[:, 0], labels[:, 0])
+
+        return Pipeline([build_adapted_stage(), decoder], loss=compute_loss, pass_lengths=False)
+
+    state = Chain(build_pipeline, "transcripts").train_steps(range(2)).dump_states()[0]
+    assert "predictor/classifier.weight" in state
+    assert state["optimizer/predictor_moments"].shape[1] <= 16 * 384 / 2
 
 
 def test_an_untrusted_head_runs_on_a_sample_of_the_steps_and_the_stage_still_learns():
