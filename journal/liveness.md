@@ -47,3 +47,46 @@ displaced the pin that an earlier export waited for, and none of 12 completed.
 More pins only move the limit, and cost a version on three disks each. Fetching each stage's pin as soon as it appears
 still loses a race when a transfer takes longer than two cuts. Exporters now list their request numbers in the store under
 leases, request n is issued only once no live export needs n - 2, and all that wait share it. Workers are unchanged.
+
+## A slow network
+
+**Problem.** On six machines with 30 ms, 1% loss and 100 Mbit/s, stages of 21 million parameters had an election in 345 s,
+and the docs advised a longer timeout.
+
+`benchmarks/slow_network.py` emulates such links between network namespaces. It never produced an election in commit
+480e38d either, so it shows only that the causes are rarer. They were addressed as follows:
+
+- A late record alone no longer replaces a leader (see above).
+- A silent link whose peer answers a probe from a running event loop gets more time, about 8 F in all. A probe starts at
+  every tick, since TCP repeats a lost SYN only after a second.
+- etcd's timeout is 8 times its recent latency, from 1 to 8 s. Doubling it after each failure was not built: it would delay
+  the recovery from a partition.
+
+3 x 2 with 16 frames a replica, 100 Mbit/s, 30 ms, an MTU of 60,000; single runs on two cores of an overloaded machine.
+Each cell is 480e38d, then the new code. Link timeouts are logged at most once a peer in 30 s.
+
+| Parameters, loss, queue, algorithm, duration | Elections | Link timeouts | Store errors | Steps | Lowest saved step |
+|---|---|---|---|---|---|
+| 21 million, 1%, 2 s, BBR, 300 s | 0; 0 | 0; 0 | 26; 1 | 46; 55 | 27; 0 |
+| 5 million, 5%, 50 ms, BBR, 120 s (one probe at a time) | 0; 0 | 15; 4 | 27; 6 | 149; 90 | 84; 0 |
+| 5 million, none, 3 s, CUBIC, 120 s | 0; 0 | 0; 0 | 3; 0 | 147; 80 | 84; 0 |
+| 5 million, 1%, 200 ms, BBR, 80 s | 0; 0 | 0; 0 | 12; 0 | 104; 53 | 37; 0 |
+
+The runs showed three other things:
+
+1. A commit of 378 MB took 60 to 110 s, and the period was 4 times that, so nothing was saved in 300 s. The gap between commits
+   is now 60 s at most, and the first row's job had then saved 17 to 44 of 60 steps after 480 s.
+2. A leader that started 6 s before the other workers resigned for lack of disks. Before its first commit it now stays.
+3. The smaller stages make half of 480e38d's steps. Wrong guess: late sums, which an untrusted stage sends at every step.
+   Deferring them regardless of trust gave 51 steps against 53, because an idle replica also sends them whenever a step outlasts
+   a sync period. Without that rule too it was 67. The larger cause is the shares: 480e38d's leaders ran 80 to 94% of the batches,
+   which need no transfer, while routing tables count only the time of passes and gave them 57%. Neither is changed: both matter
+   only where a step's transfers take much longer than its passes.
+
+## Large stages
+
+2 x 8 PyTorch stages of 20.8 million parameters, one core each, single runs on a quiet machine with a clean audit: the bare
+passes were 90% of a step at 2,048 frames a replica (14 steps, loss 3.26) and 68% at 512 (24 steps, 3.20). In a 2 x 3 run, a
+step cost a leader about 300 ms of processor time on the control thread, 160 in the optimizer, 150 to take its own sums and 125
+on disk threads, and a follower 170 and 150 on the control and disk threads. 2 x 2 stages of 100 million parameters made their
+8 steps with a clean audit, no election and 6.1 GiB of peak RSS; that is too short to judge the loss (4.00).
