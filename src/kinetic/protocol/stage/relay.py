@@ -86,9 +86,11 @@ class Relay:
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
-            is_disjoint = set(batches).isdisjoint(message.batches)
-            (parts if is_disjoint else self._pending[kind]).append((child, message))
-            batches += message.batches if is_disjoint else ()
+            can_join = set(batches).isdisjoint(message.batches)
+            if parts and kind == Kind.UPDATE:  # more batches than a step has would merge two steps
+                can_join &= len(batches) + len(message.batches) <= self._plan.batches_per_step
+            (parts if can_join else self._pending[kind]).append((child, message))
+            batches += message.batches if can_join else ()
         messages = [message for _, message in parts]
         self._is_due[kind] = bool(self._pending[kind])
         # Confirmations follow their feedback.
