@@ -102,7 +102,7 @@ def list_valid_calls():
         "encode_bfloat16": (vector(), bits),
         "gather_windows": (vector(), labels, 1, matrix()),
         "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), 0),
-        "pack_columns": (matrix(), np.ones((6, 3), np.float32)),
+        "pack_columns": (np.ones((6, 5), np.float32), np.ones((6, 3), np.float32)),
         "pack_rows": (matrix(), np.ones((3, 6), np.float32)),
         "normalize_columns": (matrix(), matrix(), vector(), 1.0),
         "shift_logits": (matrix(), labels, vector()),
