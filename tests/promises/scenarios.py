@@ -23,7 +23,7 @@ import statistics
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -68,6 +68,7 @@ SCENARIO_SETTINGS = {
 WARM_UP_S = 10.0
 PAUSE_S_MAX = 3.0
 LOAN_TIMEOUT_S = 12.0
+MIXED_ACTIONS = ("kill", "stop", "empty", "random", "random")
 DEATH_REPEAT_COUNT = 3
 DEATH_WINDOW_S = 6.0
 RECOVERY_TIMEOUT_S = 900.0
@@ -234,7 +235,7 @@ def slow_stage_until(run: Run, stage: int, predicate: Callable[[], bool], timeou
             inject_lag([LagInterval(0.0, math.inf, tuple(pids), 10.0)], pids, time.time(), 0.5)
 
 
-def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random) -> str:
+def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random, actions: Sequence[str]) -> str:
     """Slow a stage until a guest leads it, inject a fault, and let it recover under lag. Describe the fault."""
     stage = generator.randrange(run.plan.stage_count)
     slow_stage_until(run, stage, lambda: run.plan.is_guest(run.read_heads()[stage].leader.slot), LOAN_TIMEOUT_S)
@@ -242,7 +243,7 @@ def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random
     guests = [member for member in head.get_members() if run.plan.is_guest(member.slot)]
     targets = {"guest leader" if run.plan.is_guest(head.leader.slot) else "leader": [head.leader], "guests": guests}
     target = generator.choice([name for name, members in targets.items() if members])
-    members, action = targets[target], generator.choice(["kill", "stop", "empty", "random", "random"])
+    members, action = targets[target], generator.choice(actions)
     if action == "random":
         description = inject_random_fault(run, launcher_pid, generator, 2 * PAUSE_S_MAX)
     else:
@@ -261,7 +262,7 @@ def inject_mixed_faults(run: Run, launcher_pid: int, duration_s: float) -> dict[
     generator, deadline = random.Random(run.config.training.seed), time.monotonic() + duration_s
     fault_counts: Counter[str] = Counter()
     while time.monotonic() < deadline:
-        fault_counts[inject_fault_under_lag(run, launcher_pid, generator)] += 1
+        fault_counts[inject_fault_under_lag(run, launcher_pid, generator, MIXED_ACTIONS)] += 1
     return {"fault_counts": fault_counts, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
