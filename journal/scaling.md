@@ -225,3 +225,47 @@ Goodput in windows around the power losses, which hit the leaders of stages 0 an
   failover, the longest interval between a stage's saved steps was 14 s, and 7.6 s without moves.
 - **A checkpoint requested too late.** In the run without moves, the first stage had issued nearly every step, so the export
   was the final model.
+
+## Results of commit 480e38d
+
+One run each, under moving 4x lag. The larger run also lost the power of two leaders. Goodput counts the microbatches of 256
+frames that are saved at every stage.
+
+| Measure | 48 x 2 | 48 x 5 |
+|---|---|---|
+| Frames, and steps | 16 million, 1,563 | 45 million, 1,758 |
+| Duration | 174 s | 212 s |
+| Goodput over the whole run, a second | 360 | 828 |
+| Goodput in seconds 20 to 85, before any fault (and per machine) | 380 (4.0) | 864 (3.6) |
+| Final held-out loss | 1.143 | 1.112 |
+| Time between a stage's saved steps in seconds 20 to 85: median, 99th percentile | 0.28 s, 1.07 s | 0.26 s, 0.95 s |
+| The same over the whole run: 99th percentile, maximum | 1.12 s, 2.9 s | 1.06 s, 5.6 s |
+| Elections without a fault | 0 | 0 |
+| Workers moved | 0; moves need three replicas | 0 |
+| Peak staleness, and peak RSS | 335 steps, 486 MiB | 330 steps, 492 MiB |
+| Store writes a second | 213 | 212 |
+| `kinetic audit` | Clean, 6.1 s | Clean, 12.4 s |
+
+| Event in the 48 x 5 run | Result |
+|---|---|
+| The first stage's leader loses power for 10 s | Goodput 888 before, 730 for 15 s, and 825 in the next 40 s |
+| Stage 24's leader loses power for 10 s | Goodput 825 before, 815 for 15 s, and 837 in the next 36 s |
+| A requested checkpoint | Exported after 38 s; it reloads with a held-out loss of 1.156 |
+
+### Limits
+
+- **More replicas gave more frames, but a barely better model.** Both shapes make 8 to 10 steps a second, and at these step
+  sizes the loss follows the steps. Single-process backpropagation reaches 0.967 on 20 million frames in steps of 1,024.
+- **Goodput at 48 x 5 is below 0.2.0's**, which was 1,157 on other machines of this kind. The cause is not known.
+- **The first stage runs about 35 s ahead**, until its buffer is full. A checkpoint waits for that backlog, and a failover
+  replays part of it. A lower K or `buffer_bytes` shortens it ([sizing.md](sizing.md)).
+
+### Method
+
+The job has the built-in generator, width 64, 20 microbatches a replica in each step, mutual TLS, three etcd members, and
+default settings otherwise. It ran at commit `becdd50` (48 x 5 with today's rule for moves). The lag slows all replicas of one random stage for 2 s at a time.
+
+Workers have one-core AMD EPYC virtual machines with 4 GiB. Their speeds differ by a factor of two or more, and their traffic
+passes through tunnels that take about a quarter of the same core; the least round trip is 2 ms. Two runs without moves differed
+by 4% in goodput, and by 10% over one minute. Power losses were injected from outside the machines.
+
