@@ -84,7 +84,7 @@ def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
     replayer, lineage = Replayer(job.run, job.read_trace()), read_lineages(job.run)[0]
     versions = list_published_parameters(replayer)
     passes = list_feedback_passes(replayer.snapshots[0, lineage.blocks[-1].id][1], lineage)
-    assert len(passes) == job.run.plan.batch_count
+    assert len({forward.first_id for forward, _ in passes}) == job.run.plan.batch_count
     samples = [(forward, list(TAG.iter_unpack(tags))) for forward, tags in passes[::3]]
     assert any(tags[1][0] > term for _, tags in samples), "no tag names the second term"
     assert any(len({step for _, step in tags}) > 1 for _, tags in samples), "every stage used the batch's own step"

@@ -4,7 +4,7 @@ They judge the fake model's states and references, the links, the disks and the 
 step records are only ever compared against those.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import accumulate, chain
 
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ class History:
         self.states = set()
         self.applied = 0
         self.fed_back, self.feedback_step = decode_mask(restored_state.fed_back), restored_state.feedback_step
+        self.provisional = {}  # by batch, the term of the true gradient that was counted last
 
 
 class DurabilityChecker:
@@ -135,27 +136,14 @@ class DurabilityChecker:
 
 
 class FeedbackChecker:
-    """P2: one true gradient of each batch trains the predictor, and its tags name the weights that produced it.
+    """P2: each batch is confirmed once, with the tags of the true gradient that was counted last, which name saved
+    weights. No gradient is counted after that, and the optimizer is told what each gradient replaces.
 
-    The batch is confirmed once, with the tags of a true gradient from saved weights: that one, or a replay's. An
-    interim gradient is counted at most once, and never after the true one.
+    An interim gradient is counted at most once, and never after a true one.
     """
 
     def __init__(self, cluster, histories):
         self._cluster, self._plan, self._histories = cluster, cluster.plan, histories
-        self._lineages = defaultdict(list)  # of every true gradient that was computed, by stage and batch
-
-    def record_gradient(self, batch, lineage):
-        self._lineages[lineage[0].stage, batch].append(lineage)
-
-    def iterate_confirmable(self, state):
-        """Yield the forward step and the batch of each true gradient that could confirm a batch in `state`."""
-        history = self._histories[state.stage]
-        yield history.feedback_step, history.fed_back.bit_length() - 1
-        for batch in list_batches(state.had_feedback & ~history.fed_back):
-            for lineage in self._lineages[state.stage, batch]:
-                if all(version.get_weights_state().is_saved for version in lineage[1:]):
-                    yield lineage[0].step, batch
 
     def check_commit(self, stage, commit, records):
         history = self._histories[stage]
@@ -165,20 +153,17 @@ class FeedbackChecker:
             if (recorded := (record.provisional, record.interim)) != expected:
                 raise Violation("P2", f"stage {stage} recorded {recorded}, not {expected}")
             for state in group:
-                self._check_corrections(state)
+                self._check_corrections(state, history.fed_back)
             for term, tags in zip(feedback, record.provisional_tags, strict=True):
-                self._find_lineage(stage, term.batch, tags, [term.lineage])
+                self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
+            history.provisional |= {term.batch: term for term in feedback}
             for batch, tags in zip(record.fed_back, record.tags, strict=True):
-                if (history.fed_back | ~history.newest.had_feedback) >> batch & 1:
+                if not (term := history.provisional.pop(batch, None)):
                     raise Violation("P2", f"stage {stage} confirmed batch {batch} twice, or without its gradient")
-                lineage = self._find_lineage(stage, batch, tags, self._lineages[stage, batch])
-                for state in lineage:
-                    if state.get_weights_state() not in self._histories[state.stage].states:
-                        raise Violation(
-                            "P2", f"a tag of batch {batch} names unsaved step {state.step} of {state.stage}"
-                        )
+                self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
+                self._check_saved(term)
                 history.fed_back |= 1 << batch
-                history.feedback_step = max(history.feedback_step, lineage[0].step)
+                history.feedback_step = max(history.feedback_step, term.state.step)
             if record.applied:
                 if record.used_feedback_step != history.feedback_step:
                     raise Violation("P3", f"step {record.step} of stage {stage} recorded a wrong used_feedback_step")
@@ -199,6 +184,7 @@ class FeedbackChecker:
             delay_steps=state.step - sum(term.state.step for term in terms) / len(terms),
             estimate_age_steps=find_open_step(plan, state.applied) - own_step,
             interim_count=(batches & awaiting).bit_count(),
+            repeated_count=len(terms) - (batches & ~state.had_feedback).bit_count(),
             awaiting_count=awaiting.bit_count(),
         )
         # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
@@ -213,23 +199,27 @@ class FeedbackChecker:
             if self._plan.rule == "synthetic" and (lost := complete & ~history.fed_back):
                 raise Violation("P2", f"batches {list_batches(lost)} are complete without feedback at stage {stage}")
 
-    def _check_corrections(self, state):
-        parent = state.parent
-        counted = parent.fed_back | parent.had_feedback | (parent.had_interim if state.interim else 0)
+    def _check_corrections(self, state, fed_back):
+        counted = fed_back | (state.parent.had_interim | state.parent.had_feedback if state.interim else 0)
         for term in state.feedback or state.interim:
             if counted >> term.batch & 1:
                 verb = "counted an interim gradient of" if state.interim else "trained its predictor on"
                 raise Violation("P2", f"stage {state.stage} {verb} batch {term.batch} twice")
             if term.state.get_weights_state() not in self._histories[state.stage].states:
                 raise Violation("P2", f"stage {state.stage} corrected batch {term.batch} with rolled-back weights")
-            counted |= 1 << term.batch
+            counted |= term.is_interim << term.batch
 
-    def _find_lineage(self, stage, batch, data, lineages):
-        tags = list(TAG.iter_unpack(data))
-        expected = [[(state.weights_term, state.step) for state in lineage] for lineage in lineages]
-        if tags not in expected or len(tags) != self._plan.stage_count - stage:
-            raise Violation("P2", f"the gradient of batch {batch} at stage {stage} has tags {tags}, not {expected}")
-        return lineages[expected.index(tags)]
+    def _check_tags(self, stage, term, tags):
+        expected = [(state.weights_term, state.step) for state in term.lineage]
+        if tags != expected or len(tags) != self._plan.stage_count - stage:
+            raise Violation(
+                "P2", f"the gradient of batch {term.batch} at stage {stage} has tags {tags}, not {expected}"
+            )
+
+    def _check_saved(self, term):
+        for state in term.lineage:
+            if state.get_weights_state() not in self._histories[state.stage].states:
+                raise Violation("P2", f"a tag of batch {term.batch} names unsaved step {state.step} of {state.stage}")
 
 
 def check_staleness(plan, state, feedback):
@@ -250,6 +240,16 @@ def check_staleness(plan, state, feedback):
     if staleness_steps > plan.max_staleness_steps:
         raise Violation("P3", f"step {state.step} of stage {state.stage} has staleness {staleness_steps}")
     raise Violation("P3", f"stage {state.stage} applied a batch {lead_steps} steps past its newest feedback")
+
+
+def iterate_durable_feedback(state):
+    """Yield the forward step and the batch of each true gradient in `state` that no other stage can roll back."""
+    while state.parent:
+        for term in state.feedback:
+            if all(version.get_weights_state().is_saved for version in term.lineage[1:]):
+                yield term.state.step, term.batch
+        state = state.parent
+    yield state.feedback_step, state.fed_back.bit_length() - 1
 
 
 def has_overlap(plan):
@@ -469,7 +469,7 @@ class Checkers:
         self.window.check_forward(host.stage, batch)
 
     def check_step(self, state):
-        check_staleness(self._plan, state, self.feedback.iterate_confirmable(state))
+        check_staleness(self._plan, state, iterate_durable_feedback(state))
         self.durability.check_step(state)
         self.alignment.check_step(state)
 

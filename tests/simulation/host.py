@@ -17,11 +17,8 @@ class NodeHost:
         self._claimed_term = 0
         self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
         self.copy_version = process.files.copy_version
-        on_forward, on_gradient = (
-            partial(cluster.checkers.check_forward, self),
-            cluster.checkers.feedback.record_gradient,
-        )
-        self.model = FakeStageModel(cluster.scenario, stage, on_forward, on_gradient, process.passes.add_work)
+        on_forward = partial(cluster.checkers.check_forward, self)
+        self.model = FakeStageModel(cluster.scenario, stage, on_forward, process.passes.add_work)
         threshold_bytes = cluster.scenario.spill_threshold_bytes
         self.node = Node(
             cluster.plan,

@@ -160,13 +160,13 @@ class Stash:
 class FakeStageModel:
     """`on_work` gets the cost of each call, as a share of a pass's."""
 
-    def __init__(self, scenario, stage, on_forward, on_gradient, on_work):
+    def __init__(self, scenario, stage, on_forward, on_work):
         self._scenario, self._plan, self._stage, self._on_forward = scenario, scenario.plan, stage, on_forward
         self._is_last = stage == scenario.plan.stage_count - 1
         self._is_synthetic = scenario.plan.rule == "synthetic"
         self._updates, self._interim, self._feedback = [], [], []
         self.usage, self.stashed_versions, self.stashed_batches = Counter(), Counter(), Counter()
-        self._on_gradient, self._on_work = on_gradient, on_work
+        self._on_work = on_work
 
     def load_weights(self, data):
         return Blob(data.value, len(data)).count_in(self.usage, "versions")
@@ -197,8 +197,6 @@ class FakeStageModel:
         if gradient.of is not stash.output or gradient.is_interim != is_interim or stash.is_consumed:
             raise Violation("P2", f"stage {self._stage} ran batch {batch} backward on the wrong gradient, or twice")
         stash.is_consumed, lineage = not is_interim, (state, *gradient.lineage)
-        if not is_interim:
-            self._on_gradient(batch, lineage)
         if accumulate:
             terms = self._interim if is_interim else self._feedback if self._is_synthetic else self._updates
             terms.append(Term(batch, state, lineage, is_interim))

@@ -25,6 +25,7 @@ from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
 from kinetic.protocol.subscription import Subscription, count_bytes
 from tests.simulation import environment
+from tests.simulation.checkers import FeedbackChecker
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.runs import (
@@ -64,7 +65,6 @@ def skip_ledger_check(monkeypatch, kind):
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == kind:
             stepper.accepted[kind] -= BitMap(contribution.batches)
-            stepper.provisional -= BitMap(contribution.batches * (kind == Kind.FEEDBACK))
         return original(stepper, contribution, on_added)
 
     def claim_batch(original, contributor, claimed_kind, attempt):
@@ -82,6 +82,7 @@ def skip_update_ledger_check(monkeypatch):
 
 def skip_feedback_ledger_check(monkeypatch):
     skip_ledger_check(monkeypatch, Kind.FEEDBACK)
+    monkeypatch.setattr(FeedbackChecker, "check_arrival", lambda *_: None)  # it would report the bug first
 
 
 def skip_interim_ledger_check(monkeypatch):
@@ -151,18 +152,20 @@ def confirm_gradients_of_unsaved_weights(monkeypatch):
     wrap_method(monkeypatch, Replica, "_confirm_attempt", confirm_attempt)
 
 
-def record_the_tags_of_another_batch(monkeypatch):
-    def count_arrival(original, stepper, message, batches):
-        return original(stepper, replace(message, tags=message.tags[::-1]), batches)
+def confirm_without_comparing_tags(monkeypatch):
+    def confirm_feedback(original, stepper, message):
+        pairs = zip(message.batches, message.tags, strict=True)
+        stepper._provisional_tags |= {batch: tags for batch, tags in pairs if batch in stepper._provisional}
+        return original(stepper, message)
 
-    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
+    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
 
 
 def confirm_twice(monkeypatch):
     def confirm_feedback(original, stepper, message):
-        provisional = stepper.provisional.copy()
+        tags = stepper._provisional_tags.copy()
         original(stepper, message)
-        stepper.provisional = provisional
+        stepper._provisional_tags = tags
         return original(stepper, message)
 
     wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
@@ -170,17 +173,22 @@ def confirm_twice(monkeypatch):
 
 def count_provisional_gradients_against_staleness(monkeypatch):
     def get_staleness_steps(stepper):
-        counted = stepper.provisional | stepper.accepted[Kind.FEEDBACK]
+        counted = stepper._provisional | stepper.accepted[Kind.FEEDBACK]
         return stepper.step - (counted.max() // stepper._plan.batches_per_step if counted else 0)
 
     monkeypatch.setattr(Stepper, "staleness_steps", property(get_staleness_steps))
 
 
-def hide_interim_estimates(monkeypatch):
-    def count_arrival(original, *arguments):
-        return replace(original(*arguments), interim_count=0)
+def falsify_arrivals(monkeypatch, **changes):
+    wrap_method(monkeypatch, Stepper, "_count_arrival", lambda original, *values: replace(original(*values), **changes))
 
-    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
+
+def hide_repeated_gradients(monkeypatch):
+    falsify_arrivals(monkeypatch, repeated_count=0)
+
+
+def hide_interim_estimates(monkeypatch):
+    falsify_arrivals(monkeypatch, interim_count=0)
 
 
 def tag_with_the_current_step(monkeypatch):
@@ -534,8 +542,9 @@ def run_long_passes(seed):
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_terms_as_feedback, run_faults, "P2: .* terms of another kind"),
         (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
-        (record_the_tags_of_another_batch, run_faults, "P2: .* has tags"),
+        (confirm_without_comparing_tags, run_faults, "P2: .* has tags"),
         (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
+        (hide_repeated_gradients, run_faults, "P2: .* passed Arrival"),
         (hide_interim_estimates, run_faults, "P2: .* passed Arrival"),
         (count_provisional_gradients_against_staleness, run_store_outage, "P3: .* has staleness"),
         (tag_with_the_current_step, run_faults, "P2: .* has tags"),

@@ -182,11 +182,12 @@ def test_true_gradient_in_a_missing_range_ends_an_interim_one(history):
     assert history.run_audit().violations == []
 
 
-def test_unconfirmed_gradient_may_be_neither_lost_nor_counted_again(history):
+def test_unconfirmed_gradient_may_be_replaced_but_not_lost(history):
     history.get_record(0, 4).provisional.append(6)
     assert_violation(history, "P2", 0, "counted provisionally earlier, but missing from the ledger of step 4")
     history.blocks[0][5].before = replace(history.blocks[0][5].before, provisional=encode_ids(BitMap([6])))
-    assert_violation(history, "P2", 0, "microbatch 60 to 69: counted provisionally twice")
+    report = history.run_audit()
+    assert report.is_verified and [stage.repeated_gradient_count for stage in report.stages] == [1, 0, 0]
 
 
 def test_gradient_counted_after_its_confirmation(history):
@@ -197,12 +198,7 @@ def test_gradient_counted_after_its_confirmation(history):
 def test_confirmation_of_a_gradient_that_an_earlier_leader_counted(history):
     history.get_record(0, 3).provisional.append(history.get_record(0, 4).provisional.pop())
     history.blocks[0][4].before = replace(history.blocks[0][4].before, provisional=encode_ids(BitMap([5])))
-    assert "P2" not in {finding.promise for finding in history.run_audit().violations}
-
-
-def test_confirmation_without_a_gradient(history):
-    history.get_record(0, 4).provisional.pop()
-    assert_violation(history, "P2", 0, "microbatch 50 to 59: confirmed, but never counted")
+    assert_violation(history, "P2", 0, "microbatch 50 to 59: confirmed, but not counted in that term")
 
 
 @pytest.mark.parametrize("steps", [(5, 6, 4), (0, 2000, 7), (2**32 - 1, 0, 2**31), (3,)])

@@ -83,7 +83,6 @@ class Sync(_Message):
     base_step: int
     saved_step: int
     accepted: list[bytes]  # the ledgers, by kind
-    provisional: bytes  # see `StageState`
     saved_updates: bytes
     saved_feedback: bytes
     saved_complete: bytes
@@ -127,7 +126,7 @@ class Contribution(_Message):
 
 
 class Confirmation(_Message):
-    """Says that the batches have had a true gradient from saved versions. It follows their feedback contribution."""
+    """Follows the feedback contribution of its batches, once every version in their tags is saved."""
 
     batches: list[Index]
     tags: list[bytes]

@@ -154,7 +154,7 @@ class StepRecord(Struct, array_like=True):
     buffer_bytes: int  # the fullest buffer that a contribution reported
     interim: list[int] = []
     provisional: list[int] = []  # true gradients that were counted; `fed_back` holds their confirmations
-    provisional_tags: list[bytes] = []  # they differ from `tags` only if a replay confirmed the batch
+    provisional_tags: list[bytes] = []  # for each of those; after a failure they may name unsaved versions
 
 
 class RecordBlock(Struct):

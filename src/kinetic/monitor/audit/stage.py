@@ -77,6 +77,10 @@ class _Ledger:
     def select_batches(self, batches: BitMap) -> BitMap:
         return self._batches & batches
 
+    def update_batches(self, added: BitMap, removed: BitMap) -> None:
+        """Unlike `add_batches`, allow repeats."""
+        self._batches = (self._batches | added) - removed
+
     def remove_batches(self, batches: BitMap) -> None:
         self._batches -= batches
 
@@ -113,6 +117,7 @@ class _StageAuditor:
         self._fed_back = _Ledger(plan, stage, findings, "P2", "fed back")
         self._interim = _Ledger(plan, stage, findings, "P2", "given an interim gradient")  # until it is fed back
         self._provisional = _Ledger(plan, stage, findings, "P2", "counted provisionally")  # likewise
+        self._confirmable = BitMap()  # those provisional gradients that the current leader has counted
         self._feedback: FeedbackAuditor | None = None
         self._last_id: CommitId | None = None
         self._step = self._sequence = self._weights_term = 0
@@ -187,17 +192,27 @@ class _StageAuditor:
                 provisional += record.provisional
                 fed_back += record.fed_back
         self._applied.add_batches(applied, block.id)
-        counted = self._provisional.add_batches(provisional, block.id)
+        counted = _create_bitmap(provisional)
+        first_count = len(counted) - len(self._provisional.select_batches(counted))
+        self._result.repeated_gradient_count += len(provisional) - first_count
         if late := late_interim | self._fed_back.select_batches(self._interim.add_batches(interim, block.id)):
             self._fed_back.report_batches(late, "given an interim gradient after the true one")
         if late := late_provisional | self._fed_back.select_batches(counted):
             self._fed_back.report_batches(late, "counted again after its confirmation")
         added = self._fed_back.add_batches(fed_back, block.id)
         self._interim.remove_batches(added)
-        uncounted = added - self._provisional.select_batches(added)
-        if uncounted and format_version >= _PROVISIONAL_FORMAT_VERSION:
-            self._fed_back.report_batches(uncounted, "confirmed, but never counted")
-        self._provisional.remove_batches(added)
+        if self._last_id and self._last_id.term != block.id.term:
+            self._confirmable.clear()
+        if format_version >= _PROVISIONAL_FORMAT_VERSION:
+            self._check_confirmations(counted, added)
+
+    def _check_confirmations(self, counted: BitMap, confirmed: BitMap) -> None:
+        """A replay's gradient replaces an unconfirmed one, and a leader confirms only what it has counted itself."""
+        self._provisional.update_batches(counted, confirmed)
+        self._confirmable |= counted
+        if uncounted := confirmed - self._confirmable:
+            self._fed_back.report_batches(uncounted, "confirmed, but not counted in that term")
+        self._confirmable -= confirmed
 
     def _check_state(self, commit_id: CommitId | None, state: StageState) -> None:
         """Check the saved state of `commit_id`, which is None for the state from which the run started."""
@@ -207,6 +222,7 @@ class _StageAuditor:
         if not is_contiguous:
             self._interim.remove_batches(decode_ids(state.fed_back))
             self._provisional.remove_batches(decode_ids(state.fed_back))
+            self._confirmable = decode_ids(state.provisional)
         self._provisional.check_saved(state.provisional, state.step, is_exact=is_contiguous)
         self._interim.check_saved(state.interim, state.step, is_exact=is_contiguous)
         if commit_id in self._unchecked_pins and self._unchecked_pins.pop(commit_id) != {state}:

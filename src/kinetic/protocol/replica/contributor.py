@@ -28,7 +28,6 @@ class Contributor:
         self._take_terms = (model.take_update, model.take_interim, model.take_feedback)
         self._on_loss = on_loss
         self._accepted = [BitMap() for _ in Kind]
-        self._provisional = BitMap()
         self._claimed: list[set[int]] = [set() for _ in Kind]  # open or sent, and not known to be accepted
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
         self._confirmed: list[Attempt] = []  # whose confirmation is not sent yet
@@ -73,12 +72,10 @@ class Contributor:
         attempt.kinds.append(kind)
         if kind == Kind.UPDATE:
             self._count_pass(attempt)
-        is_needed = self.needs_batch(kind, attempt.batch)
-        if kind == Kind.FEEDBACK and not (is_needed and attempt.batch not in self._provisional):
-            attempt.is_repeat = True
-            self._claimed[kind].add(attempt.batch)  # for its confirmation
-            return False
-        if not is_needed:
+        # An earlier attempt's true gradient is confirmed only by that attempt, so it does not stand for this one's.
+        if attempt.batch in self._accepted[kind] or not (
+            kind == Kind.FEEDBACK or self.needs_batch(kind, attempt.batch)
+        ):
             return False
         self._claimed[kind].add(attempt.batch)
         self._open[kind].append(attempt)
@@ -90,7 +87,7 @@ class Contributor:
             self._confirmed.append(attempt)
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
-        is_new_term, self._provisional = message.term != self._term, decode_ids(message.provisional)
+        is_new_term = message.term != self._term
         for kind in Kind:
             accepted = decode_ids(message.accepted[kind])
             if is_new_term:
@@ -155,8 +152,6 @@ class Contributor:
         for attempt in attempts:
             if attempt.is_dropped or attempt.batch in self._accepted[Kind.FEEDBACK]:
                 continue
-            if attempt.is_repeat and attempt.batch in self._provisional:
-                attempt.feedback_subscription = self._subscription
             if attempt.feedback_subscription:
                 message = messages.setdefault(attempt.feedback_subscription, Confirmation([], []))
                 message.batches.append(attempt.batch)

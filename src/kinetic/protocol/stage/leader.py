@@ -265,8 +265,6 @@ class Leader:
         byte_count = count_bytes(message)
         if not stepper.accept_contribution(message, lambda _: subscription.return_credit(byte_count)):
             subscription.return_credit(byte_count)
-            if message.kind == Kind.FEEDBACK:  # so that the next attempts know which batches are provisional
-                self._synced_at = -math.inf
             subscription.link.send(Refusal(message.kind, message.batches, self._encode_ledgers()[message.kind]))
 
     def _is_paused(self, stepper: Stepper) -> bool:
@@ -334,7 +332,6 @@ class Leader:
             base_step=self._base.step,
             saved_step=self.saved_step,
             accepted=self._encode_ledgers(),
-            provisional=encode_ids(self._stepper.provisional) if self._stepper else self._base.provisional,
             saved_updates=saved.applied,
             saved_feedback=saved.fed_back,
             saved_complete=saved.complete,

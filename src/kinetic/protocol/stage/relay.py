@@ -86,15 +86,14 @@ class Relay:
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
-            can_join = set(batches).isdisjoint(message.batches)
+            can_join = kind == Kind.FEEDBACK or set(batches).isdisjoint(message.batches)
             if parts and kind == Kind.UPDATE:  # more batches than a step has would merge two steps
                 can_join &= len(batches) + len(message.batches) <= self._plan.batches_per_step
             (parts if can_join else self._pending[kind]).append((child, message))
             batches += message.batches if can_join else ()
         messages = [message for _, message in parts]
         self._is_due[kind] = bool(self._pending[kind])
-        # Confirmations follow their feedback.
-        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK and not self._pending[kind] else 0
+        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK else 0  # they follow their feedback
 
         def send_sum(data: bytes) -> None:
             self._is_summing = False

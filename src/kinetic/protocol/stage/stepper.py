@@ -4,8 +4,9 @@ P1 and P2 rest on `accept_contribution`: a contribution is taken whole or not at
 in its ledger. The ledgers change at once and the optimizer later, in the same order, so a snapshot that is queued
 behind it matches them. P3 rests on `is_stale`, since the predictor's feedback is kept here, with the optimizer.
 
-A batch's first true gradient corrects the predictor when it arrives, and is recorded with its tags. The batch is
-*provisional* until `confirm_feedback` gets tags of saved versions: the same ones, or after a failure a replay's.
+A true gradient corrects the predictor when it arrives, but is *provisional* until `confirm_feedback` gets the same tags
+again, now of saved versions. One that is never confirmed is replaced by a replay's, which the optimizer is told.
+A repeat is never refused: that would restart every batch of its sum, and those replays would cause further repeats.
 
 The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Terms
 that miss their step join the next one, and those that overtake it join the open one.
@@ -57,7 +58,8 @@ class Stepper:
         self.cuts: set[int] = set()  # announced and not yet reached
         # A late replay announces no cut. A cut is pinned only if no batch of its step is known to be one.
         self._cut_batches = self.applied.copy()
-        self._interim, self.provisional = decode_ids(state.interim), decode_ids(state.provisional)
+        self._interim, self._provisional = decode_ids(state.interim), decode_ids(state.provisional)
+        self._provisional_tags: dict[int, bytes] = {}  # by batch; those of earlier terms cannot be confirmed
         self.metrics: dict[str, float] = {}
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
@@ -106,9 +108,7 @@ class Stepper:
 
     def accept_contribution(self, message: Contribution, on_added: Callable[[None], None]) -> bool:
         kind, batches, optimizer = message.kind, BitMap(message.batches), self.optimizer
-        if len(batches) != len(message.batches) or self.accepted[kind].intersect(batches):
-            return False
-        if kind == Kind.FEEDBACK and self.provisional.intersect(batches):
+        if (len(batches) != len(message.batches) and kind != Kind.FEEDBACK) or self.accepted[kind].intersect(batches):
             return False
         if kind == Kind.UPDATE:
             if self._has_predictor and self.step + 1 - min(message.steps) > self._plan.max_staleness_steps:
@@ -127,12 +127,13 @@ class Stepper:
         return True
 
     def confirm_feedback(self, message: Confirmation) -> list[int]:
-        """Return the batches that are refused, because they are not provisional."""
+        """Return the batches that are refused, because the predictor does not hold the gradient with their tags."""
         confirmed, refused = BitMap(), []
         for batch, tags in zip(message.batches, message.tags, strict=True):
-            if batch not in self.provisional or batch in confirmed:
+            if self._provisional_tags.get(batch) != tags:
                 refused.append(batch)
                 continue
+            del self._provisional_tags[batch]
             confirmed.add(batch)
             record = self._open_correction_record()
             record.fed_back.append(batch)
@@ -140,7 +141,7 @@ class Stepper:
             self.feedback_step = max(self.feedback_step, TAG.unpack_from(tags)[1])
         self.accepted[Kind.FEEDBACK] |= confirmed
         self._interim -= confirmed
-        self.provisional -= confirmed
+        self._provisional -= confirmed
         return refused
 
     def close_due_step(self, *, can_pin: bool) -> bool:
@@ -175,7 +176,7 @@ class Stepper:
             applied=encode_ids(self.applied),
             fed_back=encode_ids(self.accepted[Kind.FEEDBACK]),
             interim=encode_ids(self._interim),
-            provisional=encode_ids(self.provisional),
+            provisional=encode_ids(self._provisional),
             pinned_cut=self.pinned_cut,
         ), records
 
@@ -187,32 +188,34 @@ class Stepper:
         updates = self.accepted[Kind.UPDATE]
         require_equal("batches of the open step", sorted(self._open_batches), list(updates - self.applied))
         require_empty("batches that are applied but not accepted", self.applied - updates)
-        require_empty("confirmed batches that are provisional", self.provisional & self.accepted[Kind.FEEDBACK])
+        require_empty("batches with tags that are not provisional", BitMap(self._provisional_tags) - self._provisional)
 
     def _open_correction_record(self) -> StepRecord:
         if not self._corrections:
             self.sequence += 1
-            self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0)
+            self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0, [], [])
             self._records.append(self._corrections)
         return self._corrections
 
     def _count_arrival(self, message: Contribution, batches: BitMap) -> Arrival:
         """Enter late terms in the ledgers, and return what those held for their batches."""
-        count, awaiting = len(message.batches), self._interim - self.provisional
+        count, awaiting = len(message.batches), self._interim - self._provisional
         own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
         arrival = Arrival(
             batch_count=count,
             delay_steps=self.step - sum(message.steps) / count,
             estimate_age_steps=self._open_step - own_steps / count,
             interim_count=awaiting.intersection_cardinality(batches),
+            repeated_count=count - batches.difference_cardinality(self._provisional),
             awaiting_count=len(awaiting),
         )
         record = self._open_correction_record()
         self.accepted[Kind.INTERIM] |= batches
         if message.kind == Kind.FEEDBACK:
             record.provisional += message.batches
-            self.provisional |= batches
             record.provisional_tags += message.tags
+            self._provisional |= batches
+            self._provisional_tags.update(zip(message.batches, message.tags, strict=True))
         else:
             record.interim += message.batches
             self._interim |= batches
