@@ -27,7 +27,7 @@ class Lineage:
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
-    repeated_count: int = 0  # true gradients of batches that already had an unconfirmed one
+    repeated_count: int = 0  # true gradients of batches that already had one
 
     @property
     def is_whole(self) -> bool:
@@ -83,10 +83,8 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                     yield "P3", f"{name}: step {step} claims feedback of step {record.used_feedback_step}, unrecorded"
             if any(batch in fed_back or batch in provisional for batch in record.interim):
                 yield "P2", f"{name}: one of the batches {record.interim} got an interim gradient after its true one"
-            if any(batch in fed_back for batch in record.provisional):
-                yield "P2", f"{name}: one of the batches {record.provisional} was counted after its confirmation"
-            lineage.repeated_count += len(record.provisional) - len(BitMap(record.provisional) - provisional)
-            provisional.update(record.provisional)
+            lineage.repeated_count += len(record.provisional) - len(BitMap(record.provisional) - provisional - fed_back)
+            provisional |= BitMap(record.provisional) - fed_back
             if not BitMap(record.fed_back) <= provisional:
                 yield "P2", f"{name}: one of the batches {record.fed_back} is confirmed without a true gradient"
             provisional -= BitMap(record.fed_back)
@@ -105,10 +103,11 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                     yield "P2", f"{name}: the feedback of batches {batches} lacks version tags"
             feedback_step = max([feedback_step, *map(get_forward_step, record.tags)])
             trained_step = max([trained_step, *map(get_forward_step, record.provisional_tags)])
-            provisional_tags.update(zip(record.provisional, record.provisional_tags, strict=False))
+            for batch, data in zip(record.provisional, record.provisional_tags, strict=False):
+                provisional_tags.setdefault(batch, []).append(data)
             for batch, data in zip(record.fed_back, record.tags, strict=False):
-                if provisional_tags.pop(batch, data) != data:
-                    yield "P2", f"{name}: batch {batch} is confirmed with other tags than those of its last gradient"
+                if data not in provisional_tags.pop(batch, [data]):
+                    yield "P2", f"{name}: batch {batch} is confirmed with other tags than those of its gradients"
             lineage.buffer_excess_bytes = max(lineage.buffer_excess_bytes, record.buffer_bytes - block.buffer_bytes)
         if commit := seen.get(block.id):
             state = commit.state

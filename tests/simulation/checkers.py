@@ -35,7 +35,7 @@ class History:
         self.states = set()
         self.applied = 0
         self.fed_back, self.feedback_step = decode_mask(restored_state.fed_back), restored_state.feedback_step
-        self.provisional = {}  # by batch, the term of the true gradient that was counted last
+        self.provisional = {}  # by unconfirmed batch, the terms of its true gradients
 
 
 class DurabilityChecker:
@@ -136,8 +136,8 @@ class DurabilityChecker:
 
 
 class FeedbackChecker:
-    """P2: each batch is confirmed once, with the tags of the true gradient that was counted last, which name saved
-    weights. No gradient is counted after that, and the optimizer is told what each gradient replaces.
+    """P2: each batch is confirmed once, with the tags of a true gradient that was counted, which name saved
+    weights. Every counted gradient has its own tags, and the optimizer is told that each after the first is a repeat.
 
     An interim gradient is counted at most once, and never after a true one.
     """
@@ -156,10 +156,12 @@ class FeedbackChecker:
                 self._check_corrections(state, history.fed_back)
             for term, tags in zip(feedback, record.provisional_tags, strict=True):
                 self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
-            history.provisional |= {term.batch: term for term in feedback}
+                if not history.fed_back >> term.batch & 1:
+                    history.provisional.setdefault(term.batch, {})[tags] = term
             for batch, tags in zip(record.fed_back, record.tags, strict=True):
-                if not (term := history.provisional.pop(batch, None)):
+                if not (terms := history.provisional.pop(batch, None)):
                     raise Violation("P2", f"stage {stage} confirmed batch {batch} twice, or without its gradient")
+                term = terms.get(tags) or terms.popitem()[1]
                 self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
                 self._check_saved(term)
                 history.fed_back |= 1 << batch
@@ -184,7 +186,7 @@ class FeedbackChecker:
             delay_steps=state.step - sum(term.state.step for term in terms) / len(terms),
             estimate_age_steps=find_open_step(plan, state.applied) - own_step,
             interim_count=(batches & awaiting).bit_count(),
-            repeated_count=len(terms) - (batches & ~state.had_feedback).bit_count(),
+            repeated_count=len(terms) - (batches & ~state.had_feedback & ~state.fed_back).bit_count(),
             awaiting_count=awaiting.bit_count(),
         )
         # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
@@ -200,11 +202,10 @@ class FeedbackChecker:
                 raise Violation("P2", f"batches {list_batches(lost)} are complete without feedback at stage {stage}")
 
     def _check_corrections(self, state, fed_back):
-        counted = fed_back | (state.parent.had_interim | state.parent.had_feedback if state.interim else 0)
+        counted = fed_back | state.parent.had_interim | state.parent.had_feedback if state.interim else 0
         for term in state.feedback or state.interim:
             if counted >> term.batch & 1:
-                verb = "counted an interim gradient of" if state.interim else "trained its predictor on"
-                raise Violation("P2", f"stage {state.stage} {verb} batch {term.batch} twice")
+                raise Violation("P2", f"stage {state.stage} counted an interim gradient of batch {term.batch} twice")
             if term.state.get_weights_state() not in self._histories[state.stage].states:
                 raise Violation("P2", f"stage {state.stage} corrected batch {term.batch} with rolled-back weights")
             counted |= term.is_interim << term.batch

@@ -25,7 +25,6 @@ from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
 from kinetic.protocol.subscription import Subscription, count_bytes
 from tests.simulation import environment
-from tests.simulation.checkers import FeedbackChecker
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.runs import (
@@ -82,7 +81,6 @@ def skip_update_ledger_check(monkeypatch):
 
 def skip_feedback_ledger_check(monkeypatch):
     skip_ledger_check(monkeypatch, Kind.FEEDBACK)
-    monkeypatch.setattr(FeedbackChecker, "check_arrival", lambda *_: None)  # it would report the bug first
 
 
 def skip_interim_ledger_check(monkeypatch):
@@ -152,13 +150,11 @@ def confirm_gradients_of_unsaved_weights(monkeypatch):
     wrap_method(monkeypatch, Replica, "_confirm_attempt", confirm_attempt)
 
 
-def confirm_without_comparing_tags(monkeypatch):
-    def confirm_feedback(original, stepper, message):
-        pairs = zip(message.batches, message.tags, strict=True)
-        stepper._provisional_tags |= {batch: tags for batch, tags in pairs if batch in stepper._provisional}
-        return original(stepper, message)
+def record_the_tags_of_another_batch(monkeypatch):
+    def count_arrival(original, stepper, message, batches):
+        return original(stepper, replace(message, tags=message.tags[::-1]), batches)
 
-    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
+    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
 
 
 def confirm_twice(monkeypatch):
@@ -538,11 +534,11 @@ def run_long_passes(seed):
         (ignore_the_unsaved_step_limit, run_blocked_restore, "P1: .* with only step .* saved"),
         (ignore_the_unsaved_step_limit, run_faults, "P1: .* with only step .* saved"),
         (keep_attempts_of_rolled_back_weights, run_faults, "P2: .* (rolled-back weights|names unsaved step)"),
-        (skip_feedback_ledger_check, run_faults, "P2: .* trained its predictor on batch .* twice"),
+        (skip_feedback_ledger_check, run_faults, "P2: .* passed Arrival.*repeated_count=0.*expected"),
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_terms_as_feedback, run_faults, "P2: .* terms of another kind"),
         (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
-        (confirm_without_comparing_tags, run_faults, "P2: .* has tags"),
+        (record_the_tags_of_another_batch, run_faults, "P2: .* has tags"),
         (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
         (hide_repeated_gradients, run_faults, "P2: .* passed Arrival"),
         (hide_interim_estimates, run_faults, "P2: .* passed Arrival"),

@@ -2,6 +2,7 @@
 
 import pytest
 
+from kinetic.protocol.messages import Confirmation, Sync
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
@@ -91,3 +92,23 @@ def test_no_interim_gradient_awaits_a_true_one_after_a_kill_behind_a_stopped_sta
     faults.restart_machine(cluster.machines[1], 0.1, is_power_loss=False)
     finish_job(cluster, faults)
     assert [history.newest.awaiting_count for history in cluster.checkers.histories] == [0] * 4
+
+
+def test_replays_that_overtake_their_confirmations_restart_few_further_batches():
+    """A refused sum of late gradients would restart its other batches, whose replays would cause more refusals."""
+    shape = {"stage_count": 5, "replica_count": 5, "batches_per_step": 10, "reduction": "tree", "pass_seconds": 0.01}
+    cluster = start_training(create_cluster(interim_backlog_steps=0, microbatch_count=10**5, **shape))
+
+    def count_restarts():
+        return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts(0))
+
+    cluster.network.filters.append(lambda _, __, message: 0.3 * (type(message) in (Confirmation, Sync)))
+    for machine in cluster.machines:  # so that the tables change, and replays reach other replicas
+        machine.slowdown = cluster.random.uniform(1, 3)
+    cluster.scheduler.run_for(1)
+    for end in list(cluster.network.open_ends):
+        if end.stage == 0 and end.remote_address.startswith("s1"):
+            end.break_link()
+    restart_count = count_restarts()
+    run_for(cluster, 5)
+    assert 0 < count_restarts() <= 1.1 * restart_count  # a repeated update must still be refused

@@ -190,9 +190,10 @@ def test_unconfirmed_gradient_may_be_replaced_but_not_lost(history):
     assert report.is_verified and [stage.repeated_gradient_count for stage in report.stages] == [1, 0, 0]
 
 
-def test_gradient_counted_after_its_confirmation(history):
+def test_gradient_after_its_confirmation_is_reported_as_a_repeat(history):
     history.get_record(0, 5).provisional.append(1)
-    assert_violation(history, "P2", 0, "microbatch 10 to 19: counted again after its confirmation")
+    report = history.run_audit()
+    assert report.is_verified and report.stages[0].repeated_gradient_count == 1
 
 
 def test_confirmation_of_a_gradient_that_an_earlier_leader_counted(history):

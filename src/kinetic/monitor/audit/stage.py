@@ -181,24 +181,22 @@ class _StageAuditor:
         provisional: list[int] = []
         fed_back: list[int] = []
         confirmed: set[int] = set()
-        late_interim, late_provisional = BitMap(), BitMap()
+        late_interim = BitMap()
         for record in block.records:
             applied += record.applied
             if record.interim or record.provisional or record.fed_back:
                 late_interim.update(confirmed.intersection(record.interim))
-                late_provisional.update(confirmed.intersection(record.provisional))
                 confirmed.update(record.fed_back)
                 interim += record.interim
                 provisional += record.provisional
                 fed_back += record.fed_back
         self._applied.add_batches(applied, block.id)
         counted = _create_bitmap(provisional)
+        counted -= self._fed_back.select_batches(counted)
         first_count = len(counted) - len(self._provisional.select_batches(counted))
         self._result.repeated_gradient_count += len(provisional) - first_count
         if late := late_interim | self._fed_back.select_batches(self._interim.add_batches(interim, block.id)):
             self._fed_back.report_batches(late, "given an interim gradient after the true one")
-        if late := late_provisional | self._fed_back.select_batches(counted):
-            self._fed_back.report_batches(late, "counted again after its confirmation")
         added = self._fed_back.add_batches(fed_back, block.id)
         self._interim.remove_batches(added)
         if self._last_id and self._last_id.term != block.id.term:

@@ -432,7 +432,8 @@ class Replica:
             self._restart_attempt(attempt)
 
     def _has_lost_terms(self, attempt: Attempt) -> bool:
-        return any(self._contributor.needs_batch(kind, attempt.batch) for kind in attempt.kinds)
+        """A lost interim gradient needs no replay: the true gradient then corrects the synthetic one."""
+        return any(self._contributor.needs_batch(kind, attempt.batch) for kind in attempt.kinds if kind != Kind.INTERIM)
 
     def _restart_lost_attempts(self) -> None:
         for attempt in [attempt for attempt in self._attempts if self._has_lost_terms(attempt)]:

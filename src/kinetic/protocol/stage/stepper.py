@@ -1,6 +1,6 @@
 """The leader's ledgers and optimizer steps.
 
-P1 and P2 rest on `accept_contribution`: a contribution is taken whole or not at all, and never if one of its batches is
+P1 rests on `accept_contribution`: an update is taken whole or not at all, and never if one of its batches is
 in its ledger. The ledgers change at once and the optimizer later, in the same order, so a snapshot that is queued
 behind it matches them. P3 rests on `is_stale`, since the predictor's feedback is kept here, with the optimizer.
 
@@ -59,7 +59,7 @@ class Stepper:
         # A late replay announces no cut. A cut is pinned only if no batch of its step is known to be one.
         self._cut_batches = self.applied.copy()
         self._interim, self._provisional = decode_ids(state.interim), decode_ids(state.provisional)
-        self._provisional_tags: dict[int, bytes] = {}  # by batch; those of earlier terms cannot be confirmed
+        self._provisional_tags: dict[int, list[bytes]] = {}  # by batch; those of earlier terms cannot be confirmed
         self.metrics: dict[str, float] = {}
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
@@ -108,7 +108,7 @@ class Stepper:
 
     def accept_contribution(self, message: Contribution, on_added: Callable[[None], None]) -> bool:
         kind, batches, optimizer = message.kind, BitMap(message.batches), self.optimizer
-        if (len(batches) != len(message.batches) and kind != Kind.FEEDBACK) or self.accepted[kind].intersect(batches):
+        if kind != Kind.FEEDBACK and (len(batches) != len(message.batches) or self.accepted[kind].intersect(batches)):
             return False
         if kind == Kind.UPDATE:
             if self._has_predictor and self.step + 1 - min(message.steps) > self._plan.max_staleness_steps:
@@ -130,7 +130,7 @@ class Stepper:
         """Return the batches that are refused, because the predictor does not hold the gradient with their tags."""
         confirmed, refused = BitMap(), []
         for batch, tags in zip(message.batches, message.tags, strict=True):
-            if self._provisional_tags.get(batch) != tags:
+            if tags not in self._provisional_tags.get(batch, ()):
                 refused.append(batch)
                 continue
             del self._provisional_tags[batch]
@@ -201,12 +201,13 @@ class Stepper:
         """Enter late terms in the ledgers, and return what those held for their batches."""
         count, awaiting = len(message.batches), self._interim - self._provisional
         own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
+        unconfirmed = batches - self.accepted[Kind.FEEDBACK]
         arrival = Arrival(
             batch_count=count,
             delay_steps=self.step - sum(message.steps) / count,
             estimate_age_steps=self._open_step - own_steps / count,
             interim_count=awaiting.intersection_cardinality(batches),
-            repeated_count=count - batches.difference_cardinality(self._provisional),
+            repeated_count=count - unconfirmed.difference_cardinality(self._provisional),
             awaiting_count=len(awaiting),
         )
         record = self._open_correction_record()
@@ -214,8 +215,10 @@ class Stepper:
         if message.kind == Kind.FEEDBACK:
             record.provisional += message.batches
             record.provisional_tags += message.tags
-            self._provisional |= batches
-            self._provisional_tags.update(zip(message.batches, message.tags, strict=True))
+            self._provisional |= unconfirmed
+            for batch, tags in zip(message.batches, message.tags, strict=True):
+                if batch in unconfirmed:
+                    self._provisional_tags.setdefault(batch, []).append(tags)
         else:
             record.interim += message.batches
             self._interim |= batches
