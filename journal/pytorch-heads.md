@@ -69,3 +69,10 @@ jobs of 50 to 1,000 steps classify digits instead. Their rate of 1e-4 was backpr
 The budget was half of *all* the stage's parameters, and did not cover the output layer. It is now scaled by the trained share and
 covers both layers. A trained output layer of any rank has a parameter for each token, so a large one is replaced by at most 64 trained rows
 and a constant random matrix. Hashing the tokens would be cheaper, but a user's loss needs the model's own outputs.
+
+## A job of 68 steps
+
+All Transformer layers of wav2vec2 in 4 stages, on clean single digits, ended at 0.338 on running workers, where an earlier run of `backprop` had
+reached 0.301. In the harness, at one step less of delay, seeds 1 and 2 gave 0.239 and 0.345 against backpropagation's 0.353 and 0.369, so that gap
+is noise. Applying each late gradient in one step, instead of half of the waiting ones, gave 0.402 and 0.383 here and gained 7% on
+Whisper's 50 steps. It was not kept.

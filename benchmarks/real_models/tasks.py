@@ -34,16 +34,6 @@ TASKS = {
         overrides=("model.arguments.is_pooled=true",),
         kind="digit",
     ),
-    "conformer": Task(
-        EXAMPLES_DIRECTORY / "ctc/job.toml",
-        12_000,
-        has_waveforms=False,
-        overrides=(
-            *("model.stages=8", "model.arguments={width=96,block_count=8}"),
-            *("data.microbatch_frames=920", "training.microbatches_per_step=1", "training.epochs=1"),
-            "training.learning_rate=5e-4",
-        ),
-    ),
     "deep_conformer": Task(
         Path(__file__).with_name("deep_conformer.toml"), 24_000, has_waveforms=False, kind="padded_string"
     ),
