@@ -3,7 +3,11 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.errors import DataError
+from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.runtime.access import read_control
 from kinetic.runtime.job import create_job, decode_job
+from kinetic.runtime.registration import resume_job
+from kinetic.runtime.storage.embedded_store import open_embedded_store
 
 
 def create_fields():
@@ -27,3 +31,13 @@ def test_stored_job_keeps_its_automatic_settings():
     job = create_job(load_config(None, ["model.stages=2", "cluster.replicas=8"]), [])
     assert job.plan.reduction == "tree"
     assert decode_job(msgspec.json.encode(job)).config == job.config
+
+
+def test_control_record_of_480e38d_with_moves_opens_and_resumes(tmp_path):
+    fields = {"checkpoint_request": 3, "failure": "stage 1: error", "is_stopped": True, "moves": [["worker-0", 1, 2]]}
+    store = open_embedded_store(tmp_path)
+    store.swap_record(CONTROL_KEY, 0, msgspec.msgpack.encode(fields))
+    assert read_control(store)[0] == Control(checkpoint_request=3, failure="stage 1: error", is_stopped=True)
+
+    resume_job(store, create_job(load_config(None, ["model.stages=2"]), []), revision=0)
+    assert read_control(store)[0] == Control(checkpoint_request=3)
