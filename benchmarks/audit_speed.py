@@ -21,7 +21,15 @@ from benchmarks.audit_records import create_forward_steps, write_segments
 from kinetic.config import ClusterSettings, JobConfig
 from kinetic.monitor.audit.auditor import audit_run
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import JOB_KEY, WORKER_PREFIX, Commit, Head, Member, WorkerRecord, get_head_key
+from kinetic.protocol.records import (
+    JOB_KEY,
+    WORKER_PREFIX,
+    Commit,
+    CommitRecord,
+    Member,
+    WorkerRecord,
+    get_commit_record_key,
+)
 from kinetic.runtime.access import STORE_NAME, Access
 from kinetic.runtime.job import Job
 from kinetic.runtime.network.credentials import compute_authority_digest, create_credentials
@@ -80,8 +88,10 @@ def write_stage(directory: Path, plan: Plan, stage: int) -> None:
     worker_ids = tuple(f"{stage}-{slot}" for slot in range(_COPY_COUNT))
     for worker_id in worker_ids[1:]:
         (directory / worker_id).symlink_to(worker_ids[0])
-    record = Head(commit_id.term, Member("", "", "", 0), Commit(commit_id, "", worker_ids, state))
-    open_embedded_store(directory / STORE_NAME).swap_record(get_head_key(stage), 0, msgspec.msgpack.encode(record))
+    record = CommitRecord(commit_id.term, Member("", "", "", 0), Commit(commit_id, "", worker_ids, state))
+    open_embedded_store(directory / STORE_NAME).swap_record(
+        get_commit_record_key(stage), 0, msgspec.msgpack.encode(record)
+    )
 
 
 def serve_disks(directory: Path, job: Job, stages: range, create_service, barrier) -> None:

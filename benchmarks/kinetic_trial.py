@@ -28,7 +28,7 @@ from benchmarks.trial import (
     split_cores,
 )
 from kinetic import api
-from kinetic.protocol.records import Head, WorkerRecord
+from kinetic.protocol.records import CommitRecord, WorkerRecord
 from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.process.launcher import launch_local_run
 from kinetic.runtime.run import Run
@@ -36,18 +36,18 @@ from kinetic.runtime.run import Run
 POLL_INTERVAL_S = 0.02
 
 
-def get_workers(run: Run, heads: Mapping[int, Head]) -> dict[Slot, WorkerRecord]:
+def get_workers(run: Run, commit_records: Mapping[int, CommitRecord]) -> dict[Slot, WorkerRecord]:
     """Return the worker of each (stage, replica index), where replica 0 is the stage's leader unless a guest leads."""
     slots, workers = {}, run.read_workers()
-    for stage, head in heads.items():
+    for stage, commit_record in commit_records.items():
         stage_workers = [worker for worker in workers.values() if worker.stage == stage]
-        ordered = sorted(stage_workers, key=lambda worker: worker.member != head.leader)
+        ordered = sorted(stage_workers, key=lambda worker: worker.member != commit_record.leader)
         slots |= {(stage, replica): worker for replica, worker in enumerate(ordered)}
     return slots
 
 
 def get_pids(run: Run) -> dict[Slot, int]:
-    return {slot: worker.pid for slot, worker in get_workers(run, run.read_heads()).items()}
+    return {slot: worker.pid for slot, worker in get_workers(run, run.read_commit_records()).items()}
 
 
 def read_cpu_seconds(pids: Mapping[Slot, int]) -> dict[int, float]:
@@ -55,12 +55,14 @@ def read_cpu_seconds(pids: Mapping[Slot, int]) -> dict[int, float]:
     return {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids.values() if psutil.pid_exists(pid)}
 
 
-def wait_for_heads(run: Run, check_health: Callable[[], None], predicate: Callable[[dict[int, Head]], bool]) -> float:
+def wait_for_commit_records(
+    run: Run, check_health: Callable[[], None], predicate: Callable[[dict[int, CommitRecord]], bool]
+) -> float:
     """Return the last Unix time at which `predicate` is known to have been false, or else the time of the call."""
     false_at = time.time()
     while True:
         read_at = time.time()
-        if predicate(run.read_heads()):
+        if predicate(run.read_commit_records()):
             return false_at
         false_at = read_at
         check_health()
@@ -70,8 +72,12 @@ def wait_for_heads(run: Run, check_health: Callable[[], None], predicate: Callab
 def wait_for_start(run: Run, check_health: Callable[[], None]) -> float:
     """Wait until every stage has saved its initial weights. Return the Unix time at which the clock starts."""
     stage_count = run.plan.stage_count
-    return wait_for_heads(
-        run, check_health, lambda heads: sum(bool(head.commit) for head in heads.values()) == stage_count
+    return wait_for_commit_records(
+        run,
+        check_health,
+        lambda commit_records: (
+            sum(bool(commit_record.commit) for commit_record in commit_records.values()) == stage_count
+        ),
     )
 
 
@@ -86,16 +92,16 @@ def compute_window_frames(trial: Trial, run: Run) -> float:
     return min(run.plan.max_staleness_steps, run.plan.buffer_bytes / step_bytes) * trial.step_frames
 
 
-def compute_metrics(heads: Mapping[int, Head]) -> dict[str, float]:
+def compute_metrics(commit_records: Mapping[int, CommitRecord]) -> dict[str, float]:
     """Round trips are the upper edges of the histogram buckets that hold the median and the 99th percentile."""
-    counts = sum((Counter(replica.round_trips) for replica in heads[0].replicas), Counter())
+    counts = sum((Counter(replica.round_trips) for replica in commit_records[0].replicas), Counter())
     buckets = np.percentile(list(counts.elements()), [50, 99], method="higher")
-    replicas = [replica for head in heads.values() for replica in head.replicas]
+    replicas = [replica for commit_record in commit_records.values() for replica in commit_record.replicas]
     return {
         "round_trip_p50_ms": round(2 ** ((buckets[0] + 1) / 8)),
         "round_trip_p99_ms": round(2 ** ((buckets[1] + 1) / 8)),
-        "step_count_min": min(head.step for head in heads.values()),
-        "failover_count": sum(head.term - 1 for head in heads.values()),
+        "step_count_min": min(commit_record.step for commit_record in commit_records.values()),
+        "failover_count": sum(commit_record.term - 1 for commit_record in commit_records.values()),
         "restart_count": sum(replica.restart_count for replica in replicas),
         "interim_count": sum(replica.interim_count for replica in replicas),
     }
@@ -109,7 +115,7 @@ def record_snapshots(
     while not recorder.is_finished:
         check_health()
         time.sleep(interval_s)
-        recorder.record_heads(run.read_heads())
+        recorder.record_commits(run.read_commit_records())
     return recorder
 
 
@@ -161,8 +167,8 @@ def run_trial(trial: Trial, directory: Path) -> Result:
             recorder = record_snapshots(trial, run, check_health, start_time)
             pids = get_pids(run)
             end_cpu_s = read_cpu_seconds(pids)
-        wait_for_heads(run, check_health, run.is_complete)
-        metrics = compute_metrics(run.read_heads())
+        wait_for_commit_records(run, check_health, run.is_complete)
+        metrics = compute_metrics(run.read_commit_records())
     os.sched_setaffinity(0, all_cores)
     with Run(run_directory) as run:
         result = build_result(trial, run, recorder, metrics)

@@ -64,7 +64,7 @@ def measure_numerics_seconds(trial: Trial) -> float:
             stage.backward(stashes.popleft(), payloads[3], accumulate=True)
             optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, STASH_DEPTH, STASH_DEPTH))
         optimizer.add_update(stage.take_update(is_remote=False))
-        optimizer.apply_terms(0, 0.9999)  # a learning rate near zero keeps the repeated batch from being overfitted
+        optimizer.apply_update(0, 0.9999)  # a learning rate near zero keeps the repeated batch from being overfitted
 
     with threadpool_limits(1):
         for _ in range(STASH_DEPTH):

@@ -26,7 +26,7 @@ from pathlib import Path
 from benchmarks.multi_machine.timeline import open_run
 from benchmarks.stage_size import add_job_options, list_overrides
 from kinetic.errors import StoreUnavailableError
-from kinetic.protocol.records import Head
+from kinetic.protocol.records import CommitRecord
 from kinetic.runtime.network.credentials import create_credentials
 from kinetic.runtime.run import Run
 
@@ -79,7 +79,7 @@ def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
                 enqueue_packet(count + receiver, due_at, packet, 0.0)
 
 
-def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[Head], list[Head]]:
+def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[CommitRecord], list[CommitRecord]]:
     """Return the stages' records once all workers have joined, and at the end."""
     worker_count, job_file = options.stages * options.replicas, directory / "job.toml"
     store_address = f"{_SUBNET}{worker_count + 1}:2379"
@@ -103,17 +103,17 @@ def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[Head], l
         relay.start()
         stack.callback(relay.kill)
         run = stack.enter_context(open_run(job_file))
-        heads: list[Head] = []
-        while sum(len(head.replicas) for head in heads) < worker_count:
-            heads = read_heads_after(run, 1)
-        return heads, read_heads_after(run, options.seconds)
+        commit_records: list[CommitRecord] = []
+        while sum(len(commit_record.replicas) for commit_record in commit_records) < worker_count:
+            commit_records = read_commit_records_after(run, 1)
+        return commit_records, read_commit_records_after(run, options.seconds)
 
 
-def read_heads_after(run: Run, seconds: float) -> list[Head]:
+def read_commit_records_after(run: Run, seconds: float) -> list[CommitRecord]:
     time.sleep(seconds)
     while True:
         with suppress(StoreUnavailableError):
-            return [head for _, head in sorted(run.read_heads().items())]
+            return [commit_record for _, commit_record in sorted(run.read_commit_records().items())]
 
 
 def main() -> None:
@@ -129,15 +129,18 @@ def main() -> None:
     parser.add_argument("--congestion-control", default="bbr", help="cubic fills the queues of a lossless network")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        first_heads, heads = run_job(Path(directory), options)
+        first_commit_records, commit_records = run_job(Path(directory), options)
         log = "".join(path.read_text() for path in sorted(Path(directory).rglob("log.jsonl")))
     result = {
-        "steps": [head.step for head in heads],
-        "saved_steps": [head.commit.state.step if head.commit else None for head in heads],
-        "elections": sum(head.term for head in heads) - sum(head.term for head in first_heads),
+        "steps": [commit_record.step for commit_record in commit_records],
+        "saved_steps": [
+            commit_record.commit.state.step if commit_record.commit else None for commit_record in commit_records
+        ],
+        "elections": sum(commit_record.term for commit_record in commit_records)
+        - sum(commit_record.term for commit_record in first_commit_records),
         "logged_link_timeouts": log.count("no answer for failure_timeout_seconds"),
         "store_errors": log.count("is unavailable"),
-        "restarts": sum(report.restart_count for head in heads for report in head.replicas),
+        "restarts": sum(report.restart_count for commit_record in commit_records for report in commit_record.replicas),
     }
     print(json.dumps(result))
 

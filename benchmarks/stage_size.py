@@ -111,16 +111,16 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         with launch_local_run(config, Path(directory), import_paths, None) as (run, check_health):
             pin_workers(run, options.stages * options.replicas)
-            while not run.is_complete(heads := run.read_heads()):
+            while not run.is_complete(commit_records := run.read_commit_records()):
                 check_health()
-                step = min((head.step for head in heads.values()), default=0)
+                step = min((commit_record.step for commit_record in commit_records.values()), default=0)
                 if WARM_UP_STEPS <= step < options.steps:
                     reached_at.setdefault(step, time.monotonic())
                 time.sleep(POLL_SECONDS)
             job, parameters = run.job, run.fetch_saved_parameters()
         is_verified = api.audit_run(directory).is_verified
     loss = create_evaluator(job.config, import_paths)(parameters, EVALUATION_FRAMES)["loss"]
-    reports = [report for head in heads.values() for report in head.replicas]
+    reports = [report for commit_record in commit_records.values() for report in commit_record.replicas]
     first_step, last_step = min(reached_at), max(reached_at)
     step_seconds = (reached_at[last_step] - reached_at[first_step]) / max(1, last_step - first_step)
     pass_seconds = time_bare_passes(job)
@@ -128,7 +128,7 @@ def main() -> None:
         "step_seconds": round(step_seconds, 4),
         "pass_seconds": round(pass_seconds, 4),
         "pass_share": round(pass_seconds / step_seconds, 3) if step_seconds else None,
-        "elections": sum(head.term - 1 for head in heads.values()),
+        "elections": sum(commit_record.term - 1 for commit_record in commit_records.values()),
         "restarts": sum(report.restart_count for report in reports),
         "peak_rss_mib": max(report.load.peak_rss_bytes for report in reports) >> 20,
         "held_out_loss": round(loss, 4),

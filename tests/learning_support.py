@@ -6,7 +6,7 @@ from benchmarks.quality.harness import Chain
 from kinetic.backends.models import create_model
 from kinetic.interfaces import Batch
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
-from kinetic.learning.terms import view_terms
+from kinetic.learning.sums import view_sums
 from kinetic.learning.wire import read_items
 
 WIDTH, FEATURE_COUNT, CLASS_COUNT, ROW_COUNT = 16, 6, 4, 32
@@ -50,9 +50,9 @@ def evaluate_chain(chain, dataset=None):
     return chain.model.evaluate(chain.get_parameters(), (dataset or ToyDataset()).iterate_validation())
 
 
-def decode_terms(data):
-    """Return the float32 vector of encoded terms, with its trailing flags, and their statistics."""
-    items, statistics, _ = view_terms(data)
+def decode_sums(data):
+    """Return the float32 vector of encoded sums, with its trailing flags, and their statistics."""
+    items, statistics, _ = view_sums(data)
     vector = np.empty(len(items), np.float32)
     read_items(items, vector)
     return vector, statistics

@@ -1,4 +1,4 @@
-"""Synthetic plans, heads and step records for the tests of `kinetic.monitor`."""
+"""Synthetic plans, commit records and step records for the tests of `kinetic.monitor`."""
 
 import struct
 
@@ -18,7 +18,7 @@ from kinetic.protocol.records import (
     WORKER_PREFIX,
     Commit,
     CommitId,
-    Head,
+    CommitRecord,
     Member,
     ProcessLoad,
     RecordBlock,
@@ -26,7 +26,7 @@ from kinetic.protocol.records import (
     StageState,
     StepRecord,
     WorkerRecord,
-    get_head_key,
+    get_commit_record_key,
 )
 from kinetic.protocol.version_format import encode_block
 from kinetic.runtime.access import STORE_NAME
@@ -76,8 +76,8 @@ class History:
         self.blocks, self.commits = {}, {}
         for stage in range(self.plan.stage_count):
             self._create_stage(stage)
-        self.heads = {
-            stage: Head(2, MEMBER, commits[-1], pins=(commits[3],)) for stage, commits in self.commits.items()
+        self.commit_records = {
+            stage: CommitRecord(2, MEMBER, commits[-1], pins=(commits[3],)) for stage, commits in self.commits.items()
         }
         self.checkpoints = {"checkpoints/1": [commits[3] for commits in self.commits.values()]}
         self.extra_segments = []
@@ -112,9 +112,11 @@ class History:
     def get_record(self, stage, index):
         return self.blocks[stage][index].records[0]
 
-    def change_head_state(self, stage, **fields):
-        commit = self.heads[stage].commit
-        self.heads[stage] = replace(self.heads[stage], commit=replace(commit, state=replace(commit.state, **fields)))
+    def change_commit_record_state(self, stage, **fields):
+        commit = self.commit_records[stage].commit
+        self.commit_records[stage] = replace(
+            self.commit_records[stage], commit=replace(commit, state=replace(commit.state, **fields))
+        )
 
     def run_audit(self, get_footprints=lambda: [FOOTPRINT] * 3):
         """Audit two disks that each hold every block."""
@@ -122,7 +124,7 @@ class History:
             (encode_block(block) for blocks in self.blocks.values() for block in blocks), self.format_version
         )
         segments = [*self.extra_segments, segment, segment]
-        return audit_records("run", self.plan, self.heads, self.checkpoints, segments, get_footprints)
+        return audit_records("run", self.plan, self.commit_records, self.checkpoints, segments, get_footprints)
 
 
 class SyntheticRun:
@@ -143,7 +145,7 @@ class SyntheticRun:
         self._store.swap_record(JOB_KEY, 0, msgspec.json.encode(job))
         state = StageState(step=100, feedback_step=90, applied=encode_ids(BitMap(range(200))))
         commit = Commit(CommitId(1, 1), "", (), state)
-        self._heads = {}
+        self._commit_records = {}
         for stage in range(stage_count):
             members = [
                 Member(f"{stage}-{slot}", f"127.0.0.1:{slot + 1}", "host", slot) for slot in range(replica_count)
@@ -154,8 +156,10 @@ class SyntheticRun:
             fields = {field.name: 0 for field in msgspec.structs.fields(ReplicaReport) if field.required}
             fields |= {"pause": None, "forward_count": 1, "round_trips": {}, "load": ProcessLoad()}
             reports = tuple(ReplicaReport(**fields | {"member": member}) for member in members)
-            self._heads[stage] = Head(1, members[0], commit, replicas=reports)
-            self.change_head(stage, step=100, feedback_step=90, metrics={"loss": 1.5, "agreement": 0.5, "trust": 0.25})
+            self._commit_records[stage] = CommitRecord(1, members[0], commit, replicas=reports)
+            self.change_commit_record(
+                stage, step=100, feedback_step=90, metrics={"loss": 1.5, "agreement": 0.5, "trust": 0.25}
+            )
 
     def __enter__(self):
         return self
@@ -167,42 +171,42 @@ class SyntheticRun:
         record = self._store.get_records([key]).get(key)
         self._store.swap_record(key, record.revision if record else 0, msgspec.msgpack.encode(value))
 
-    def change_head(self, stage, **fields):
-        self._heads[stage] = replace(self._heads[stage], **fields)
-        self.write_record(get_head_key(stage), self._heads[stage])
+    def change_commit_record(self, stage, **fields):
+        self._commit_records[stage] = replace(self._commit_records[stage], **fields)
+        self.write_record(get_commit_record_key(stage), self._commit_records[stage])
 
     def change_state(self, stage, **fields):
-        commit = self._heads[stage].commit
-        self.change_head(stage, commit=replace(commit, state=replace(commit.state, **fields)))
+        commit = self._commit_records[stage].commit
+        self.change_commit_record(stage, commit=replace(commit, state=replace(commit.state, **fields)))
 
     def change_replicas(self, stage, slots=None, **fields):
         reports = [
             replace(report, **fields) if slots is None or report.member.slot in slots else report
             for report in self.get_reports(stage)
         ]
-        self.change_head(stage, replicas=tuple(reports))
+        self.change_commit_record(stage, replicas=tuple(reports))
 
     def save_batches(self, batch_count):
-        for stage in self._heads:
+        for stage in self._commit_records:
             self.change_state(stage, applied=encode_ids(BitMap(range(batch_count))))
 
     def pin_version(self, stage, batch_count):
         applied = encode_ids(BitMap(range(batch_count)))
         self.change_state(stage, applied=applied, pinned_cut=batch_count, checkpoint_request=1)
-        self.change_head(stage, pins=(self._heads[stage].commit,))
+        self.change_commit_record(stage, pins=(self._commit_records[stage].commit,))
 
     def lend_follower(self, lender, borrower):
         self.change_replicas(lender, [1], time_share=0.5)
         follower = self.get_reports(lender)[1]
         guest = replace(follower, member=replace(follower.member, slot=1000 + lender))
-        self.change_head(borrower, replicas=(*self.get_reports(borrower), guest))
+        self.change_commit_record(borrower, replicas=(*self.get_reports(borrower), guest))
 
     def get_reports(self, stage):
-        return self._heads[stage].replicas
+        return self._commit_records[stage].replicas
 
     def change_load(self, stage, slots, **fields):
         reports = [
             replace(report, load=replace(report.load, **fields)) if report.member.slot in slots else report
             for report in self.get_reports(stage)
         ]
-        self.change_head(stage, replicas=tuple(reports))
+        self.change_commit_record(stage, replicas=tuple(reports))

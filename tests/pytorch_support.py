@@ -9,7 +9,7 @@ import torch
 from kinetic.backends.pytorch.model import PytorchModel
 from kinetic.interfaces import Arrival, Batch
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
-from kinetic.learning.terms import view_terms
+from kinetic.learning.sums import view_sums
 
 FEATURE_COUNT, CLASS_COUNT = 6, 4
 _PROTOTYPES = 2 * np.random.default_rng(0).standard_normal((CLASS_COUNT, FEATURE_COUNT)).astype(np.float32)
@@ -98,12 +98,12 @@ class Chain:
         for stage, stash in reversed(list(zip(self.stages[:-1], stashes, strict=False))):
             gradient = stage.backward(stash, gradient, accumulate=accumulate)
 
-    def apply_terms(self, step):
+    def apply_update(self, step):
         for stage, leader in zip(self.stages, self.leaders, strict=True):
             leader.add_update(stage.take_update(is_remote=True))
             if self.is_synthetic and stage is not self.stages[-1]:
                 leader.add_feedback(stage.take_feedback(is_remote=True), Arrival(1, 1, 1))
-            leader.apply_terms(step, step / self.step_count if self.step_count else 0.2)
+            leader.apply_update(step, step / self.step_count if self.step_count else 0.2)
         self.publish_weights()
 
     def train_steps(self, steps, *, delay=0, is_backlogged=False):
@@ -112,14 +112,14 @@ class Chain:
             outstanding.append(self.run_forward(step, is_backlogged=is_backlogged))
             if len(outstanding) > delay:
                 self.run_backward(*outstanding.pop(0))
-            self.apply_terms(step)
+            self.apply_update(step)
         return self
 
     def measure_head_loss(self):
         """Return the loss of the first stage's head."""
         weights = self.weights[0]._replace(needs_head=True)
         self.stages[0].forward(weights, range(3), b"", accumulate=True, is_backlogged=False)
-        statistics = view_terms(self.stages[0].take_update(is_remote=False)).statistics
+        statistics = view_sums(self.stages[0].take_update(is_remote=False)).statistics
         return statistics.loss_sum / statistics.row_count
 
     def dump_states(self):

@@ -15,7 +15,7 @@ from benchmarks.kinetic_trial import (
     compute_metrics,
     get_workers,
     record_snapshots,
-    wait_for_heads,
+    wait_for_commit_records,
     wait_for_start,
 )
 from benchmarks.multi_machine.timeline import open_run
@@ -53,7 +53,7 @@ def serve_rank(trial: Trial, rank: int, job_file: Path) -> None:
         start_time = float(wait_for_value(run, START_TIME_KEY))
         pids = {}
         while not pids:
-            workers = get_workers(run, run.read_heads())
+            workers = get_workers(run, run.read_commit_records())
             pids = {slot: record.pid for slot, record in workers.items() if record.member.host == host}
     with run_injector(trial, pids, start_time):
         if worker.wait():
@@ -69,15 +69,19 @@ def observe_job(trial: Trial, job_file: Path) -> Result:
 
         try:
             replica_count = trial.process_count - trial.replicas
-            wait_for_heads(
-                run, check_health, lambda heads: sum(len(head.replicas) for head in heads.values()) >= replica_count
+            wait_for_commit_records(
+                run,
+                check_health,
+                lambda commit_records: (
+                    sum(len(commit_record.replicas) for commit_record in commit_records.values()) >= replica_count
+                ),
             )
             run.store.swap_record(READY_KEY, 0, b"1")
             start_time = wait_for_start(run, check_health)
             run.store.swap_record(START_TIME_KEY, 0, str(start_time).encode())
             recorder = record_snapshots(trial, run, check_health, start_time, POLL_INTERVAL_S)
-            wait_for_heads(run, check_health, run.is_complete)
-            return build_result(trial, run, recorder, compute_metrics(run.read_heads()))
+            wait_for_commit_records(run, check_health, run.is_complete)
+            return build_result(trial, run, recorder, compute_metrics(run.read_commit_records()))
         finally:
             api.stop_run(job_file)
 

@@ -27,27 +27,29 @@ def open_run(job_file: Path) -> Run:
 
 
 def read_sample(run: Run) -> dict:
-    records = run.read_head_records()
-    heads = {stage: head for stage, (head, _) in records.items()}
-    states = [head.commit.state for head in heads.values() if head.commit]
+    records = run.read_commit_revisions()
+    commit_records = {stage: commit_record for stage, (commit_record, _) in records.items()}
+    states = [commit_record.commit.state for commit_record in commit_records.values() if commit_record.commit]
     ledgers = [decode_ids(state.applied) for state in states]
     is_started = len(states) == run.plan.stage_count
-    replicas = [replica for head in heads.values() for replica in head.replicas]
-    with_predictor = [head for stage, head in heads.items() if run.plan.has_predictor(stage)]
+    replicas = [replica for commit_record in commit_records.values() for replica in commit_record.replicas]
+    with_predictor = [commit_record for stage, commit_record in commit_records.items() if run.plan.has_predictor(stage)]
     return {
         "time": round(time.time(), 2),
         "is_started": is_started,
-        "is_complete": run.is_complete(heads),
+        "is_complete": run.is_complete(commit_records),
         "saved_microbatches": count_microbatches(run.plan, BitMap.intersection(*ledgers * 2)) if is_started else 0,
         "first_stage_microbatches": count_microbatches(run.plan, ledgers[0]) if is_started else 0,
         "saved_steps": [state.step for state in states],
-        "staleness_steps": max((head.step - head.feedback_step for head in with_predictor), default=0),
-        "loss": heads[max(heads)].metrics.get("loss") if is_started else None,
-        "terms": [head.term for head in heads.values()],
-        "replica_counts": [len(head.replicas) for head in heads.values()],
+        "staleness_steps": max(
+            (commit_record.step - commit_record.feedback_step for commit_record in with_predictor), default=0
+        ),
+        "loss": commit_records[max(commit_records)].metrics.get("loss") if is_started else None,
+        "terms": [commit_record.term for commit_record in commit_records.values()],
+        "replica_counts": [len(commit_record.replicas) for commit_record in commit_records.values()],
         "guest_count": sum(run.plan.is_guest(replica.member.slot) for replica in replicas),
-        "lagging_stages": [stage for stage, head in heads.items() if head.is_lagging],
-        "delay_steps": heads[0].metrics.get("delay_steps") if is_started else None,
+        "lagging_stages": [stage for stage, commit_record in commit_records.items() if commit_record.is_lagging],
+        "delay_steps": commit_records[0].metrics.get("delay_steps") if is_started else None,
         "pauses": Counter(replica.pause for replica in replicas if replica.pause),
         "buffer_bytes": max((replica.buffer_bytes for replica in replicas), default=0),
         "peak_rss_bytes": max((replica.load.peak_rss_bytes for replica in replicas), default=0),
@@ -77,7 +79,7 @@ def main() -> None:
                 sample = read_sample(run)
                 print(json.dumps(sample), file=output)
                 if options.snapshots:
-                    recorder.record_heads(run.read_heads())
+                    recorder.record_commits(run.read_commit_records())
                 if sample["is_complete"]:
                     break
             except KineticError as error:

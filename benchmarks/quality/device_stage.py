@@ -57,11 +57,11 @@ def measure_step(frame_count: int, batch_count: int) -> dict[str, float]:
         run_timed(
             "optimizer",
             optimizer.add_feedback,
-            run_timed("terms", stage.take_feedback, is_remote=True),
+            run_timed("sums", stage.take_feedback, is_remote=True),
             Arrival(1, 4, 4),
         )
-        run_timed("optimizer", optimizer.add_update, run_timed("terms", stage.take_update, is_remote=True))
-        run_timed("optimizer", optimizer.apply_terms, step, 0.3)
+        run_timed("optimizer", optimizer.add_update, run_timed("sums", stage.take_update, is_remote=True))
+        run_timed("optimizer", optimizer.apply_update, step, 0.3)
     return {name: statistics.median(values) for name, values in seconds.items()}
 
 

@@ -59,7 +59,7 @@ class _Message:
 
 
 class StageTerms(NamedTuple):
-    """One replica's terms of one stage and step."""
+    """One replica's sums of one stage and step."""
 
     update: bytes
     interim: tuple[bytes, Arrival] | None
@@ -97,8 +97,8 @@ class Chain:
 
     def run_step(self) -> None:
         weights = [optimizer.dump_weights() for optimizer in self.optimizers]
-        for index, terms in enumerate(self.run_passes(weights, range(self.microbatch_count))):
-            self.step_optimizer(index, [terms])
+        for index, sums in enumerate(self.run_passes(weights, range(self.microbatch_count))):
+            self.step_optimizer(index, [sums])
         self.step += 1
 
     def run_passes(self, encoded_weights: Sequence[bytes], offsets: Iterable[int]) -> list[StageTerms]:
@@ -108,7 +108,7 @@ class Chain:
         for offset in offsets:
             microbatch = self.step * self.microbatch_count + offset
             self._run_forward(microbatch, previous_weights if offset < self._stale_count else weights)
-        terms = []
+        sums = []
         for index, stage in reversed(list(enumerate(self.stages))):
             interim = None
             if self._interim_stage is not None and index < self._interim_stage:
@@ -117,18 +117,18 @@ class Chain:
                     interim = stage.take_interim(is_remote=False), arrival
             arrival = self._run_backward(index, self._get_delay(index, self.step), is_interim=False)
             feedback = (stage.take_feedback(is_remote=False), arrival) if arrival else None
-            terms.append(StageTerms(stage.take_update(is_remote=False), interim, feedback))
-        return terms[::-1]
+            sums.append(StageTerms(stage.take_update(is_remote=False), interim, feedback))
+        return sums[::-1]
 
-    def step_optimizer(self, index: int, replica_terms: Iterable[StageTerms]) -> None:
+    def step_optimizer(self, index: int, replica_sums: Iterable[StageTerms]) -> None:
         optimizer = self.optimizers[index]
-        for terms in replica_terms:
-            if terms.interim:
-                optimizer.add_interim(*terms.interim)
-            if terms.feedback:
-                optimizer.add_feedback(*terms.feedback)
-            optimizer.add_update(terms.update)
-        optimizer.apply_terms(self.step, self.step / self.step_count)
+        for sums in replica_sums:
+            if sums.interim:
+                optimizer.add_interim(*sums.interim)
+            if sums.feedback:
+                optimizer.add_feedback(*sums.feedback)
+            optimizer.add_update(sums.update)
+        optimizer.apply_update(self.step, self.step / self.step_count)
 
     def _run_forward(self, microbatch: int, weights: Sequence[Any]) -> None:
         payload, ids = b"", range(microbatch, microbatch + 1)

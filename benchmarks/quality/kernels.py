@@ -61,7 +61,7 @@ def measure_cycle(width: int, row_count: int, *, is_backlogged: bool = False, **
         times.append(time.thread_time())
         optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, DELAY_STEPS, DELAY_STEPS))
         optimizer.add_update(stage.take_update(is_remote=False))
-        optimizer.apply_terms(step, 0.1)
+        optimizer.apply_update(step, 0.1)
         samples.append(np.diff([*times, time.thread_time()]))
     return dict(zip(("forward", "backward", "step"), np.median(samples[DELAY_STEPS:], axis=0), strict=True))
 

@@ -1,6 +1,6 @@
 """Measures the memory and the host work of one large PyTorch stage: python -m benchmarks.quality.large_stage
 
-The middle stage of three gets update, interim and feedback terms from 4 contributions each in every step, which is the
+The middle stage of three gets update, interim and feedback sums from 4 contributions each in every step, which is the
 rule's most expensive case. Memory is the peak resident size above that of an idle process, in float32 copies of the
 stage's trainable parameters.
 """
@@ -81,12 +81,12 @@ def main() -> None:
             run_timed("pass: interim", stage.backward, stash, interim, accumulate=True, is_interim=True)
         run_timed("pass: backward", stage.backward, stash, gradient, accumulate=True)
         for kind in ("update", *(["interim"] if has_interim else []), "feedback"):
-            terms = run_timed(f"pass: take_{kind}", getattr(stage, f"take_{kind}"), is_remote=True)
+            sums = run_timed(f"pass: take_{kind}", getattr(stage, f"take_{kind}"), is_remote=True)
             for _ in range(CONTRIBUTION_COUNT):
                 delay = () if kind == "update" else (8.0,)
-                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), terms, *delay)
-            del terms
-        run_timed("step: apply_terms", optimizer.apply_terms, 300 + step, 0.3)
+                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), sums, *delay)
+            del sums
+        run_timed("step: apply_update", optimizer.apply_update, 300 + step, 0.3)
     state = optimizer.dump_state()
     copy_bytes = sum(array.nbytes for name, array in state.items() if name.startswith("model/"))
     peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - idle_bytes

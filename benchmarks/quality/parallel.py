@@ -38,10 +38,10 @@ class Replica:
             [[optimizer.dump_weights() for optimizer in chain.optimizers[rank::count]]] * count
         )
         weights = [parts[index % count][index // count] for index in range(len(chain.stages))]
-        terms = chain.run_passes(weights, range(rank, chain.microbatch_count, count))
-        parts = self._exchange_values([terms[receiver::count] for receiver in range(count)])
-        for index, replica_terms in enumerate(zip(*parts, strict=True)):
-            chain.step_optimizer(rank + index * count, replica_terms)
+        sums = chain.run_passes(weights, range(rank, chain.microbatch_count, count))
+        parts = self._exchange_values([sums[receiver::count] for receiver in range(count)])
+        for index, replica_sums in enumerate(zip(*parts, strict=True)):
+            chain.step_optimizer(rank + index * count, replica_sums)
         chain.step += 1
 
     def get_parameters(self) -> dict[str, Any]:

@@ -41,14 +41,14 @@ def write_job_file(config: api.JobConfig, path: Path) -> None:
 def observe_run(run: Run, check_health: Callable[[], None], start_time: float) -> dict[str, float]:
     """Wait until the job is complete. The delay is the age of the first stage's oldest outstanding batch."""
     delays = [0]
-    while not run.is_complete(heads := run.read_heads()):
+    while not run.is_complete(commit_records := run.read_commit_records()):
         check_health()
-        delays += [replica.oldest_feedback_steps for replica in heads[0].replicas]
+        delays += [replica.oldest_feedback_steps for replica in commit_records[0].replicas]
         time.sleep(POLL_SECONDS)
     return {
         "seconds": time.time() - start_time,
         "mean_delay_steps": statistics.fmean(delays),
-        "leader_changes": sum(head.term - 1 for head in heads.values()),
+        "leader_changes": sum(commit_record.term - 1 for commit_record in commit_records.values()),
     }
 
 
@@ -113,7 +113,7 @@ def serve_ranks(config: api.JobConfig, placement: Placement, store: dist.TCPStor
         with open_run(job_file) as run:
             while len(pids) < len(workers):
                 time.sleep(POLL_SECONDS)
-                records = get_workers(run, run.read_heads())
+                records = get_workers(run, run.read_commit_records())
                 pids = {slot: record.pid for slot, record in records.items() if record.member.host in workers}
         with placement.run_injector(pids, start_time):
             for worker in workers.values():

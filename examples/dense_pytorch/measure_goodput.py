@@ -16,7 +16,11 @@ WARMUP_FRACTION = 0.1
 
 
 def count_saved_microbatches(run: Run) -> int:
-    applied = [decode_ids(head.commit.state.applied) for head in run.read_heads().values() if head.commit]
+    applied = [
+        decode_ids(commit_record.commit.state.applied)
+        for commit_record in run.read_commit_records().values()
+        if commit_record.commit
+    ]
     if len(applied) < run.plan.stage_count:
         return 0
     return len(functools.reduce(operator.and_, applied)) * run.plan.batch_microbatches

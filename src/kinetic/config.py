@@ -59,7 +59,7 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
-    # "tree" sums terms and relays weights at some followers, which relieves the leader's link but adds a hop.
+    # "tree" merges gradient sums and relays weights at some followers, which relieves the leader's link but adds a hop.
     reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
     move_workers: bool = True  # lend followers to a slow stage, with two or more replicas
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job

@@ -87,8 +87,8 @@ class Stash(Protocol):
 class StageModel(Protocol):
     """A replica's numerics for one stage. It shares nothing mutable with a `StageOptimizer`.
 
-    It has three accumulators. *Update terms* step the stage's weights. They come from `forward` under the synthetic
-    rule and at the last stage, and otherwise from `backward`. *Feedback terms* and *interim terms* correct the
+    It has three accumulators. *Update sums* step the stage's weights. They come from `forward` under the synthetic
+    rule and at the last stage, and otherwise from `backward`. *Feedback sums* and *interim sums* correct the
     predictor. They come from `backward` under the synthetic rule, at every stage but the last.
 
     `forward` and `backward` raise `NonFiniteError` instead of returning or accumulating a NaN or infinity, and
@@ -114,7 +114,7 @@ class StageModel(Protocol):
         The first stage gets an empty `payload` and reads `ids` from the data set. The last stage returns the true
         gradient of its *input*, and gets no `backward` call. `is_backlogged` asks for the smallest stash.
         `needs_interim` asks for `Stash.take_interim`, with or without `accumulate`. `is_shedding` skips the head and
-        the synthetic backward pass: the rows still count in the update terms, but the stage learns them from their late
+        the synthetic backward pass: the rows still count in the update sums, but the stage learns them from their late
         gradients alone, and there is no interim gradient. It has no effect at a stage without a head.
         """
 
@@ -126,18 +126,18 @@ class StageModel(Protocol):
         """
 
     def take_update(self, *, is_remote: bool) -> bytes:
-        """Return the summed update terms and reset them. `is_remote` means that they will cross the network."""
+        """Return the update sum and reset it. `is_remote` means that it will cross the network."""
 
     def take_feedback(self, *, is_remote: bool) -> bytes:
-        """Return the summed feedback terms and reset them."""
+        """Return the feedback sum and reset it."""
 
     def take_interim(self, *, is_remote: bool) -> bytes:
-        """Return the summed interim terms and reset them. A `TermReducer` treats them as feedback terms."""
+        """Return the interim sum and reset it. A `SumReducer` treats it as a feedback sum."""
 
 
-class TermReducer(Protocol):
-    def sum_terms(self, terms: Sequence[bytes], *, is_feedback: bool) -> bytes:
-        """Return the sum of several terms of one kind that were taken with `is_remote`, in the same encoding."""
+class SumReducer(Protocol):
+    def merge_sums(self, sums: Sequence[bytes], *, is_feedback: bool) -> bytes:
+        """Return the total of several sums of one kind that were taken with `is_remote`, in the same encoding."""
 
 
 class Arrival(Struct, frozen=True):
@@ -154,19 +154,19 @@ class Arrival(Struct, frozen=True):
 class StageOptimizer(Protocol):
     """One stage's weights, predictor and optimizer state. Equal states and calls give equal results, bit for bit.
 
-    The `add_` methods keep no reference to `terms`, and raise `NonFiniteError` before they change anything.
+    The `add_` methods keep no reference to `sums`, and raise `NonFiniteError` before they change anything.
     """
 
-    def add_update(self, terms: bytes) -> None:
-        """Add update terms to the open sum, which is not part of `dump_state`."""
+    def add_update(self, sums: bytes) -> None:
+        """Add update sums to the open sum, which is not part of `dump_state`."""
 
-    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
-        """Add feedback terms to the saved state."""
+    def add_feedback(self, sums: bytes, arrival: Arrival) -> None:
+        """Add feedback sums to the saved state."""
 
-    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
-        """Add interim terms to the saved state."""
+    def add_interim(self, sums: bytes, arrival: Arrival) -> None:
+        """Add interim sums to the saved state."""
 
-    def apply_terms(self, step: int, progress: float) -> None:
+    def apply_update(self, step: int, progress: float) -> None:
         """Make a step from the open sum, unless that is empty.
 
         `step` counts the earlier steps, and `progress` is the applied fraction of the job's microbatches. Raises

@@ -96,13 +96,13 @@ def write_clips(directory: Path) -> None:
             np.save(directory / split / f"0000.{name}.npy", array)
 
 
-def list_applied_ids(heads) -> list:
-    return [decode_ids(heads[stage].commit.state.applied) for stage in sorted(heads)]
+def list_applied_ids(commit_records) -> list:
+    return [decode_ids(commit_records[stage].commit.state.applied) for stage in sorted(commit_records)]
 
 
-def has_backlog(heads) -> bool:
+def has_backlog(commit_records) -> bool:
     """Return whether the first stage has saved updates whose true gradients the last stage has not computed."""
-    applied = list_applied_ids(heads)
+    applied = list_applied_ids(commit_records)
     return len(applied[0]) > len(applied[-1]) + 64
 
 
@@ -114,9 +114,9 @@ def write_interrupted_run(job: Job) -> None:
     assert not read_manifest(checkpoint_directory)["is_drained"], "the checkpoint has no outstanding feedback"
     job.wait_for_progress()
     with stop_processes(job.get_pids(2) + job.get_pids(1)[1:]):
-        job.wait_for_heads(has_backlog)
+        job.wait_for_commit_records(has_backlog)
         launcher.kill_group()
-    assert has_backlog(job.run.read_heads())
+    assert has_backlog(job.run.read_commit_records())
     metrics = json.loads(run_command("evaluate", checkpoint_directory, "--json").stdout)
     status = job.get_status()
     expected = {name: status[name] for name in ("completed_microbatches", "saved_microbatches")}

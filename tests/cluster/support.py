@@ -38,7 +38,7 @@ DEFAULT_SETTINGS = {
 }
 # Limits the rate to a few steps for each commit, which leaves processor time for the commands that a test runs.
 THROTTLED = {"limits.max_unsaved_steps": 8, "limits.max_staleness_steps": 64}
-OBSERVER_PERIODS_S = {"heads": 0.1, "versions": 1.0}
+OBSERVER_PERIODS_S = {"commit_records": 0.1, "versions": 1.0}
 
 
 def run_command(*arguments):
@@ -181,39 +181,48 @@ class Job:
         logs = [*self.directory.glob("*.log"), *self.directory.rglob("log.jsonl")]
         return "\n".join(f"{path}:\n{path.read_text()[-1500:]}" for path in sorted(logs))
 
-    def wait_for_heads(self, predicate):
-        """Return the heads once every stage has a commit and `predicate` accepts them."""
+    def wait_for_commit_records(self, predicate):
+        """Return the commit records once every stage has a commit and `predicate` accepts them."""
 
-        def read_accepted_heads():
+        def read_accepted_commit_records():
             has_exited = self._has_exited()
             with suppress(StoreUnavailableError):
-                heads = self.run.read_heads()
-                if sum(bool(head.commit) for head in heads.values()) == self.run.plan.stage_count and predicate(heads):
-                    return heads
+                commit_records = self.run.read_commit_records()
+                if sum(
+                    bool(commit_record.commit) for commit_record in commit_records.values()
+                ) == self.run.plan.stage_count and predicate(commit_records):
+                    return commit_records
             assert not has_exited, f"every command has exited\n{self.describe_state()}"
             return None
 
-        return wait_until(read_accepted_heads, lambda: f"{self.run.read_heads()}\n{self.describe_state()}")
-
-    def wait_for_progress(self):
-        """Return the heads once batches that no stage had applied before this call are complete at every stage."""
-        heads = self.wait_for_heads(lambda _: True)
-        batch_count = 1 + max(len(decode_ids(head.commit.state.applied)) for head in heads.values())
-        return self.wait_for_heads(
-            lambda heads: decode_ids(heads[0].commit.state.complete).range_cardinality(0, batch_count) == batch_count
+        return wait_until(
+            read_accepted_commit_records, lambda: f"{self.run.read_commit_records()}\n{self.describe_state()}"
         )
 
-    def wait_for_replicas(self):
-        """Return the heads once every stage has saved a step and has all its replicas."""
-        count = self.settings["cluster.replicas"]
-        return self.wait_for_heads(
-            lambda heads: all(
-                head.commit.state.step and self.count_own_replicas(head) == count for head in heads.values()
+    def wait_for_progress(self):
+        """Return the commit records once batches that no stage had applied before this call are complete."""
+        commit_records = self.wait_for_commit_records(lambda _: True)
+        batch_count = 1 + max(
+            len(decode_ids(commit_record.commit.state.applied)) for commit_record in commit_records.values()
+        )
+        return self.wait_for_commit_records(
+            lambda commit_records: (
+                decode_ids(commit_records[0].commit.state.complete).range_cardinality(0, batch_count) == batch_count
             )
         )
 
-    def count_own_replicas(self, head):
-        return sum(not self.run.plan.is_guest(member.slot) for member in head.get_members())
+    def wait_for_replicas(self):
+        """Return the commit records once every stage has saved a step and has all its replicas."""
+        count = self.settings["cluster.replicas"]
+        return self.wait_for_commit_records(
+            lambda commit_records: all(
+                commit_record.commit.state.step and self.count_own_replicas(commit_record) == count
+                for commit_record in commit_records.values()
+            )
+        )
+
+    def count_own_replicas(self, commit_record):
+        return sum(not self.run.plan.is_guest(member.slot) for member in commit_record.get_members())
 
     def get_pids(self, stage):
         """Return the process ids of the stage's replicas, the leader's first."""
@@ -230,8 +239,12 @@ class Job:
         return self.directory / name
 
     def assert_saved_versions_are_finite(self):
-        """Check every version file. A stage that failed before its first commit has no head to read."""
-        commits = {stage: head.commit for stage, head in self.run.read_heads().items() if head.commit}
+        """Check every version file. A stage that failed before its first commit has no commit record to read."""
+        commits = {
+            stage: commit_record.commit
+            for stage, commit_record in self.run.read_commit_records().items()
+            if commit_record.commit
+        }
         assert self.run.fetch_versions(commits).keys() == commits.keys()
         for path in self.run_directory.glob("workers/*/versions/*/*.safetensors"):
             assert all(np.isfinite(tensor).all() for tensor in decode_version(path.read_bytes())[1].values()), path

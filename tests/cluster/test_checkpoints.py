@@ -60,7 +60,11 @@ def test_checkpoint_is_consistent_when_leaders_are_killed_during_the_request(cre
             request = job.start_command("checkpoint", job.location, "--output", job.directory / "checkpoint")
             wait_until(lambda: job.run.read_control().checkpoint_request, request.read_output)
             if is_pinned:
-                first_cut = job.wait_for_heads(lambda heads: heads[0].pins)[0].pins[0].state.pinned_cut
+                first_cut = (
+                    job.wait_for_commit_records(lambda commit_records: commit_records[0].pins)[0]
+                    .pins[0]
+                    .state.pinned_cut
+                )
             else:  # a limit holds the first stage before the cut, which only its leader's memory has
                 time.sleep(job.run.plan.failure_timeout_seconds)
             for stage in (0, 1):
@@ -108,7 +112,7 @@ def test_export_requests_a_new_cut_when_every_copy_of_a_pin_is_lost(create_job):
 
     def delete_first_pin(_reason):
         if not lost_cuts:
-            pin = job.wait_for_heads(lambda heads: heads[1].pins)[1].pins[0]
+            pin = job.wait_for_commit_records(lambda commit_records: commit_records[1].pins)[1].pins[0]
             for path in job.run_directory.glob(f"workers/*/versions/0001/{pin.id.term}-{pin.id.number}.safetensors"):
                 path.unlink()
             lost_cuts.append(pin.state.pinned_cut)
@@ -128,14 +132,16 @@ def test_each_of_overlapping_requests_completes_with_its_first_cut(create_job):
     with ThreadPoolExecutor(5) as executor:
         with stop_processes(job.get_pids(2)):  # the first stage could pin a cut for every request meanwhile
             for index in range(5):
-                applied_counts.append(len(decode_ids(job.run.read_heads()[0].commit.state.applied)))
+                applied_counts.append(len(decode_ids(job.run.read_commit_records()[0].commit.state.applied)))
                 arguments = job.location, job.directory / f"checkpoint{index}"
                 exports.append(executor.submit(export_checkpoint, *arguments, timeout_seconds=TIMEOUT_SECONDS))
                 time.sleep(3 * job.run.plan.heartbeat_seconds)
-                job.wait_for_heads(
-                    lambda heads, index=index: heads[0].commit.state.checkpoint_request >= min(2, index + 1)
+                job.wait_for_commit_records(
+                    lambda commit_records, index=index: (
+                        commit_records[0].commit.state.checkpoint_request >= min(2, index + 1)
+                    )
                 )
-            pins = job.run.read_heads()[0].pins
+            pins = job.run.read_commit_records()[0].pins
             assert [pin.state.checkpoint_request for pin in pins] == [1, 2]
         for export in exports:
             export.result()
@@ -157,15 +163,18 @@ def test_pins_of_a_lost_disk_are_copied_again(create_job):
     job.start_training()
     job.wait_for_replicas()
     job.export_checkpoint("checkpoint")
-    (pin,) = job.run.read_heads()[1].pins
+    (pin,) = job.run.read_commit_records()[1].pins
     for worker in map(job.run.read_workers().get, pin.locations):  # every original copy, one after the other
         with stop_processes([worker.pid]):
             shutil.rmtree(worker.data_dir)
             os.kill(worker.pid, signal.SIGKILL)
-        job.wait_for_heads(
-            lambda heads: all(count_pin_copies(job, stage, head.pins[0]) >= 3 for stage, head in heads.items())
+        job.wait_for_commit_records(
+            lambda commit_records: all(
+                count_pin_copies(job, stage, commit_record.pins[0]) >= 3
+                for stage, commit_record in commit_records.items()
+            )
         )
-    (copied,) = job.run.read_heads()[1].pins
+    (copied,) = job.run.read_commit_records()[1].pins
     assert (copied.id, copied.sha256) == (pin.id, pin.sha256) and job.run.fetch_versions({1: copied})
     job.wait_for_progress()
 
@@ -181,13 +190,13 @@ def test_two_restores_with_other_replica_counts_skip_and_repeat_no_id(create_job
         checkpoint_directory = job.export_checkpoint("checkpoint")
         launcher.kill_group()
         for (stage, name), ids in trained_ids.items():
-            ids += list_trained_ids(job, stage, job.run.read_heads()[stage].pins[-1], name)
+            ids += list_trained_ids(job, stage, job.run.read_commit_records()[stage].pins[-1], name)
     microbatch_count = read_manifest(checkpoint_directory)["microbatch_count"] + 101
     job = create_job({"cluster.replicas": 3, **THROTTLED}, microbatch_count)
     result = job.run_training("--from", checkpoint_directory)
     assert result.returncode == 0, result.stderr
     for (stage, name), ids in trained_ids.items():
-        ids += list_trained_ids(job, stage, job.run.read_heads()[stage].commit, name)
+        ids += list_trained_ids(job, stage, job.run.read_commit_records()[stage].commit, name)
         assert sorted(ids) == list(range(microbatch_count)), (stage, name)
     job.assert_audit_passes()
 
@@ -222,6 +231,6 @@ def test_final_checkpoint_restores_its_exact_state_and_continues_with_the_next_i
     stages = {call.optimizer_id: call.stage for call in calls if isinstance(call, CreateOptimizer)}
     first_commits = [call for call in calls if isinstance(call, DumpState) and call.commit_id == (1, 1)]
     digests = {stages[call.optimizer_id]: call.output for call in first_commits}
-    for stage, head in job.run.read_heads().items():
-        assert sorted(list_trained_ids(job, stage, head.commit, "applied")) == [41, 42, 43]
+    for stage, commit_record in job.run.read_commit_records().items():
+        assert sorted(list_trained_ids(job, stage, commit_record.commit, "applied")) == [41, 42, 43]
         assert digests[stage] == compute_state_digest(checkpoint.get_stage(stage)[1])

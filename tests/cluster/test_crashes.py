@@ -21,7 +21,7 @@ from tests.cluster.support import (
 
 
 def list_version_files(job, stage):
-    commit, workers = job.run.read_heads()[stage].commit, job.run.read_workers()
+    commit, workers = job.run.read_commit_records()[stage].commit, job.run.read_workers()
     name = f"versions/{stage:04d}/{commit.id.term}-{commit.id.number}.safetensors"
     return [Path(workers[worker_id].data_dir, name) for worker_id in commit.locations]
 
@@ -38,10 +38,10 @@ def test_job_trains_each_id_once_after_kills_of_a_follower_a_leader_and_every_pr
         os.kill(job.get_pids(2)[1], signal.SIGKILL)
         term = job.wait_for_progress()[1].term
         os.kill(job.get_pids(1)[0], signal.SIGKILL)
-        job.wait_for_heads(lambda heads: heads[1].commit.id.term > term)
+        job.wait_for_commit_records(lambda commit_records: commit_records[1].commit.id.term > term)
         job.wait_for_progress()
         launcher.kill_group()
-        assert not job.run.is_complete(job.run.read_heads())
+        assert not job.run.is_complete(job.run.read_commit_records())
         result = job.run_training()
         assert result.returncode == 0, result.stderr
     assert report["is_complete"]
@@ -54,9 +54,13 @@ def test_stopped_leader_is_replaced_and_fenced_when_it_continues(create_job):
     job.start_training()
     with job.check_promises():
         job.wait_for_replicas()
-        term = job.run.read_heads()[0].term
+        term = job.run.read_commit_records()[0].term
         with stop_processes(job.get_pids(0)[:1]):
-            job.wait_for_heads(lambda heads: heads[0].commit.id.term > term and job.count_own_replicas(heads[0]) == 1)
+            job.wait_for_commit_records(
+                lambda commit_records: (
+                    commit_records[0].commit.id.term > term and job.count_own_replicas(commit_records[0]) == 1
+                )
+            )
             job.wait_for_progress()
         job.wait_for_replicas()
         job.wait_for_progress()
@@ -81,12 +85,12 @@ def test_no_process_outlives_the_launcher(create_job, send_signal, number):
 def test_sigterm_saves_the_steps_that_were_made(create_job):
     job = create_job({"cluster.replicas": 1, "cluster.commit_seconds": 1, "cluster.failure_timeout_seconds": 6})
     launcher = job.start_training()
-    job.wait_for_heads(lambda heads: heads[2].step > heads[2].commit.state.step)
+    job.wait_for_commit_records(lambda commit_records: commit_records[2].step > commit_records[2].commit.state.step)
     launcher.process.terminate()
-    heads = job.run.read_heads()
+    commit_records = job.run.read_commit_records()
     launcher.wait_for_exit()
-    for stage, head in job.run.read_heads().items():
-        assert head.commit.state.step == head.step >= heads[stage].step
+    for stage, commit_record in job.run.read_commit_records().items():
+        assert commit_record.commit.state.step == commit_record.step >= commit_records[stage].step
     assert "Traceback" not in launcher.read_output()
 
 
@@ -120,17 +124,19 @@ def test_stage_waits_while_every_copy_is_corrupt_and_continues_from_one_valid_co
     with job.check_promises():
         job.wait_for_progress()
         launcher.kill_group()
-        commit, paths = job.run.read_heads()[1].commit, list_version_files(job, 1)
+        commit, paths = job.run.read_commit_records()[1].commit, list_version_files(job, 1)
         assert len(paths) == 3
         for path in paths:
             corrupt_file(path)
         job.start_training()
-        heads = job.wait_for_heads(lambda heads: (heads[1].pause_reason or "").count("is damaged") == 3)
-        assert heads[1].commit == commit
+        commit_records = job.wait_for_commit_records(
+            lambda commit_records: (commit_records[1].pause_reason or "").count("is damaged") == 3
+        )
+        assert commit_records[1].commit == commit
         assert "is damaged" in job.get_status()["stages"][1]["reason"]
         corrupt_file(paths[-1])
-        heads = job.wait_for_progress()
-        assert decode_ids(heads[1].commit.state.applied) > decode_ids(commit.state.applied)
+        commit_records = job.wait_for_progress()
+        assert decode_ids(commit_records[1].commit.state.applied) > decode_ids(commit.state.applied)
 
 
 def test_lost_store_is_an_error_and_not_a_new_job(create_job):

@@ -94,8 +94,8 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     assert pids <= {worker.pid for worker in job.run.read_workers().values()}, "a worker was restarted"
     # A lent follower makes two more. After a silent pass, a replica may get no batch before the job ends.
     assert min(map(long_passes.count, ("16", "4"))) >= (replica_count + 1 if holds_gil else 2 * replica_count)
-    for head in job.run.read_heads().values():
-        assert (head.commit.id.term, head.commit.state.step) == (1, 200 // 4)
+    for commit_record in job.run.read_commit_records().values():
+        assert (commit_record.commit.id.term, commit_record.commit.state.step) == (1, 200 // 4)
     job.assert_audit_passes()
 
 
@@ -103,8 +103,8 @@ def test_stage_saves_its_steps_while_every_pass_holds_the_interpreter_lock(creat
     settings = {"model.factory": "heavy_model:build_locking_model", "training.microbatches_per_step": 1}
     job = create_heavy_job(settings | {"cluster.replicas": 1}, 10_000)
     job.start_training()
-    head = job.wait_for_heads(lambda heads: heads[1].commit.state.step >= 2)[1]
-    assert head.term == 1
+    commit_record = job.wait_for_commit_records(lambda commit_records: commit_records[1].commit.state.step >= 2)[1]
+    assert commit_record.term == 1
 
 
 def test_one_out_of_memory_error_does_not_stop_the_job(create_heavy_job):
@@ -121,7 +121,7 @@ def test_large_lazily_created_optimizer_state_is_saved_and_survives_a_failover(c
     term = job.wait_for_replicas()[1].term
     os.kill(job.get_pids(1)[0], signal.SIGKILL)
     assert launcher.wait_for_exit() == 0, launcher.read_output()
-    assert job.run.read_heads()[1].commit.id.term > term
+    assert job.run.read_commit_records()[1].commit.id.term > term
     states = load_file(job.final_directory / "optimizer.safetensors")
     first, last = (states[name] for name in sorted(states) if states[name].size == STATE_ITEM_COUNT)
     assert (last.min(), last.max()) == (40, 40)

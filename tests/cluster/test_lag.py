@@ -6,19 +6,23 @@ from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import slow_processes, stop_processes, wait_until
 
 
-def count_interim(head, batches):
-    return decode_ids(head.commit.state.interim).intersection_cardinality(batches)
+def count_interim(commit_record, batches):
+    return decode_ids(commit_record.commit.state.interim).intersection_cardinality(batches)
 
 
 def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(create_job):
     job = create_job({"cluster.replicas": 1, "limits.max_staleness_steps": 700})
     job.start_training()
     with job.check_promises() as report:
-        job.wait_for_heads(lambda heads: heads[2].step > 2000)  # lag is relative to the median pass so far
+        job.wait_for_commit_records(
+            lambda commit_records: commit_records[2].step > 2000
+        )  # lag is relative to the median pass so far
         with slow_processes(job.get_pids(2), 20):
             # Nothing but K holds the first stage back, so its lead grows until it is exactly K.
-            heads = job.wait_for_heads(lambda heads: heads[0].step - heads[0].feedback_step == 700)
-            job.wait_for_heads(lambda later: later[0].step > heads[0].step)
+            commit_records = job.wait_for_commit_records(
+                lambda commit_records: commit_records[0].step - commit_records[0].feedback_step == 700
+            )
+            job.wait_for_commit_records(lambda later: later[0].step > commit_records[0].step)
             stage = wait_until(lambda: (stage := job.get_status()["stages"][0])["state"] == "paused" and stage)
             assert (stage["limit"], stage["stage_at_fault"]) == ("limits.max_staleness_steps", 2), stage["reason"]
         job.wait_for_progress()
@@ -29,21 +33,30 @@ def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(creat
     job = create_job({"model.stages": 4, "cluster.replicas": 1, "limits.max_staleness_steps": 500})
     job.start_training()
     with job.check_promises() as report:
-        job.wait_for_heads(lambda heads: heads[3].commit.state.step > 300)
+        job.wait_for_commit_records(lambda commit_records: commit_records[3].commit.state.step > 300)
         with stop_processes(job.get_pids(3)):
-            heads = job.wait_for_heads(lambda heads: heads[0].commit.state.step == heads[0].feedback_step + 500)
-            returned = BitMap(range(heads[3].commit.state.step + 1))  # the batches that used saved weights there
-            # The last stage commits after a quarter of K at the latest, so it has not seen the newest half.
-            unseen = BitMap(range(heads[0].step - 250, heads[0].step))
-            heads = job.wait_for_heads(
-                lambda heads: heads[2].commit.state.step == heads[0].step and count_interim(heads[0], unseen) > 100
+            commit_records = job.wait_for_commit_records(
+                lambda commit_records: commit_records[0].commit.state.step == commit_records[0].feedback_step + 500
             )
-            assert heads[2].replicas[0].interim_count > 100 and not count_interim(heads[2], unseen)
+            returned = BitMap(
+                range(commit_records[3].commit.state.step + 1)
+            )  # the batches that used saved weights there
+            # The last stage commits after a quarter of K at the latest, so it has not seen the newest half.
+            unseen = BitMap(range(commit_records[0].step - 250, commit_records[0].step))
+            commit_records = job.wait_for_commit_records(
+                lambda commit_records: (
+                    commit_records[2].commit.state.step == commit_records[0].step
+                    and count_interim(commit_records[0], unseen) > 100
+                )
+            )
+            assert commit_records[2].replicas[0].interim_count > 100 and not count_interim(commit_records[2], unseen)
             # Stage 1 passes such a gradient on, unless it had a backlog itself and sent its own.
-            assert count_interim(heads[1], unseen) + heads[1].replicas[0].interim_count > 100
-            assert all(decode_ids(heads[stage].commit.state.fed_back) <= returned for stage in range(3))
-            assert heads[0].step - heads[0].feedback_step == 500
-        interim = decode_ids(heads[0].commit.state.interim)
-        job.wait_for_heads(lambda heads: interim <= decode_ids(heads[0].commit.state.fed_back))
+            assert count_interim(commit_records[1], unseen) + commit_records[1].replicas[0].interim_count > 100
+            assert all(decode_ids(commit_records[stage].commit.state.fed_back) <= returned for stage in range(3))
+            assert commit_records[0].step - commit_records[0].feedback_step == 500
+        interim = decode_ids(commit_records[0].commit.state.interim)
+        job.wait_for_commit_records(
+            lambda commit_records: interim <= decode_ids(commit_records[0].commit.state.fed_back)
+        )
     assert report["interim_batch_count"] > 200
     job.assert_audit_passes()

@@ -77,7 +77,9 @@ def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
     job = create_job(SETTINGS)
     job.trace_workers()
     launcher = job.start_training()
-    term = job.wait_for_heads(lambda heads: len(decode_ids(heads[0].commit.state.fed_back)) >= 200)[1].term
+    term = job.wait_for_commit_records(
+        lambda commit_records: len(decode_ids(commit_records[0].commit.state.fed_back)) >= 200
+    )[1].term
     os.kill(job.get_pids(1)[0], signal.SIGKILL)
     assert launcher.wait_for_exit() == 0, launcher.read_output()
 

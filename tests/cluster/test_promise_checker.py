@@ -19,7 +19,7 @@ def select_events(record, event_type):
 
 
 def list_changes(record):
-    """Return the changes of the first stage's head that have a commit."""
+    """Return the changes of the first stage's commit record that have a commit."""
     changes = (change for poll in select_events(record, events.Poll) for change in poll.changes)
     return [change for change in changes if change.stage == 0 and change.commit]
 

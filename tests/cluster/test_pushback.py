@@ -20,29 +20,31 @@ def start_job(create_job, max_staleness_steps, buffer_bytes):
     return job
 
 
-def list_pauses(head):
-    return [replica.pause for replica in head.replicas]
+def list_pauses(commit_record):
+    return [replica.pause for replica in commit_record.replicas]
 
 
-def list_upstream_pauses(heads):
-    return [pause for stage in UPSTREAM_STAGES for pause in list_pauses(heads[stage])]
+def list_upstream_pauses(commit_records):
+    return [pause for stage in UPSTREAM_STAGES for pause in list_pauses(commit_records[stage])]
 
 
-def is_silence_noticed(job, heads, stopped_stage=STOPPED_STAGE):
+def is_silence_noticed(job, commit_records, stopped_stage=STOPPED_STAGE):
     timeout_seconds = 2 * job.run.plan.failure_timeout_seconds
-    return all(replica.downstream_silence_seconds > timeout_seconds for replica in heads[stopped_stage - 1].replicas)
+    return all(
+        replica.downstream_silence_seconds > timeout_seconds for replica in commit_records[stopped_stage - 1].replicas
+    )
 
 
-def has_stage_caught_up_or_filled_its_buffer(heads, stage):
-    first_applied, applied = (decode_ids(heads[index].commit.state.applied) for index in (0, stage))
-    return first_applied <= applied or "buffer" in list_pauses(heads[stage])
+def has_stage_caught_up_or_filled_its_buffer(commit_records, stage):
+    first_applied, applied = (decode_ids(commit_records[index].commit.state.applied) for index in (0, stage))
+    return first_applied <= applied or "buffer" in list_pauses(commit_records[stage])
 
 
 def has_source_stopped(job):
     """Return whether stage 0 saves no further batch during one failure timeout."""
-    applied = decode_ids(job.run.read_heads()[0].commit.state.applied)
+    applied = decode_ids(job.run.read_commit_records()[0].commit.state.applied)
     time.sleep(job.run.plan.failure_timeout_seconds)
-    return applied == decode_ids(job.run.read_heads()[0].commit.state.applied)
+    return applied == decode_ids(job.run.read_commit_records()[0].commit.state.applied)
 
 
 def test_upstream_stages_keep_training_within_large_limits(create_job):
@@ -50,9 +52,11 @@ def test_upstream_stages_keep_training_within_large_limits(create_job):
     with job.check_promises():
         job.wait_for_replicas()
         with stop_processes(job.get_pids(STOPPED_STAGE)):
-            before = job.wait_for_heads(lambda heads: is_silence_noticed(job, heads))
-            after = job.wait_for_heads(
-                lambda heads: all(heads[stage].commit.state.step > before[stage].step + 50 for stage in UPSTREAM_STAGES)
+            before = job.wait_for_commit_records(lambda commit_records: is_silence_noticed(job, commit_records))
+            after = job.wait_for_commit_records(
+                lambda commit_records: all(
+                    commit_records[stage].commit.state.step > before[stage].step + 50 for stage in UPSTREAM_STAGES
+                )
             )
             assert not {"buffer", "staleness"}.intersection(list_upstream_pauses(after))
             assert after[STOPPED_STAGE].commit == before[STOPPED_STAGE].commit
@@ -65,10 +69,12 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stop
     with job.check_promises() as report:
         job.wait_for_replicas()
         with stop_processes(job.get_pids(stopped_stage)):
-            job.wait_for_heads(lambda heads: is_silence_noticed(job, heads, stopped_stage))
-            job.wait_for_heads(lambda heads: "buffer" in list_upstream_pauses(heads))
+            job.wait_for_commit_records(lambda commit_records: is_silence_noticed(job, commit_records, stopped_stage))
+            job.wait_for_commit_records(lambda commit_records: "buffer" in list_upstream_pauses(commit_records))
             wait_until(lambda: has_source_stopped(job), job.describe_state)
-            job.wait_for_heads(lambda heads: has_stage_caught_up_or_filled_its_buffer(heads, stopped_stage - 1))
+            job.wait_for_commit_records(
+                lambda commit_records: has_stage_caught_up_or_filled_its_buffer(commit_records, stopped_stage - 1)
+            )
             stages = job.get_status()["stages"]
             full_stage = next(stage for stage in stages if stage["limit"] != "window")
             assert "buffer_bytes" in full_stage["reason"] and full_stage["stage_at_fault"] == stopped_stage
@@ -85,8 +91,11 @@ def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
     with job.check_promises() as report:
         job.wait_for_replicas()
         with stop_processes(job.get_pids(STOPPED_STAGE)):
-            job.wait_for_heads(
-                lambda heads: is_silence_noticed(job, heads) and list_upstream_pauses(heads)[:2] == ["staleness"] * 2
+            job.wait_for_commit_records(
+                lambda commit_records: (
+                    is_silence_noticed(job, commit_records)
+                    and list_upstream_pauses(commit_records)[:2] == ["staleness"] * 2
+                )
             )
             stage = job.get_status()["stages"][0]
             assert stage["state"] == "paused" and stage["staleness_steps"] == 57
@@ -106,7 +115,9 @@ def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failov
     with job.check_promises():
         job.wait_for_replicas()
         with stop_processes(job.get_pids(STOPPED_STAGE)):
-            job.wait_for_heads(lambda heads: sum(replica.buffer_bytes for replica in heads[1].replicas) > 2**21)
+            job.wait_for_commit_records(
+                lambda commit_records: sum(replica.buffer_bytes for replica in commit_records[1].replicas) > 2**21
+            )
             processes = list(map(psutil.Process, job.get_pids(1)))
             spilling = [process for process in processes if has_mapped_file(process, job.run_directory)]
             assert spilling

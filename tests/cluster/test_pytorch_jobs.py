@@ -146,9 +146,11 @@ def test_batch_norm_counts_each_microbatch_once_after_kills_with_own_loss_optimi
     launcher = job.start_training()
     job.wait_for_replicas()
     for stage in (1, 0):  # the first kill makes stage 0 replay batches, and the second loses its unsaved steps
-        term = job.run.read_heads()[stage].term
+        term = job.run.read_commit_records()[stage].term
         os.kill(job.get_pids(stage)[0], signal.SIGKILL)
-        job.wait_for_heads(lambda heads, stage=stage, term=term: heads[stage].commit.id.term > term)
+        job.wait_for_commit_records(
+            lambda commit_records, stage=stage, term=term: commit_records[stage].commit.id.term > term
+        )
     assert launcher.wait_for_exit() == 0, launcher.read_output()
     job.assert_audit_passes()
 

@@ -207,10 +207,10 @@ def test_run_whose_loss_rises_at_any_rate_exits_with_the_reason_and_can_be_resum
     result = job.run_training()
     assert result.returncode == 1 and "Traceback" not in result.stderr, result.stderr
     assert "training diverged" in result.stderr and "There is no healthy checkpoint" in result.stderr
-    failed_step = job.run.read_heads()[1].commit.state.step
+    failed_step = job.run.read_commit_records()[1].commit.state.step
 
     (job.directory / "faulty_model.py").write_text(
         MODEL_SOURCE.replace("nn.Linear(12, c", "nn.ReLU(), nn.Linear(12, c")
     )
     job.start_training()
-    job.wait_for_heads(lambda heads: heads[1].commit.state.step > failed_step + 1200)
+    job.wait_for_commit_records(lambda commit_records: commit_records[1].commit.state.step > failed_step + 1200)

@@ -10,7 +10,7 @@ from safetensors.numpy import load_file
 from kinetic import api
 from kinetic.protocol.messages import Kind
 from tests.cluster.support import MICROBATCH_FRAMES, read_manifest, wait_until, write_shards
-from tests.replay.trace import AddTerms, SumTerms
+from tests.replay.trace import AddSums, MergeSums
 
 MODEL_SOURCE = """
 from torch import nn
@@ -23,15 +23,17 @@ MICROBATCH_COUNT = 4001
 
 
 def list_applied_sums(job):
-    """Return the leaders' additions of terms that a relay had summed from several replicas."""
+    """Return the leaders' additions of sums that a relay had summed from several replicas."""
     calls = job.read_trace()
-    sums = {call.output for call in calls if isinstance(call, SumTerms) and len(call.parts) > 1}
-    return [call for call in calls if isinstance(call, AddTerms) and call.terms in sums]
+    sums = {call.output for call in calls if isinstance(call, MergeSums) and len(call.parts) > 1}
+    return [call for call in calls if isinstance(call, AddSums) and call.sums in sums]
 
 
 def get_relay_pid(job):
-    head = job.run.read_heads()[0]
-    relay = next(member for member in head.get_members() if member.slot == (2 if head.leader.slot < 2 else 0))
+    commit_record = job.run.read_commit_records()[0]
+    relay = next(
+        member for member in commit_record.get_members() if member.slot == (2 if commit_record.leader.slot < 2 else 0)
+    )
     return job.run.read_workers()[relay.worker_id].pid
 
 
@@ -54,12 +56,12 @@ def test_job_trains_each_id_once_after_kills_of_a_relay_and_a_leader(create_job,
     with job.check_promises() as report:
         job.wait_for_replicas()
         wait_until(lambda: list_applied_sums(job) or launcher.process.poll() is not None)
-        assert list_applied_sums(job), "no relay has summed the terms of two replicas"
+        assert list_applied_sums(job), "no relay has summed the sums of two replicas"
         os.kill(get_relay_pid(job), signal.SIGKILL)
         term = job.wait_for_progress()[0].term
         os.kill(job.get_pids(0)[0], signal.SIGKILL)
         killed_at_ns = time.monotonic_ns()
-        job.wait_for_heads(lambda heads: heads[0].commit.id.term > term)
+        job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.id.term > term)
         assert launcher.wait_for_exit() == 0, launcher.read_output()
     assert report["is_complete"]
     assert {call.kind for call in list_applied_sums(job) if call.time_ns > killed_at_ns} >= (

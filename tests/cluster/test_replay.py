@@ -13,7 +13,7 @@ from tests.replay.replayer import Replayer
 
 def has_repeated_step(calls):
     stages = {call.optimizer_id: call.stage for call in calls if isinstance(call, trace.CreateOptimizer)}
-    steps = [call.step for call in calls if isinstance(call, trace.ApplyTerms) and stages[call.optimizer_id] == 1]
+    steps = [call.step for call in calls if isinstance(call, trace.ApplyUpdate) and stages[call.optimizer_id] == 1]
     return len(set(steps)) < len(steps)
 
 
@@ -22,17 +22,17 @@ def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job
     job.trace_workers()
     launcher = job.start_training()
     job.wait_for_replicas()
-    job.wait_for_heads(lambda heads: heads[0].commit.state.step > 150)
+    job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.state.step > 150)
     saved_versions = fetch_saved_versions(job.run)
     with stop_processes(job.get_pids(2)):
-        job.wait_for_heads(lambda heads: heads[0].commit.state.interim)
+        job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.state.interim)
         saved_versions |= fetch_saved_versions(job.run)
     os.kill(job.get_pids(0)[1], signal.SIGKILL)
     job.wait_for_progress()
     while not has_repeated_step(job.read_trace()):  # a kill right after a commit rolls nothing back
         term = job.wait_for_replicas()[1].term
         os.kill(job.get_pids(1)[0], signal.SIGKILL)
-        job.wait_for_heads(lambda heads, term=term: heads[1].commit.id.term > term)
+        job.wait_for_commit_records(lambda commit_records, term=term: commit_records[1].commit.id.term > term)
         job.wait_for_progress()
     launcher.kill_group()
 
@@ -42,7 +42,7 @@ def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job
     assert result.version_count > 4 and result.failover_count and result.abandoned_step_count and result.interim_count
 
     falsified = copy.deepcopy(calls)
-    added = next(call for call in falsified if isinstance(call, trace.AddTerms) and call.kind == Kind.FEEDBACK)
+    added = next(call for call in falsified if isinstance(call, trace.AddSums) and call.kind == Kind.FEEDBACK)
     falsified.remove(added)
     differences = compare_replay(job.run, Replayer(job.run, falsified), saved_versions).differences
     assert any("differs by" in text for text in differences) and any("`provisional`" in text for text in differences)

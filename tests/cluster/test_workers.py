@@ -53,8 +53,10 @@ def test_spare_takes_the_slot_of_a_dead_leader_whose_disk_is_lost(job):
         leader = job.wait_for_progress()[1].leader
         machines[leader.host].kill_group()
         shutil.rmtree(job.directory / leader.host)
-        job.wait_for_heads(
-            lambda heads: ("spare", leader.slot) in [(member.host, member.slot) for member in heads[1].get_members()]
+        job.wait_for_commit_records(
+            lambda commit_records: (
+                ("spare", leader.slot) in [(member.host, member.slot) for member in commit_records[1].get_members()]
+            )
         )
         job.wait_for_progress()
         assert read_manifest(job.export_checkpoint("checkpoint"))["microbatch_count"] > 0
@@ -68,9 +70,11 @@ def test_spare_replaces_a_follower_without_which_the_stage_cannot_save(job):
     job.write_job_file()
     machines = start_machines(job, 3)
     with job.check_promises():
-        leader = job.run.read_heads()[0].leader
+        leader = job.run.read_commit_records()[0].leader
         next(machine for name, machine in machines.items() if name != leader.host).kill_group()
-        job.wait_for_heads(lambda heads: "only 2 of durable_copies=3" in (heads[0].pause_reason or ""))
+        job.wait_for_commit_records(
+            lambda commit_records: "only 2 of durable_copies=3" in (commit_records[0].pause_reason or "")
+        )
         job.start_worker("spare")
         job.wait_for_progress()
 
@@ -122,7 +126,11 @@ def test_copied_data_directory_is_refused_while_the_original_runs(job):
     # A copy that cannot reach the original counts as its moved disk, and the original leaves when it returns.
     with stop_processes([worker.pid for worker in workers.values() if worker.member.host == "machine-0"]):
         clone = job.start_worker("clone")
-        job.wait_for_heads(lambda heads: any(m.host == "clone" for head in heads.values() for m in head.get_members()))
+        job.wait_for_commit_records(
+            lambda commit_records: any(
+                m.host == "clone" for commit_record in commit_records.values() for m in commit_record.get_members()
+            )
+        )
         job.wait_for_progress()
     assert machines["machine-0"].wait_for_exit() == 1
     assert "one is a copy of the other" in machines["machine-0"].read_output()
@@ -150,7 +158,7 @@ def test_job_finishes_after_every_machine_is_killed_and_a_lost_store_is_refused(
     with job.check_promises() as report:
         for machine in machines.values():
             machine.kill_group()
-        assert not job.run.is_complete(job.run.read_heads())
+        assert not job.run.is_complete(job.run.read_commit_records())
         start_machines(job)
         result = run_command("checkpoint", job.job_file, "--final", "--output", job.directory / "final")
         assert result.returncode == 0, result.stderr

@@ -49,7 +49,7 @@ class Checker:
         self.unchecked: list[str] = []
 
     def find_violations(self) -> Iterator[Violation]:
-        yield from self._check_heads()
+        yield from self._check_commit_records()
         yield from self._check_status()
         yield from self._check_end()
         yield from self._check_bounds()
@@ -65,18 +65,22 @@ class Checker:
     def _select_events(self, event_type: type[E]) -> list[E]:
         return [event for event in self._record if isinstance(event, event_type)]
 
-    def _check_heads(self) -> Iterator[Violation]:
+    def _check_commit_records(self) -> Iterator[Violation]:
         """Each read is linearizable and starts after the previous one has ended, so nothing may decrease."""
-        heads: dict[int, events.HeadChange] = {}
+        commit_records: dict[int, events.CommitRecordChange] = {}
         ledgers = {stage: (BitMap(), BitMap(), BitMap()) for stage in self._stages}
         for poll in self._select_events(events.Poll):
             complete = ledgers[0][2]  # of the previous poll, because one poll is not a snapshot
-            for head in poll.changes:
-                stage, commit, previous = head.stage, head.commit, heads.get(head.stage, head)
+            for commit_record in poll.changes:
+                stage, commit, previous = (
+                    commit_record.stage,
+                    commit_record.commit,
+                    commit_records.get(commit_record.stage, commit_record),
+                )
                 name = f"stage {stage} at {poll.time:.2f}"
-                heads[stage] = head
-                if head.term < previous.term or (previous.commit and not commit):
-                    yield "P1", f"{name}: the head regressed from {previous} to {head}"
+                commit_records[stage] = commit_record
+                if commit_record.term < previous.term or (previous.commit and not commit):
+                    yield "P1", f"{name}: the commit record regressed from {previous} to {commit_record}"
                 if not commit:
                     continue
                 old, new = (previous.commit or commit), commit
@@ -87,7 +91,7 @@ class Checker:
                     if not before <= after:
                         yield promise, f"{name}: the saved batches {list(before - after)[:8]} were lost"
                 ledgers[stage] = sets
-                for saved in (commit, *(head.pins or ())):
+                for saved in (commit, *(commit_record.pins or ())):
                     known = self._seen[stage].setdefault(saved.id, saved)
                     if (known.sha256, known.state) != (saved.sha256, saved.state):  # a pin's locations may change
                         yield "P1", f"{name}: {saved.id} names two different versions"
@@ -97,9 +101,13 @@ class Checker:
                 if not complete <= (applied & fed_back if self._plan.has_predictor(stage) else applied):
                     yield "P4", f"stage {stage} at {poll.time:.2f}: a batch is complete but not saved at this stage"
         self.figures["seen_commit_count"] = sum(map(len, self._seen.values()))
-        changes = (head for poll in self._select_events(events.Poll) for head in poll.changes)
-        self.figures["guest_term_count"] = len({(head.stage, head.term) for head in changes if head.is_led_by_guest})
-        self.figures["final_terms"] = [heads[stage].term if stage in heads else 0 for stage in self._stages]
+        changes = (commit_record for poll in self._select_events(events.Poll) for commit_record in poll.changes)
+        self.figures["guest_term_count"] = len(
+            {(commit_record.stage, commit_record.term) for commit_record in changes if commit_record.is_led_by_guest}
+        )
+        self.figures["final_terms"] = [
+            commit_records[stage].term if stage in commit_records else 0 for stage in self._stages
+        ]
         self.figures["complete_batch_count"] = len(ledgers[0][2])
 
     def _check_status(self) -> Iterator[Violation]:
@@ -140,7 +148,7 @@ class Checker:
         lineages = build_lineages(encoded_blocks, end.commits)
         for stage, commit in end.commits.items():
             if stage not in end.readable_stages:
-                yield "P1", f"stage {stage}: no valid copy of the final head {commit.id} could be read"
+                yield "P1", f"stage {stage}: no valid copy of the final commit record {commit.id} could be read"
             self._seen[stage].setdefault(commit.id, commit)
             lineage = lineages[stage]
             yield from replay_lineage(self._plan, stage, lineage, self._seen[stage])
@@ -222,13 +230,13 @@ class Checker:
         gaps: list[tuple[float, int, float]] = []
         polls = self._select_events(events.Poll)
         for poll in polls:
-            for head in poll.changes:
-                step, changed_at = progress.get(head.stage, (0, poll.time))
-                if head.commit and head.commit.state.step > step:
-                    gaps.append((changed_at, head.stage, poll.time - changed_at))
-                    progress[head.stage] = head.commit.state.step, poll.time
-                    if len(BitMap.deserialize(head.commit.state.applied)) == self._plan.batch_count:
-                        del progress[head.stage]
+            for commit_record in poll.changes:
+                step, changed_at = progress.get(commit_record.stage, (0, poll.time))
+                if commit_record.commit and commit_record.commit.state.step > step:
+                    gaps.append((changed_at, commit_record.stage, poll.time - changed_at))
+                    progress[commit_record.stage] = commit_record.commit.state.step, poll.time
+                    if len(BitMap.deserialize(commit_record.commit.state.applied)) == self._plan.batch_count:
+                        del progress[commit_record.stage]
         open_gaps = [(changed_at, stage, polls[-1].time - changed_at) for stage, (_, changed_at) in progress.items()]
         gaps += open_gaps
         self.figures["gap_s_max"] = [

@@ -24,7 +24,7 @@ class Start(Event):
     record_version: int = RECORD_VERSION
 
 
-class HeadChange(Struct):
+class CommitRecordChange(Struct):
     stage: int
     term: int
     commit: Commit | None
@@ -33,9 +33,9 @@ class HeadChange(Struct):
 
 
 class Poll(Event):
-    """One read of all heads. `changes` omits the stages whose term and commit are those of the previous read."""
+    """One read of all commit records. `changes` omits the stages whose term and commit are unchanged."""
 
-    changes: list[HeadChange]
+    changes: list[CommitRecordChange]
 
 
 class ReplicaSample(Struct, array_like=True):
@@ -64,7 +64,7 @@ class StatusSample(Event):
 
 
 class VersionSample(Event):
-    """A version file that was fetched from a disk and matched the SHA-256 in its head."""
+    """A version file that was fetched from a disk and matched the SHA-256 in its commit record."""
 
     stage: int
     commit: Commit

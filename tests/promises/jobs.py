@@ -38,8 +38,8 @@ def list_overrides(settings: Mapping[str, object]) -> list[str]:
 
 def list_pids(run: Run, stage: int) -> list[int]:
     """Return the process ids of the stage's replicas, the leader's first."""
-    head, workers = run.read_heads()[stage], run.read_workers()
-    members = sorted(head.get_members(), key=lambda member: member.worker_id != head.leader.worker_id)
+    commit_record, workers = run.read_commit_records()[stage], run.read_workers()
+    members = sorted(commit_record.get_members(), key=lambda member: member.worker_id != commit_record.leader.worker_id)
     return [workers[member.worker_id].pid for member in members]
 
 

@@ -1,4 +1,4 @@
-"""Replays the step records from the oldest available block to each stage's final head.
+"""Replays the step records from the oldest available block to each stage's final commit record.
 
 It shares no logic with `kinetic audit`, and adds what only an observer knows: the commits that clients saw.
 """
@@ -118,7 +118,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
     ancestor_ids = {block.id for block in lineage.blocks}
     for commit_id in seen.keys() - ancestor_ids:
         if lineage.is_whole or commit_id > lineage.blocks[0].id:
-            yield "P1", f"stage {stage}: saved commit {tuple(commit_id)} is not an ancestor of the final head"
+            yield "P1", f"stage {stage}: saved commit {tuple(commit_id)} is not an ancestor of the final commit record"
 
 
 def check_tags(plan: Plan, lineages: Mapping[int, Lineage]) -> Iterator[Violation]:
@@ -131,6 +131,6 @@ def check_tags(plan: Plan, lineages: Mapping[int, Lineage]) -> Iterator[Violatio
             terms = lineages[stage + offset].terms if stage + offset in lineages else {}
             for tag in np.unique(column).tolist():
                 step, term = divmod(tag, 2**32)
-                # A step outside the replayed range is unknown: heads are not read at one instant.
+                # A step outside the replayed range is unknown: commit records are not read at one instant.
                 if terms.get(step, term) != term:
                     yield "P2", f"stage {stage}: tag {term, step} names rolled-back weights of stage {stage + offset}"

@@ -49,7 +49,7 @@ def export_checkpoints(directory: Path, launcher: "subprocess.Popen[bytes]") -> 
 def train_job(directory: Path, overrides: list[str], fault_generator: random.Random | None) -> dict[str, Any]:
     """The directory of a run that finishes and passes the audit is deleted."""
     with launch_job(directory, overrides) as launcher, open_run(directory / "run") as run, ThreadPoolExecutor() as pool:
-        wait_until(lambda: len(run.read_heads()) == run.plan.stage_count)
+        wait_until(lambda: len(run.read_commit_records()) == run.plan.stage_count)
         started_at, faults = time.monotonic(), []
         exports = pool.submit(export_checkpoints, directory, launcher) if fault_generator else None
         while fault_generator and launcher.poll() is None:
@@ -58,7 +58,7 @@ def train_job(directory: Path, overrides: list[str], fault_generator: random.Ran
             if launcher.poll() is None:
                 faults.append(inject_random_fault(run, launcher.pid, fault_generator, STOP_S_MAX))
         result = {"exit_code": launcher.wait(), "seconds": round(time.monotonic() - started_at), "faults": faults}
-        result["steps"] = [head.step for head in run.read_heads().values()]
+        result["steps"] = [commit_record.step for commit_record in run.read_commit_records().values()]
     result["is_verified"] = api.audit_run(directory / "run").is_verified
     if not result["exit_code"]:
         result["loss"] = round(api.evaluate_checkpoint(directory / "run/checkpoints/final")["loss"], 4)

@@ -26,7 +26,14 @@ from tests.promises import check, events, samplers
 
 Sampler = Callable[[Run], Iterator[events.Event]]
 
-DEFAULT_PERIODS_S = {"heads": 0.05, "status": 5.0, "versions": 5.0, "blocks": 60.0, "checkpoints": 30.0, "usage": 5.0}
+DEFAULT_PERIODS_S = {
+    "commit_records": 0.05,
+    "status": 5.0,
+    "versions": 5.0,
+    "blocks": 60.0,
+    "checkpoints": 30.0,
+    "usage": 5.0,
+}
 OPEN_TIMEOUT_S = 300.0
 END_TIMEOUT_S = 60.0
 
@@ -55,7 +62,7 @@ class Observer:
         self._output_directory = output_directory
         self._periods_s = {name: period_s for name, period_s in periods_s.items() if period_s}
         self._samplers: dict[str, Sampler] = {
-            "heads": samplers.HeadSampler(),
+            "commit_records": samplers.CommitRecordSampler(),
             "status": samplers.sample_status,
             "versions": samplers.sample_versions,
             "blocks": samplers.BlockSampler(),
@@ -64,33 +71,37 @@ class Observer:
             "end": samplers.sample_end,
         }
         self.run = open_run(location)
-        self._is_stopping, self._is_stopping_heads = threading.Event(), threading.Event()
+        self._is_stopping, self._is_stopping_commit_records = threading.Event(), threading.Event()
         self._threads = {
             name: threading.Thread(target=self._repeat_sampler, args=(name, open_run(location)), daemon=True)
             for name in self._periods_s
         }
 
     def __enter__(self) -> Self:
-        if "heads" in self._periods_s:
+        if "commit_records" in self._periods_s:
             start = events.Start(self.run.job.run_id, self.run.plan, samplers.measure_admission_bytes(self.run))
-            events.append_event(self._get_path("heads"), start)
+            events.append_event(self._get_path("commit_records"), start)
         for thread in self._threads.values():
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
         self._is_stopping.set()
-        # Heads are read until a pending checkpoint has ended, or that wait would count as a gap in saved progress.
+        # Commit records are read until a pending checkpoint has ended, or that wait would count as a gap in saved
+        # progress.
         for name, thread in self._threads.items():
-            if name != "heads":
+            if name != "commit_records":
                 thread.join()
-        self._is_stopping_heads.set()
+        self._is_stopping_commit_records.set()
         for thread in self._threads.values():
             thread.join()
         deadline = time.monotonic() + END_TIMEOUT_S
         with self.run:
-            # In this order, the blocks cover the final heads, and the final heads cover all earlier samples.
-            for name in ("heads", "heads", "end", "blocks") if "heads" in self._periods_s else ():
+            # In this order, the blocks cover the final commit records, and the final commit records cover all earlier
+            # samples.
+            for name in (
+                ("commit_records", "commit_records", "end", "blocks") if "commit_records" in self._periods_s else ()
+            ):
                 while not self._call_sampler(name, self.run) and time.monotonic() < deadline:
                     time.sleep(0.5)
 
@@ -109,7 +120,7 @@ class Observer:
         return True
 
     def _repeat_sampler(self, name: str, run: Run) -> None:
-        is_stopping = self._is_stopping_heads if name == "heads" else self._is_stopping
+        is_stopping = self._is_stopping_commit_records if name == "commit_records" else self._is_stopping
         with run:
             while not is_stopping.wait(self._periods_s[name]):
                 self._call_sampler(name, run)
@@ -117,7 +128,7 @@ class Observer:
 
 def is_job_complete(run: Run) -> bool:
     try:
-        return run.is_complete(run.read_heads())
+        return run.is_complete(run.read_commit_records())
     except KineticError:
         return False
 

@@ -15,7 +15,7 @@ import safetensors.numpy
 
 from kinetic.errors import KineticError
 from kinetic.interfaces import Model, Tensors
-from kinetic.protocol.records import Head
+from kinetic.protocol.records import CommitRecord
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from kinetic.runtime.evaluation import create_evaluator
 from kinetic.runtime.job import create_job_model, open_job_dataset
@@ -68,27 +68,29 @@ def measure_admission_bytes(run: Run) -> list[int] | None:
     return byte_counts
 
 
-class HeadSampler:
+class CommitRecordSampler:
     def __init__(self) -> None:
-        self._heads: dict[int, Head] = {}
+        self._commit_records: dict[int, CommitRecord] = {}
         self._sampled_at = float("-inf")
 
     def __call__(self, run: Run) -> Iterator[events.Event]:
-        heads, changes = run.read_heads(), []
-        for stage in self._heads.keys() - heads.keys():
-            changes.append(events.HeadChange(stage, 0, None, ()))
-        for stage, head in heads.items():
-            previous = self._heads.get(stage)
-            if not previous or (previous.term, previous.commit) != (head.term, head.commit):
-                pins = None if previous and previous.pins == head.pins else head.pins
-                is_led_by_guest = run.plan.is_guest(head.leader.slot)
-                changes.append(events.HeadChange(stage, head.term, head.commit, pins, is_led_by_guest))
-        self._heads = heads
+        commit_records, changes = run.read_commit_records(), []
+        for stage in self._commit_records.keys() - commit_records.keys():
+            changes.append(events.CommitRecordChange(stage, 0, None, ()))
+        for stage, commit_record in commit_records.items():
+            previous = self._commit_records.get(stage)
+            if not previous or (previous.term, previous.commit) != (commit_record.term, commit_record.commit):
+                pins = None if previous and previous.pins == commit_record.pins else commit_record.pins
+                is_led_by_guest = run.plan.is_guest(commit_record.leader.slot)
+                changes.append(
+                    events.CommitRecordChange(stage, commit_record.term, commit_record.commit, pins, is_led_by_guest)
+                )
+        self._commit_records = commit_records
         yield events.Poll(changes)
         if time.monotonic() - self._sampled_at < STAGE_SAMPLE_SECONDS:
             return
         self._sampled_at = time.monotonic()
-        for stage, head in heads.items():
+        for stage, commit_record in commit_records.items():
             replicas = [
                 events.ReplicaSample(
                     report.member.worker_id,
@@ -102,9 +104,11 @@ class HeadSampler:
                     report.member.slot,
                     report.is_shedding,
                 )
-                for report in head.replicas
+                for report in commit_record.replicas
             ]
-            yield events.StageSample(stage, head.step, head.feedback_step, head.pause_reason, replicas)
+            yield events.StageSample(
+                stage, commit_record.step, commit_record.feedback_step, commit_record.pause_reason, replicas
+            )
 
 
 def sample_status(run: Run) -> Iterator[events.Event]:
@@ -115,7 +119,11 @@ def sample_status(run: Run) -> Iterator[events.Event]:
 
 
 def sample_versions(run: Run) -> Iterator[events.Event]:
-    commits = {stage: head.commit for stage, head in run.read_heads().items() if head.commit}
+    commits = {
+        stage: commit_record.commit
+        for stage, commit_record in run.read_commit_records().items()
+        if commit_record.commit
+    }
     for stage, tensors in run.fetch_versions(commits).items():
         yield events.VersionSample(stage, commits[stage], are_finite(tensors))
 
@@ -161,8 +169,8 @@ def inspect_checkpoint(run: Run, directory: Path, wait_seconds: float) -> events
     with suppress(KineticError):
         pins = {
             stage: commit
-            for stage, head in run.read_heads().items()
-            for commit in (*head.pins, head.commit)
+            for stage, commit_record in run.read_commit_records().items()
+            for commit in (*commit_record.pins, commit_record.commit)
             if commit and commit.state == entries[stage].state
         }
         pinned = run.fetch_versions(pins)
@@ -215,7 +223,9 @@ def sample_usage(run: Run) -> Iterator[events.Event]:
 def sample_end(run: Run) -> Iterator[events.Event]:
     readable_stages: set[int] = set()
     for _ in range(5):  # a running stage may delete a file between the two reads
-        heads = run.read_heads()
-        commits = {stage: head.commit for stage, head in heads.items() if head.commit}
+        commit_records = run.read_commit_records()
+        commits = {
+            stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit
+        }
         readable_stages.update(run.fetch_versions({s: c for s, c in commits.items() if s not in readable_stages}))
-    yield events.End(commits, sorted(readable_stages), run.is_complete(heads), run.read_control().failure)
+    yield events.End(commits, sorted(readable_stages), run.is_complete(commit_records), run.read_control().failure)

@@ -85,11 +85,18 @@ def wait_until(predicate: Callable[[], bool]) -> float:
 
 
 def list_saved_steps(run: Run) -> list[int]:
-    return [head.commit.state.step if head.commit else 0 for _, head in sorted(run.read_heads().items())]
+    return [
+        commit_record.commit.state.step if commit_record.commit else 0
+        for _, commit_record in sorted(run.read_commit_records().items())
+    ]
 
 
 def is_whole(run: Run) -> bool:
-    counts = [len(head.replicas) for head in run.read_heads().values() if head.commit and head.commit.state.step]
+    counts = [
+        len(commit_record.replicas)
+        for commit_record in run.read_commit_records().values()
+        if commit_record.commit and commit_record.commit.state.step
+    ]
     return len(counts) == run.plan.stage_count and min(counts) >= run.plan.replica_count
 
 
@@ -107,10 +114,12 @@ def cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
     rates = [measure_step_rates(run, duration_s / 3) for _ in range(3)]
     reasons = [f"{stage.state}: {stage.reason}" for stage in api.get_status(run.location).stages]
     step_count = list_saved_steps(run)[0] - first_step
-    batch_count = len(decode_ids(run.read_heads()[0].commit.state.applied))
+    batch_count = len(decode_ids(run.read_commit_records()[0].commit.state.applied))
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
-    drain_s = wait_until(lambda: contains_prefix(decode_ids(run.read_heads()[0].commit.state.complete), batch_count))
+    drain_s = wait_until(
+        lambda: contains_prefix(decode_ids(run.read_commit_records()[0].commit.state.complete), batch_count)
+    )
     return {"step_rates_by_third": rates, "first_stage_steps": step_count, "status": reasons, "drain_s": drain_s}
 
 
@@ -118,7 +127,7 @@ def measure_round_trips(run: Run, duration_s: float) -> list[int]:
     """Return the median and the largest age, in steps, of the first stage's oldest batch without a true gradient."""
     samples, deadline = [], time.monotonic() + duration_s
     while time.monotonic() < deadline:
-        samples.append(max(replica.oldest_feedback_steps for replica in run.read_heads()[0].replicas))
+        samples.append(max(replica.oldest_feedback_steps for replica in run.read_commit_records()[0].replicas))
         time.sleep(run.plan.heartbeat_seconds)
     return [statistics.median_low(samples), max(samples)]
 
@@ -180,7 +189,7 @@ def inject_random_faults(run: Run, launcher_pid: int, duration_s: float) -> dict
 
 
 def count_guests(run: Run, stage: int) -> int:
-    return sum(run.plan.is_guest(member.slot) for member in run.read_heads()[stage].get_members())
+    return sum(run.plan.is_guest(member.slot) for member in run.read_commit_records()[stage].get_members())
 
 
 def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, Any]:
@@ -190,7 +199,7 @@ def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, An
         stage = generator.randrange(run.plan.stage_count)
         while not (guest_count := count_guests(run, stage)) and time.monotonic() < deadline:
             pids = {(stage, index): pid for index, pid in enumerate(list_pids(run, stage))}
-            with suppress(ProcessLookupError):  # the head may still list a killed process
+            with suppress(ProcessLookupError):  # the commit record may still list a killed process
                 inject_lag([LagInterval(0.0, math.inf, tuple(pids), 6.0)], pids, time.time(), generator.uniform(0.5, 3))
         loan_count += guest_count > 0
         inject_random_fault(run, launcher_pid, generator, PAUSE_S_MAX)
@@ -216,8 +225,8 @@ def lose_disks(run: Run, duration_s: float) -> dict[str, Any]:
     """Empty fewer than `durable_copies` directories of a stage at once."""
     generator, disk_count, deadline = random.Random(0), 0, time.monotonic() + duration_s
     while time.monotonic() < deadline:
-        head = run.read_heads()[generator.randrange(run.plan.stage_count)]
-        members = sorted(head.get_members(), key=lambda member: member.slot)
+        commit_record = run.read_commit_records()[generator.randrange(run.plan.stage_count)]
+        members = sorted(commit_record.get_members(), key=lambda member: member.slot)
         members = generator.sample(members, generator.randint(1, min(len(members), run.plan.durable_copies - 1)))
         empty_disks(run, {member.worker_id for member in members})
         disk_count += len(members)
@@ -231,17 +240,22 @@ def slow_stage_until(run: Run, stage: int, predicate: Callable[[], bool], timeou
     while not predicate() and time.monotonic() < deadline:
         workers = (worker for worker in run.read_workers().values() if worker.stage == stage)
         pids = {(stage, worker.pid): worker.pid for worker in workers if worker.pid in list_pids(run, stage)}
-        with suppress(ProcessLookupError):  # the head may still list a killed process
+        with suppress(ProcessLookupError):  # the commit record may still list a killed process
             inject_lag([LagInterval(0.0, math.inf, tuple(pids), 10.0)], pids, time.time(), 0.5)
 
 
 def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random, actions: Sequence[str]) -> str:
     """Slow a stage until a guest leads it, inject a fault, and let it recover under lag. Describe the fault."""
     stage = generator.randrange(run.plan.stage_count)
-    slow_stage_until(run, stage, lambda: run.plan.is_guest(run.read_heads()[stage].leader.slot), LOAN_TIMEOUT_S)
-    head, workers = run.read_heads()[stage], run.read_workers()
-    guests = [member for member in head.get_members() if run.plan.is_guest(member.slot)]
-    targets = {"guest leader" if run.plan.is_guest(head.leader.slot) else "leader": [head.leader], "guests": guests}
+    slow_stage_until(
+        run, stage, lambda: run.plan.is_guest(run.read_commit_records()[stage].leader.slot), LOAN_TIMEOUT_S
+    )
+    commit_record, workers = run.read_commit_records()[stage], run.read_workers()
+    guests = [member for member in commit_record.get_members() if run.plan.is_guest(member.slot)]
+    targets = {
+        "guest leader" if run.plan.is_guest(commit_record.leader.slot) else "leader": [commit_record.leader],
+        "guests": guests,
+    }
     target = generator.choice([name for name, members in targets.items() if members])
     members, action = targets[target], generator.choice(actions)
     if action == "random":
@@ -268,8 +282,10 @@ def inject_mixed_faults(run: Run, launcher_pid: int, duration_s: float) -> dict[
 
 def has_replaced_workers(run: Run, worker_ids: set[str]) -> bool:
     return is_whole(run) and all(
-        worker_ids.isdisjoint([*head.commit.locations, *(member.worker_id for member in head.get_members())])
-        for head in run.read_heads().values()
+        worker_ids.isdisjoint(
+            [*commit_record.commit.locations, *(member.worker_id for member in commit_record.get_members())]
+        )
+        for commit_record in run.read_commit_records().values()
     )
 
 

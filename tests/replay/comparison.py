@@ -35,12 +35,20 @@ class Comparison:
 
 
 def fetch_saved_versions(run: Run) -> SavedVersions:
-    commits = {stage: head.commit for stage, head in run.read_heads().items() if head.commit}
+    commits = {
+        stage: commit_record.commit
+        for stage, commit_record in run.read_commit_records().items()
+        if commit_record.commit
+    }
     return {(stage, commits[stage].id): tensors for stage, tensors in run.fetch_versions(commits).items()}
 
 
 def read_lineages(run: Run) -> dict[int, Lineage]:
-    commits = {stage: head.commit for stage, head in run.read_heads().items() if head.commit}
+    commits = {
+        stage: commit_record.commit
+        for stage, commit_record in run.read_commit_records().items()
+        if commit_record.commit
+    }
     segments = run.fetch_segments(run.read_workers().values())
     return build_lineages((block for segment in segments for block in split_segment(segment)), commits)
 

@@ -26,7 +26,7 @@ class History:
 
     steps: list[list[trace.Forward]] = field(default_factory=list)
     corrections: dict[Kind, list[trace.Forward]] = field(default_factory=lambda: {Kind.INTERIM: [], Kind.FEEDBACK: []})
-    relayed_sum_count: int = 0  # of the sums of several replicas' terms
+    relayed_sum_count: int = 0  # merged from several replicas
 
     def copy(self) -> "History":
         corrections = {kind: passes.copy() for kind, passes in self.corrections.items()}
@@ -119,17 +119,17 @@ class Replayer:
         term = self.terms[call.optimizer_id]
         optimizer, history = term.optimizer, term.history
         match call:
-            case trace.AddTerms():
-                terms, passes = self._compute_terms(call.terms, history), list(self._list_passes(call.terms))
+            case trace.AddSums():
+                sums, passes = self._compute_sums(call.sums, history), list(self._list_passes(call.sums))
                 if call.kind == Kind.UPDATE:
-                    optimizer.add_update(terms)
+                    optimizer.add_update(sums)
                     term.open_passes += passes
                 else:
-                    add_terms = optimizer.add_interim if call.kind == Kind.INTERIM else optimizer.add_feedback
-                    add_terms(terms, call.arrival)
+                    add_sums = optimizer.add_interim if call.kind == Kind.INTERIM else optimizer.add_feedback
+                    add_sums(sums, call.arrival)
                     history.corrections[call.kind] += passes
-            case trace.ApplyTerms():
-                optimizer.apply_terms(len(history.steps), call.progress)
+            case trace.ApplyUpdate():
+                optimizer.apply_update(len(history.steps), call.progress)
                 history.steps.append(term.open_passes)
                 term.open_passes = []
             case trace.DumpWeights():
@@ -141,18 +141,18 @@ class Replayer:
 
     def _list_passes(self, digest: str) -> Iterator[trace.Forward]:
         call = self._origins[digest][0]
-        if isinstance(call, trace.SumTerms):
+        if isinstance(call, trace.MergeSums):
             for part in call.parts:
                 yield from self._list_passes(part)
         else:
             yield from (self._forwards[stash_id] for stash_id in call.stash_ids)
 
-    def _compute_terms(self, digest: str, history: History) -> bytes:
+    def _compute_sums(self, digest: str, history: History) -> bytes:
         call = self._origins[digest][0]
-        if isinstance(call, trace.SumTerms):
+        if isinstance(call, trace.MergeSums):
             history.relayed_sum_count += len(call.parts) > 1
-            parts = [self._compute_terms(part, history) for part in call.parts]
-            return self._reducer.sum_terms(parts, is_feedback=call.is_feedback)
+            parts = [self._compute_sums(part, history) for part in call.parts]
+            return self._reducer.merge_sums(parts, is_feedback=call.is_feedback)
         for forward in self._list_passes(digest):
             self._run_passes(forward, call.kind, accumulate=True)
         model = self._stages[forward.stage]
@@ -178,7 +178,7 @@ class Replayer:
         )
 
     def _run_passes(self, forward: trace.Forward, kind: Kind, *, accumulate: bool) -> bytes:
-        """Run the passes of one stash up to the one that yields terms of `kind`, and return that pass's result."""
+        """Run the passes of one stash up to the one that yields sums of `kind`, and return that pass's result."""
         model, has_predictor = self._stages[forward.stage], self._plan.has_predictor(forward.stage)
         if kind == Kind.UPDATE and (has_predictor or forward.stage == self._plan.stage_count - 1):
             return self._run_forward(forward, accumulate=accumulate)[0]

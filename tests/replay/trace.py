@@ -48,14 +48,14 @@ class Backward(Call):
     output: str
 
 
-class TakeTerms(Call):
+class TakeSums(Call):
     kind: Kind
-    stash_ids: list[str]  # of the passes that accumulated these terms, in order
+    stash_ids: list[str]  # of the passes that accumulated these sums, in order
     is_remote: bool
     output: str
 
 
-class SumTerms(Call):
+class MergeSums(Call):
     parts: list[str]
     is_feedback: bool
     output: str
@@ -70,13 +70,13 @@ class CreateOptimizer(OptimizerCall):
     state: str | None
 
 
-class AddTerms(OptimizerCall):
+class AddSums(OptimizerCall):
     kind: Kind
-    terms: str
+    sums: str
     arrival: Arrival | None
 
 
-class ApplyTerms(OptimizerCall):
+class ApplyUpdate(OptimizerCall):
     step: int
     progress: float
 
@@ -94,11 +94,11 @@ AnyCall = (
     Forward
     | TakeInterim
     | Backward
-    | TakeTerms
-    | SumTerms
+    | TakeSums
+    | MergeSums
     | CreateOptimizer
-    | AddTerms
-    | ApplyTerms
+    | AddSums
+    | ApplyUpdate
     | DumpWeights
     | DumpState
 )

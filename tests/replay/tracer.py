@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from kinetic.interfaces import Arrival, Model, StageModel, StageOptimizer, Tensors, TermReducer
+from kinetic.interfaces import Arrival, Model, StageModel, StageOptimizer, SumReducer, Tensors
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId, StageState
 from kinetic.runtime.process import worker
@@ -41,13 +41,13 @@ def _write_call(call: trace.Call) -> None:
     os.write(_open_trace(), msgspec.json.encode(call) + b"\n")
 
 
-def _append_nonce(terms: bytes) -> bytes:
-    """The terms of passes that shed their head are equal, and would otherwise have one digest."""
-    return bytes(terms) + secrets.token_bytes(_NONCE_BYTES)
+def _append_nonce(sums: bytes) -> bytes:
+    """The sums of passes that shed their head are equal, and would otherwise have one digest."""
+    return bytes(sums) + secrets.token_bytes(_NONCE_BYTES)
 
 
-def _remove_nonce(terms: bytes) -> bytes:
-    return terms[:-_NONCE_BYTES]
+def _remove_nonce(sums: bytes) -> bytes:
+    return sums[:-_NONCE_BYTES]
 
 
 class _Proxy:
@@ -68,8 +68,8 @@ class _TracedStash:
         return self.stash.nbytes
 
     @property
-    def is_head_unused(self) -> bool:
-        return self.stash.is_head_unused
+    def is_commit_record_unused(self) -> bool:
+        return self.stash.is_commit_record_unused
 
     def take_interim(self) -> bytes:
         output = self.stash.take_interim()
@@ -120,19 +120,19 @@ class _TracedStage:
         return output
 
     def take_update(self, *, is_remote: bool) -> bytes:
-        return self._trace_terms(Kind.UPDATE, is_remote, self._model.take_update(is_remote=is_remote))
+        return self._trace_sums(Kind.UPDATE, is_remote, self._model.take_update(is_remote=is_remote))
 
     def take_interim(self, *, is_remote: bool) -> bytes:
-        return self._trace_terms(Kind.INTERIM, is_remote, self._model.take_interim(is_remote=is_remote))
+        return self._trace_sums(Kind.INTERIM, is_remote, self._model.take_interim(is_remote=is_remote))
 
     def take_feedback(self, *, is_remote: bool) -> bytes:
-        return self._trace_terms(Kind.FEEDBACK, is_remote, self._model.take_feedback(is_remote=is_remote))
+        return self._trace_sums(Kind.FEEDBACK, is_remote, self._model.take_feedback(is_remote=is_remote))
 
-    def _trace_terms(self, kind: Kind, is_remote: bool, terms: bytes) -> bytes:
+    def _trace_sums(self, kind: Kind, is_remote: bool, sums: bytes) -> bytes:
         stash_ids, self._accumulated[kind] = self._accumulated[kind], []
-        terms = _append_nonce(terms)
-        _write_call(trace.TakeTerms(kind, stash_ids, is_remote, compute_digest(terms)))
-        return terms
+        sums = _append_nonce(sums)
+        _write_call(trace.TakeSums(kind, stash_ids, is_remote, compute_digest(sums)))
+        return sums
 
 
 class _TracedOptimizer(_Proxy):
@@ -141,21 +141,21 @@ class _TracedOptimizer(_Proxy):
         self._id = secrets.token_hex(4)
         _write_call(trace.CreateOptimizer(self._id, stage, state_digest))
 
-    def add_update(self, terms: bytes) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.UPDATE, compute_digest(terms), None))
-        self._target.add_update(_remove_nonce(terms))
+    def add_update(self, sums: bytes) -> None:
+        _write_call(trace.AddSums(self._id, Kind.UPDATE, compute_digest(sums), None))
+        self._target.add_update(_remove_nonce(sums))
 
-    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.INTERIM, compute_digest(terms), arrival))
-        self._target.add_interim(_remove_nonce(terms), arrival)
+    def add_interim(self, sums: bytes, arrival: Arrival) -> None:
+        _write_call(trace.AddSums(self._id, Kind.INTERIM, compute_digest(sums), arrival))
+        self._target.add_interim(_remove_nonce(sums), arrival)
 
-    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
-        _write_call(trace.AddTerms(self._id, Kind.FEEDBACK, compute_digest(terms), arrival))
-        self._target.add_feedback(_remove_nonce(terms), arrival)
+    def add_feedback(self, sums: bytes, arrival: Arrival) -> None:
+        _write_call(trace.AddSums(self._id, Kind.FEEDBACK, compute_digest(sums), arrival))
+        self._target.add_feedback(_remove_nonce(sums), arrival)
 
-    def apply_terms(self, step: int, progress: float) -> None:
-        _write_call(trace.ApplyTerms(self._id, step, progress))
-        self._target.apply_terms(step, progress)
+    def apply_update(self, step: int, progress: float) -> None:
+        _write_call(trace.ApplyUpdate(self._id, step, progress))
+        self._target.apply_update(step, progress)
 
     def dump_weights(self) -> bytes:
         weights = self._target.dump_weights()
@@ -169,9 +169,9 @@ class _TracedOptimizer(_Proxy):
 
 
 class _TracedReducer(_Proxy):
-    def sum_terms(self, slices: Sequence[bytes], *, is_feedback: bool) -> bytes:
-        total = _append_nonce(self._target.sum_terms(list(map(_remove_nonce, slices)), is_feedback=is_feedback))
-        _write_call(trace.SumTerms(list(map(compute_digest, slices)), is_feedback, compute_digest(total)))
+    def merge_sums(self, slices: Sequence[bytes], *, is_feedback: bool) -> bytes:
+        total = _append_nonce(self._target.merge_sums(list(map(_remove_nonce, slices)), is_feedback=is_feedback))
+        _write_call(trace.MergeSums(list(map(compute_digest, slices)), is_feedback, compute_digest(total)))
         return total
 
 
@@ -197,7 +197,7 @@ def install_tracer() -> None:
     def create_traced_model(config: Any, *arguments: Any, **options: Any) -> Model:
         return _TracedModel(create_model(config, *arguments, **options), config.training.rule)
 
-    def create_traced_reducer(config: Any) -> TermReducer:
+    def create_traced_reducer(config: Any) -> SumReducer:
         return _TracedReducer(create_reducer(config))
 
     def create_traced_snapshot(

@@ -28,14 +28,14 @@ def decode_mask(data):
 
 
 class History:
-    """The saved states of one stage: the ancestors of the state that its head names."""
+    """The saved states of one stage: the ancestors of the state that its commit record names."""
 
     def __init__(self, restored_state):
         self.newest = None
         self.states = set()
         self.applied = 0
         self.fed_back, self.feedback_step = decode_mask(restored_state.fed_back), restored_state.feedback_step
-        self.provisional = {}  # by unconfirmed batch, the terms of its true gradients
+        self.provisional = {}  # by unconfirmed batch, the sums of its true gradients
 
 
 class DurabilityChecker:
@@ -51,10 +51,12 @@ class DurabilityChecker:
             raise Violation("P1", f"stage {request.stage} wrote two different versions as {request.id}")
         worker_ids.add(disk.worker_id)
         for stage, commit_id in deleted_keys:
-            head = self._cluster.heads[stage]
-            if commit_id >= head.commit.id:
-                raise Violation("P1", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which may be the head")
-            if any(pin.id == commit_id and disk.worker_id in pin.locations for pin in head.pins):
+            commit_record = self._cluster.commit_records[stage]
+            if commit_id >= commit_record.commit.id:
+                raise Violation(
+                    "P1", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which may be the commit record"
+                )
+            if any(pin.id == commit_id and disk.worker_id in pin.locations for pin in commit_record.pins):
                 raise Violation("P5", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which is pinned")
 
     def list_blocks(self):
@@ -83,7 +85,7 @@ class DurabilityChecker:
         data, block, _ = self._writes[stage, commit.id]
         protocol_state, tensors = decode_version(data)
         if protocol_state != commit.state or compute_checksum(data) != commit.sha256:
-            raise Violation("P1", f"the head of stage {stage} does not describe the file of {commit.id}")
+            raise Violation("P1", f"the commit record of stage {stage} does not describe the file of {commit.id}")
         history, newest = self._histories[stage], self._cluster.registry.load_state(tensors)
         states = self._extend_history(history, newest)
         saved = decode_mask(commit.state.applied), commit.state.step, commit.state.weights_term
@@ -159,9 +161,9 @@ class FeedbackChecker:
                 if not history.fed_back >> term.batch & 1:
                     history.provisional.setdefault(term.batch, {})[tags] = term
             for batch, tags in zip(record.fed_back, record.tags, strict=True):
-                if not (terms := history.provisional.pop(batch, None)):
+                if not (sums := history.provisional.pop(batch, None)):
                     raise Violation("P2", f"stage {stage} confirmed batch {batch} twice, or without its gradient")
-                term = terms.get(tags) or terms.popitem()[1]
+                term = sums.get(tags) or sums.popitem()[1]
                 self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
                 self._check_saved(term)
                 history.fed_back |= 1 << batch
@@ -176,17 +178,17 @@ class FeedbackChecker:
         if ledgers != expected or saved.feedback_step != history.feedback_step:
             raise Violation("P2", f"the ledgers of stage {stage} differ from the corrections in its predictor")
 
-    def check_arrival(self, state, terms, arrival):
-        """Compare `arrival` with what the optimizer's `state` holds for the batches of `terms`."""
-        plan, batches = self._plan, create_mask(term.batch for term in terms)
+    def check_arrival(self, state, sums, arrival):
+        """Compare `arrival` with what the optimizer's `state` holds for the batches of `sums`."""
+        plan, batches = self._plan, create_mask(term.batch for term in sums)
         awaiting = state.had_interim & ~state.had_feedback
-        own_step = sum(term.batch // plan.batches_per_step for term in terms) / len(terms)
+        own_step = sum(term.batch // plan.batches_per_step for term in sums) / len(sums)
         expected = Arrival(
-            batch_count=len(terms),
-            delay_steps=state.step - sum(term.state.step for term in terms) / len(terms),
+            batch_count=len(sums),
+            delay_steps=state.step - sum(term.state.step for term in sums) / len(sums),
             estimate_age_steps=find_open_step(plan, state.applied) - own_step,
             interim_count=(batches & awaiting).bit_count(),
-            repeated_count=len(terms) - (batches & ~state.had_feedback & ~state.fed_back).bit_count(),
+            repeated_count=len(sums) - (batches & ~state.had_feedback & ~state.fed_back).bit_count(),
             awaiting_count=awaiting.bit_count(),
         )
         # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
@@ -317,7 +319,9 @@ class AlignmentChecker:
         if batches != [batch for batch in expected if not state.parent.applied >> batch & 1]:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for term in state.updates for version in term.lineage or [term.state]}
-        is_exact = self.is_failure_free and all(head.term == 1 for head in self._cluster.heads.values())
+        is_exact = self.is_failure_free and all(
+            commit_record.term == 1 for commit_record in self._cluster.commit_records.values()
+        )
         is_exact &= not self._cluster.overdue_addresses
         prefix = (1 << expected[0]) - 1
         for version in versions:
@@ -356,8 +360,8 @@ class PushbackChecker:
         # A sender's previous processes may still have their links.
         if (inbox_count := usage["payloads"] - payload_count) > 3 * self._link_batches:
             raise Violation("P4", f"{host.address} queues {inbox_count} batches")
-        if usage["terms"] > 2 * self._link_messages * len(self._cluster.disks):
-            raise Violation("P4", f"{host.address} queues {usage['terms']} contributions")
+        if usage["sums"] > 2 * self._link_messages * len(self._cluster.disks):
+            raise Violation("P4", f"{host.address} queues {usage['sums']} contributions")
 
     def check_link(self, end):
         counts = Counter(type(entry[0]) for entry in end.queue)
@@ -380,10 +384,10 @@ class PushbackChecker:
                 hosts = self._cluster.get_hosts(stage)
                 available &= create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
         for stage in reversed(stopped_stages):
-            head = self._cluster.heads[stage]
+            commit_record = self._cluster.commit_records[stage]
             if not any(limits[stage:]):
-                raise Violation("P4", f"stage {stage} stopped at step {head.step} before any limit")
-            reasons = {report.pause for report in head.replicas}
+                raise Violation("P4", f"stage {stage} stopped at step {commit_record.step} before any limit")
+            reasons = {report.pause for report in commit_record.replicas}
             if not (reasons & limits[stage] or ("window" in reasons and any(limits[stage + 1 :]))):
                 promise = "P3" if "staleness" in limits[stage] else "P4"
                 raise Violation(promise, f"stage {stage} is paused and reports {reasons}")
@@ -413,23 +417,23 @@ class ConsistencyChecker:
     def __init__(self, cluster, histories):
         self._cluster, self._histories = cluster, histories
 
-    def check_pins(self, stage, previous_pins, head):
-        for pin in head.pins:
+    def check_pins(self, stage, previous_pins, commit_record):
+        for pin in commit_record.pins:
             if pin in previous_pins:
                 continue
             self._cluster.checkers.durability.check_copies(stage, pin)
             if any((old.id, old.sha256, old.state) == (pin.id, pin.sha256, pin.state) for old in previous_pins):
                 continue  # it has been copied again
             cut, applied = pin.state.pinned_cut, self._histories[stage].applied
-            if pin != head.commit or applied != (1 << cut) - 1:
+            if pin != commit_record.commit or applied != (1 << cut) - 1:
                 raise Violation("P5", f"stage {stage} pinned cut {cut} with batches {list_batches(applied)}")
 
     def check_fit(self, checkpoint):
         """No stage ran the step before the cut on inputs that came from weights long after the cut."""
         plan = self._cluster.plan
         for state in checkpoint.model_states if plan.rule == "synthetic" else ():
-            terms = state.get_weights_state().updates
-            for source in (term.source for term in terms if term.batch >= checkpoint.cut - plan.batches_per_step):
+            sums = state.get_weights_state().updates
+            for source in (term.source for term in sums if term.batch >= checkpoint.cut - plan.batches_per_step):
                 while source:
                     lead_steps = (source.state.applied.bit_count() - checkpoint.cut) // plan.batches_per_step
                     if lead_steps > _CUT_REPLAY_STEPS_MAX:
@@ -474,21 +478,25 @@ class Checkers:
         self.durability.check_step(state)
         self.alignment.check_step(state)
 
-    def check_head(self, stage, previous_head, head):
-        parent = previous_head.commit if previous_head else None
-        if previous_head and (head.term < previous_head.term or (parent and not head.commit)):
-            raise Violation("P1", f"the head of stage {stage} went back from term {previous_head.term}")
-        if not previous_head:  # a first claim, or a head that an earlier release has left
+    def check_commit_record(self, stage, previous_commit_record, commit_record):
+        parent = previous_commit_record.commit if previous_commit_record else None
+        if previous_commit_record and (
+            commit_record.term < previous_commit_record.term or (parent and not commit_record.commit)
+        ):
+            raise Violation(
+                "P1", f"the commit record of stage {stage} went back from term {previous_commit_record.term}"
+            )
+        if not previous_commit_record:  # a first claim, or a commit record that an earlier release has left
             return
-        if head.commit != parent:
-            records = self.durability.check_commit(stage, parent, head.commit)
-            self.feedback.check_commit(stage, head.commit, records)
+        if commit_record.commit != parent:
+            records = self.durability.check_commit(stage, parent, commit_record.commit)
+            self.feedback.check_commit(stage, commit_record.commit, records)
             if any(record.applied or record.fed_back for record, _ in records):
                 self.progressed_at = self._cluster.scheduler.now
             if stage == 0:
-                self._check_complete(decode_mask(head.commit.state.complete))
-        if head.pins != previous_head.pins:
-            self.consistency.check_pins(stage, previous_head.pins, head)
+                self._check_complete(decode_mask(commit_record.commit.state.complete))
+        if commit_record.pins != previous_commit_record.pins:
+            self.consistency.check_pins(stage, previous_commit_record.pins, commit_record)
 
     def check_finished(self):
         self._check_complete((1 << self._plan.batch_count) - 1)

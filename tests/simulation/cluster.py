@@ -8,7 +8,14 @@ import msgspec
 from kinetic.protocol import restore
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Backward, Contribution, Forward, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, HEAD_PREFIX, WORKER_PREFIX, Control, Head, WorkerRecord
+from kinetic.protocol.records import (
+    COMMIT_RECORD_PREFIX,
+    CONTROL_KEY,
+    WORKER_PREFIX,
+    CommitRecord,
+    Control,
+    WorkerRecord,
+)
 from kinetic.protocol.version_format import decode_version
 from tests.simulation.checkers import Checkers
 from tests.simulation.environment import Disk, Scheduler, Store
@@ -16,11 +23,11 @@ from tests.simulation.model import Blob, Registry
 from tests.simulation.network import Network
 from tests.simulation.process import Process
 
-_HEAD_DECODER = msgspec.msgpack.Decoder(Head)
+_HEAD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
 _COUNTED_BLOBS = {
     Forward: ("payload", "payloads"),
     Backward: ("gradient", "gradients"),
-    Contribution: ("data", "terms"),
+    Contribution: ("data", "sums"),
 }
 
 
@@ -54,7 +61,7 @@ class Cluster:
         self.scenario, self.plan, self.random = scenario, scenario.plan, random
         self.checkpoint, self.is_tracing = checkpoint, is_tracing
         self.registry = checkpoint.registry if checkpoint else Registry()
-        self.is_resumed = False  # from the heads of release 0.2.0
+        self.is_resumed = False  # from the commit records of release 0.2.0
         self.statistics = Counter()
         self.overdue_addresses = set()  # of the replicas whose batches a leader has ever had run elsewhere
         self.guest_counts = Counter()  # by the stage that they joined
@@ -62,7 +69,7 @@ class Cluster:
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
         self.store = Store(self.scheduler, random, self._handle_store_write)
-        self.heads = {}  # by stage
+        self.commit_records = {}  # by stage
         self.terms_by_revision = {}
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
@@ -97,8 +104,8 @@ class Cluster:
         return [host for process in self.get_processes() for host in process.hosts if stage in (None, host.stage)]
 
     def get_leader(self, stage):
-        """Return the machine that the stage's head names, if it still has that address."""
-        address = self.heads[stage].leader.address if stage in self.heads else None
+        """Return the machine that the stage's commit record names, if it still has that address."""
+        address = self.commit_records[stage].leader.address if stage in self.commit_records else None
         return next((machine for machine in self.machines if machine.address == address), None)
 
     def find_machine(self, stage, *, is_leader):
@@ -145,7 +152,7 @@ class Cluster:
         self.checkers.consistency.check_fit(self.checkpoints[-1])
 
     def is_finished(self):
-        commit = self.heads[0].commit if 0 in self.heads else None
+        commit = self.commit_records[0].commit if 0 in self.commit_records else None
         return commit is not None and len(decode_ids(commit.state.complete)) == self.plan.batch_count
 
     def print_trace(self, source, event):
@@ -172,26 +179,37 @@ class Cluster:
             getattr(message, names[0]).count_in(host.model.usage, names[1])
 
     def _handle_store_write(self, key, value):
-        if not key.startswith(HEAD_PREFIX):
+        if not key.startswith(COMMIT_RECORD_PREFIX):
             return
-        stage, head = int(key.removeprefix(HEAD_PREFIX)), _HEAD_DECODER.decode(value)
-        previous_head, self.heads[stage] = self.heads.get(stage), head
-        self.terms_by_revision[self.store.records[key][1]] = head.term
-        if self.plan.is_guest(head.leader.slot) and previous_head and head.term > previous_head.term:
-            self.statistics["terms of guests"] += 1
-        self.checkers.check_head(stage, previous_head, head)
-        if head.commit and (not previous_head or head.commit != previous_head.commit):
-            self.print_trace(f"head of stage {stage}", head.commit)
+        stage, commit_record = int(key.removeprefix(COMMIT_RECORD_PREFIX)), _HEAD_DECODER.decode(value)
+        previous_commit_record, self.commit_records[stage] = self.commit_records.get(stage), commit_record
+        self.terms_by_revision[self.store.records[key][1]] = commit_record.term
+        if (
+            self.plan.is_guest(commit_record.leader.slot)
+            and previous_commit_record
+            and commit_record.term > previous_commit_record.term
+        ):
+            self.statistics["sums of guests"] += 1
+        self.checkers.check_commit_record(stage, previous_commit_record, commit_record)
+        if commit_record.commit and (
+            not previous_commit_record or commit_record.commit != previous_commit_record.commit
+        ):
+            self.print_trace(f"commit record of stage {stage}", commit_record.commit)
             self._export_checkpoint()
 
     def _export_checkpoint(self):
         """Export the cut that serves the newest request, or request another if a stage has passed it without a pin."""
-        first_pins = self.heads[0].pins if 0 in self.heads else ()
+        first_pins = self.commit_records[0].pins if 0 in self.commit_records else ()
         cuts = [pin.state.pinned_cut for pin in first_pins if pin.state.checkpoint_request >= self.checkpoint_request]
         if self.served_request == self.checkpoint_request or not cuts:
             return
         cut = cuts[0]
-        pins = {stage: pin for stage, head in self.heads.items() for pin in head.pins if pin.state.pinned_cut == cut}
+        pins = {
+            stage: pin
+            for stage, commit_record in self.commit_records.items()
+            for pin in commit_record.pins
+            if pin.state.pinned_cut == cut
+        }
         if len(pins) == self.plan.stage_count:
             self.add_checkpoint(pins)
             self.served_request = self.checkpoint_request

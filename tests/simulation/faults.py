@@ -304,9 +304,9 @@ class Faults:
         cluster = self._cluster
         exported_cut = cluster.checkpoints[-1].cut if cluster.checkpoints else 0
         for stage, commit_id in keys:
-            head = cluster.heads[stage]
-            is_pinned = any(pin.id == commit_id and pin.state.pinned_cut > exported_cut for pin in head.pins)
-            is_needed = is_pinned or not head.commit or commit_id >= head.commit.id
+            commit_record = cluster.commit_records[stage]
+            is_pinned = any(pin.id == commit_id and pin.state.pinned_cut > exported_cut for pin in commit_record.pins)
+            is_needed = is_pinned or not commit_record.commit or commit_id >= commit_record.commit.id
             if is_needed and self._damage_counts[stage, commit_id] + 1 >= cluster.plan.durable_copies:
                 return False
         self._damage_counts.update(list(keys))

@@ -1,4 +1,4 @@
-"""Gives a new cluster the heads and version files that an unfinished run of release 0.2.0 leaves behind.
+"""Gives a new cluster the commit records and version files that an unfinished run of release 0.2.0 leaves behind.
 
 Its stages grouped batches into steps freely, so step counts are unrelated to the ledgers, the ledgers have holes, and a
 batch can be fed back although its update was lost.
@@ -9,12 +9,12 @@ from pyroaring import BitMap
 
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.ledger import encode_ids
-from kinetic.protocol.records import Commit, CommitId, Head, Member, StageState, get_head_key
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, Member, StageState, get_commit_record_key
 from kinetic.protocol.version_format import compute_checksum, encode_version
 from tests.simulation.model import State, create_mask, list_batches
 
 
-def install_legacy_heads(cluster):
+def install_legacy_commit_records(cluster):
     random, plan = cluster.random, cluster.plan
     complete_count = random.randrange(plan.batch_count)
     spread = random.choice([2, 10, 40])
@@ -41,10 +41,10 @@ def install_legacy_heads(cluster):
     for state in states:
         complete &= state.applied & (state.fed_back if plan.has_predictor(state.stage) else -1)
     for state in states:
-        install_head(cluster, state, 0 if state.stage else complete)
+        install_commit_record(cluster, state, 0 if state.stage else complete)
 
 
-def install_head(cluster, state, complete):
+def install_commit_record(cluster, state, complete):
     stage, commit_id, cluster.is_resumed = state.stage, CommitId(3, 7), True
     ledgers = {"applied": state.applied, "fed_back": state.fed_back, "complete": complete}
     saved = StageState(
@@ -65,4 +65,4 @@ def install_head(cluster, state, complete):
     history.feedback_step, state.is_saved = state.feedback_step, True
     leader = Member(machines[0].disk.worker_id, "an earlier address", machines[0].disk.host, 0)
     commit = Commit(commit_id, request.sha256, tuple(disk.worker_id for disk in disks), saved)
-    cluster.store.write_record(get_head_key(stage), msgspec.msgpack.encode(Head(3, leader, commit)))
+    cluster.store.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(CommitRecord(3, leader, commit)))

@@ -60,7 +60,7 @@ class Blob:
 
 
 @dataclass(slots=True, eq=False, repr=False)
-class Term:
+class BatchGradient:
     """One batch's part of an update or of a correction."""
 
     batch: int
@@ -179,7 +179,7 @@ class FakeStageModel:
         if accumulate:
             if not (self._is_synthetic or self._is_last):
                 raise Violation("P1", f"stage {stage} has no gradient to accumulate in the forward pass")
-            self._updates.append(Term(batch, state, source=source))
+            self._updates.append(BatchGradient(batch, state, source=source))
         self._on_work(0.5 if is_shedding else 1)
         self._on_forward(batch, state, is_shedding)
         byte_count = self._scenario.activation_bytes
@@ -198,25 +198,25 @@ class FakeStageModel:
             raise Violation("P2", f"stage {self._stage} ran batch {batch} backward on the wrong gradient, or twice")
         stash.is_consumed, lineage = not is_interim, (state, *gradient.lineage)
         if accumulate:
-            terms = self._interim if is_interim else self._feedback if self._is_synthetic else self._updates
-            terms.append(Term(batch, state, lineage, is_interim))
+            sums = self._interim if is_interim else self._feedback if self._is_synthetic else self._updates
+            sums.append(BatchGradient(batch, state, lineage, is_interim))
         self._on_work(1)
         if not self._stage:
             return b""
         return Blob(Gradient(stash.output.source, lineage, is_interim), self._scenario.activation_bytes)
 
     def take_update(self, *, is_remote):
-        return self._take_terms(self._updates)
+        return self._take_sums(self._updates)
 
     def take_interim(self, *, is_remote):
-        return self._take_terms(self._interim)
+        return self._take_sums(self._interim)
 
     def take_feedback(self, *, is_remote):
-        return self._take_terms(self._feedback)
+        return self._take_sums(self._feedback)
 
-    def _take_terms(self, terms):
-        blob = Blob(tuple(terms), self._scenario.weights_bytes)
-        terms.clear()
+    def _take_sums(self, sums):
+        blob = Blob(tuple(sums), self._scenario.weights_bytes)
+        sums.clear()
         return blob
 
 
@@ -224,9 +224,9 @@ class FakeStageModel:
 class FakeReducer:
     statistics: Counter = field(default_factory=Counter)
 
-    def sum_terms(self, terms, *, is_feedback):
-        self.statistics["sums"] += len(terms) > 1
-        return Blob(tuple(term for blob in terms for term in blob.value), len(terms[0]))
+    def merge_sums(self, sums, *, is_feedback):
+        self.statistics["sums"] += len(sums) > 1
+        return Blob(tuple(term for blob in sums for term in blob.value), len(sums[0]))
 
 
 class FakeOptimizer:
@@ -236,21 +236,21 @@ class FakeOptimizer:
         self._cluster, self._state, self._term, self._on_work = cluster, state, term, on_work
         self._updates = []
 
-    def add_update(self, terms):
+    def add_update(self, sums):
         self._on_work(0.05)
-        self._updates += terms.value
+        self._updates += sums.value
 
-    def add_interim(self, terms, arrival):
-        mask = self._read_corrections(terms, arrival, is_interim=True)
-        self._state = self._state.create_child(interim=terms.value, had_interim=self._state.had_interim | mask)
+    def add_interim(self, sums, arrival):
+        mask = self._read_corrections(sums, arrival, is_interim=True)
+        self._state = self._state.create_child(interim=sums.value, had_interim=self._state.had_interim | mask)
         self._state.awaiting_count += arrival.batch_count
 
-    def add_feedback(self, terms, arrival):
-        mask = self._read_corrections(terms, arrival, is_interim=False)
-        self._state = self._state.create_child(feedback=terms.value, had_feedback=self._state.had_feedback | mask)
+    def add_feedback(self, sums, arrival):
+        mask = self._read_corrections(sums, arrival, is_interim=False)
+        self._state = self._state.create_child(feedback=sums.value, had_feedback=self._state.had_feedback | mask)
         self._state.awaiting_count -= arrival.interim_count
 
-    def apply_terms(self, step, progress):
+    def apply_update(self, step, progress):
         parent, updates, self._updates = self._state, tuple(self._updates), []
         if step != parent.step or not updates or not 0 <= progress <= 1:
             raise Violation("P1", f"stage {parent.stage} at step {parent.step} got step={step}, progress={progress}")
@@ -272,10 +272,10 @@ class FakeOptimizer:
     def get_notice(self):
         return None
 
-    def _read_corrections(self, terms, arrival, *, is_interim):
-        state, terms = self._state, terms.value
-        if not terms or any(term.is_interim != is_interim or not term.lineage for term in terms):
-            raise Violation("P2", f"stage {state.stage} added terms of another kind, with is_interim={is_interim}")
-        self._cluster.checkers.feedback.check_arrival(state, terms, arrival)
+    def _read_corrections(self, sums, arrival, *, is_interim):
+        state, sums = self._state, sums.value
+        if not sums or any(term.is_interim != is_interim or not term.lineage for term in sums):
+            raise Violation("P2", f"stage {state.stage} added sums of another kind, with is_interim={is_interim}")
+        self._cluster.checkers.feedback.check_arrival(state, sums, arrival)
         self._on_work(0.05)
-        return create_mask(term.batch for term in terms)
+        return create_mask(term.batch for term in sums)

@@ -56,12 +56,14 @@ def await_recovery(cluster, faults):
 def describe_cluster(cluster):
     lines = [f"at {cluster.scheduler.now:.1f} s, {cluster.scenario}"]
     lines.append(f"complete {describe_batches(list_batches(cluster.checkers.complete))}")
-    for stage, head in sorted(cluster.heads.items()):
+    for stage, commit_record in sorted(cluster.commit_records.items()):
         history = cluster.checkers.histories[stage]
         applied, fed_back = (describe_batches(list_batches(mask)) for mask in (history.applied, history.fed_back))
         lines.append(
-            f"stage {stage}: term {head.term} at {head.leader.address}, step {head.step}, feedback_step"
-            f" {head.feedback_step}, applied {applied}, fed back {fed_back}, pause {head.pause_reason}"
+            f"stage {stage}: term {commit_record.term} at {commit_record.leader.address},"
+            f" step {commit_record.step}, feedback_step"
+            f" {commit_record.feedback_step}, applied {applied}, fed back {fed_back},"
+            f" pause {commit_record.pause_reason}"
         )
         for host in cluster.get_hosts(stage):
             report = host.node.replica.create_report(has_leader=True)

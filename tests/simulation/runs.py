@@ -11,7 +11,7 @@ from tests.monitor_support import encode_segment
 from tests.simulation.checkers import has_overlap
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
-from tests.simulation.legacy import install_legacy_heads
+from tests.simulation.legacy import install_legacy_commit_records
 from tests.simulation.model import STASH_BYTES, Blob, Violation
 from tests.simulation.progress import await_recovery, describe_cluster, run_until
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
@@ -135,7 +135,7 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     alignment.is_failure_free = True
     alignment.is_exact = plan.quorum == plan.batches_per_step and not (slow_machine.is_contended or has_overlap(plan))
     alignment.is_exact &= get_max_forward_ratio(cluster) == 1
-    if plan.rule == "delayed":  # terms of later steps join the open one if they overtake it, or while it is paused
+    if plan.rule == "delayed":  # sums of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
     if not (
         slow_machine.is_contended or (has_slow_replica and plan.lends_workers)
@@ -148,19 +148,19 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     finish_job(cluster)
     if cluster.guest_counts and not has_slow_replica:
         raise Violation("election", f"stages {sorted(cluster.guest_counts)} borrowed workers without a slow replica")
-    for stage, head in cluster.heads.items():  # a guest may take over, and then hands back
-        if head.term > 1 + 2 * cluster.guest_counts[stage] + (
+    for stage, commit_record in cluster.commit_records.items():  # a guest may take over, and then hands back
+        if commit_record.term > 1 + 2 * cluster.guest_counts[stage] + (
             slow_machine.is_contended and stage == slow_machine.stage
         ):
-            raise Violation("election", f"stage {stage} reached term {head.term} without a failure")
-    handover_count = sum(head.term - 1 for head in cluster.heads.values())
+            raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
+    handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     scenario, slowdown = cluster.scenario, slow_machine.slowdown
     longest_seconds = slowdown * (1 + scenario.jitter) * (1 + scenario.clock_drift) * scenario.pass_seconds
     shortest_seconds = (1 - scenario.jitter) * (1 - scenario.clock_drift) * scenario.pass_seconds
     if cluster.overdue_addresses and longest_seconds < max(plan.failure_timeout_seconds / 4, 4 * shortest_seconds):
         raise Violation("replay", f"{sorted(cluster.overdue_addresses)} were overdue without a long pass")
     handover_count += len(cluster.overdue_addresses)
-    may_overtake = plan.rule == "delayed" and plan.replica_count > 1  # a cut's terms, which come after its passes
+    may_overtake = plan.rule == "delayed" and plan.replica_count > 1  # a cut's sums, which come after its passes
     if cluster.statistics["missed cuts"] > handover_count + may_overtake:
         raise Violation("P5", "a stage missed a cut without a failure")
     cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + handover_count)
@@ -277,7 +277,7 @@ def check_audit(cluster):
     output = Blob(None, scenario.activation_bytes)
     footprint = Footprint(count_attempt_bytes(plan, output, output, STASH_BYTES), scenario.weights_bytes)
     segments = [encode_segment(cluster.checkers.durability.list_blocks())]
-    report = audit_records("", plan, cluster.heads, {}, segments, lambda: [footprint] * plan.stage_count)
+    report = audit_records("", plan, cluster.commit_records, {}, segments, lambda: [footprint] * plan.stage_count)
     if report.violations or report.unverified_checks or (report.unverified_ranges and not cluster.is_resumed):
         raise Violation("audit", str(report))
 
@@ -323,7 +323,7 @@ def start_run(scenario, random, is_tracing):
         run_with_long_faults(cluster)
         return cluster, "runs with long faults"
     if draw > 0.9:
-        install_legacy_heads(cluster)
+        install_legacy_commit_records(cluster)
     run_with_faults(cluster)
     return cluster, "runs resumed from 0.2.0" if cluster.is_resumed else "runs with faults"
 
@@ -348,7 +348,7 @@ def _run_job_and_restores(random, is_tracing):
         statistics.update(cluster.statistics)
         statistics["guests"] += cluster.guest_counts.total()
         statistics["checkpoints"] += len(cluster.checkpoints)
-        statistics["failovers"] += sum(head.term - 1 for head in cluster.heads.values())
+        statistics["failovers"] += sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
         statistics["simulated seconds"] += round(cluster.scheduler.now)
         if not cluster.checkpoints or random.random() < 0.4:
             return statistics

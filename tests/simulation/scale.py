@@ -73,7 +73,7 @@ def run_size(stage_count, replica_count, *, seed=0, fault_count=40):
     finish_job(cluster, faults)
     check_audit(cluster)
     forward_ratio = cluster.checkers.forward_counts.total() / (cluster.plan.batch_count * stage_count)
-    failover_count = sum(head.term - 1 for head in cluster.heads.values())
+    failover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     cells += [fault_count, failover_count, len(cluster.checkpoints), f"{forward_ratio:.2f}"]
     return [
         f"{stage_count} x {replica_count}",

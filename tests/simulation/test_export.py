@@ -30,10 +30,12 @@ class SimulatedRun:
     def read_control(self):
         return read_control(self)[0]
 
-    def read_head_records(self):
-        return {stage: (head, head.step) for stage, head in self._cluster.heads.items()}
+    def read_commit_revisions(self):
+        return {
+            stage: (commit_record, commit_record.step) for stage, commit_record in self._cluster.commit_records.items()
+        }
 
-    def is_complete(self, heads):
+    def is_complete(self, commit_records):
         return self._cluster.is_finished()
 
     def fetch_versions(self, pins):
@@ -63,4 +65,4 @@ def export_across_a_replay(seed, killed_count=1):
 def test_exporter_requests_another_cut_instead_of_one_inside_a_replayed_range(killed_count):
     cluster = export_across_a_replay(0, killed_count)
     assert cluster.checkpoint_request == 2
-    assert [pin.state.pinned_cut for pin in cluster.heads[2].pins] == [cluster.checkpoints[0].cut]
+    assert [pin.state.pinned_cut for pin in cluster.commit_records[2].pins] == [cluster.checkpoints[0].cut]

@@ -18,8 +18,8 @@ from kinetic.protocol.replica.contributor import Contributor
 from kinetic.protocol.replica.outbox import Outbox
 from kinetic.protocol.replica.replica import Replica
 from kinetic.protocol.stage.allocator import Allocator
+from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.election import Election
-from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.stage.leader import Leader
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper
@@ -101,13 +101,13 @@ def ignore_fencing(monkeypatch):
         original(writer, records)
         writer.is_fenced = False
 
-    wrap_method(monkeypatch, HeadWriter, "_handle_read", handle_read)
+    wrap_method(monkeypatch, CommitRecordWriter, "_handle_read", handle_read)
 
 
 def reinitialize_after_failover(monkeypatch):
-    def initialize(original, leader, context, head, *arguments, **options):
-        original(leader, context, replace(head, commit=None), *arguments, **options)
-        leader._writer.confirmed = leader._writer.proposed = head
+    def initialize(original, leader, context, commit_record, *arguments, **options):
+        original(leader, context, replace(commit_record, commit=None), *arguments, **options)
+        leader._writer.confirmed = leader._writer.proposed = commit_record
 
     wrap_method(monkeypatch, Leader, "__init__", initialize)
 
@@ -196,7 +196,7 @@ def tag_with_the_current_step(monkeypatch):
     wrap_method(monkeypatch, Replica, "_handle_gradient", handle_gradient)
 
 
-def count_interim_terms_as_feedback(monkeypatch):
+def count_interim_sums_as_feedback(monkeypatch):
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == Kind.INTERIM:
             contribution.kind, contribution.tags = Kind.FEEDBACK, [b""] * len(contribution.batches)
@@ -233,7 +233,7 @@ def age_feedback_by_its_tag_alone(monkeypatch):
     monkeypatch.setattr(Stepper, "staleness_steps", property(lambda stepper: stepper.step - stepper.feedback_step))
 
 
-def accept_old_terms(monkeypatch):
+def accept_old_sums(monkeypatch):
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == Kind.UPDATE:
             contribution.steps = [stepper.step]
@@ -311,7 +311,7 @@ def ignore_overdue_replicas(monkeypatch):
 
 
 def keep_an_isolated_leader(monkeypatch):
-    monkeypatch.setattr(Election, "_is_isolated", lambda election, head: False)
+    monkeypatch.setattr(Election, "_is_isolated", lambda election, commit_record: False)
 
 
 def ignore_the_credit_of_subscriptions(monkeypatch):
@@ -390,7 +390,7 @@ def restart_a_late_batch(monkeypatch):
     wrap_method(monkeypatch, Replica, "handle_tick", handle_tick)
 
 
-def refuse_terms_while_leaving(monkeypatch):
+def refuse_sums_while_leaving(monkeypatch):
     def handle_contribution(original, leader, subscription, message):
         if leader._is_leaving and type(message) is Contribution and message.kind != Kind.UPDATE:
             subscription.return_credit(count_bytes(message))
@@ -469,7 +469,7 @@ def run_congested_links(message_type, seed):
     cluster.scheduler.run_for(8)
 
 
-def run_late_terms(seed):
+def run_late_sums(seed):
     cluster = start_training(create_cluster(seed, stage_count=2, replica_count=6, max_staleness_steps=2))
     address = cluster.find_machine(0, is_leader=False).address
     cluster.network.filters.append(lambda sender, _, message: sender == address and type(message) is Contribution)
@@ -526,9 +526,9 @@ def run_long_passes(seed):
     [
         (skip_update_ledger_check, run_faults, "P1: .* applied batch .* twice"),
         (acknowledge_before_fsync, run_faults, "P1: .* is fsynced only on"),
-        (ignore_fencing, run_faults, "P1: the head .* went back"),
+        (ignore_fencing, run_faults, "P1: the commit record .* went back"),
         (reinitialize_after_failover, run_faults, "P1: .* rolled back saved step"),
-        (delete_the_confirmed_file, run_faults, "P1: .* may be the head"),
+        (delete_the_confirmed_file, run_faults, "P1: .* may be the commit record"),
         (complete_before_the_ledgers_are_saved, run_faults, "P1: .* complete without an update"),
         (complete_before_the_ledgers_are_saved, run_faults, "P2: .* complete without feedback"),
         (ignore_the_unsaved_step_limit, run_blocked_restore, "P1: .* with only step .* saved"),
@@ -536,7 +536,7 @@ def run_long_passes(seed):
         (keep_attempts_of_rolled_back_weights, run_faults, "P2: .* (rolled-back weights|names unsaved step)"),
         (skip_feedback_ledger_check, run_faults, "P2: .* passed Arrival.*repeated_count=0.*expected"),
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
-        (count_interim_terms_as_feedback, run_faults, "P2: .* terms of another kind"),
+        (count_interim_sums_as_feedback, run_faults, "P2: .* sums of another kind"),
         (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
         (record_the_tags_of_another_batch, run_faults, "P2: .* has tags"),
         (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
@@ -548,7 +548,7 @@ def run_long_passes(seed):
         (restore_the_completions_of_the_first_stage, run_restore, "P2: .* complete without feedback"),
         (exceed_the_staleness_limit_by_one, run_cutoff, "P3: .* has staleness"),
         (age_feedback_by_its_tag_alone, restart_the_first_stage_at_its_limit, "P3: .* past its newest feedback"),
-        (accept_old_terms, run_late_terms, "P3: .* has staleness"),
+        (accept_old_sums, run_late_sums, "P3: .* has staleness"),
         (hide_the_pause_reason, run_cutoff, "P3: .* is paused and reports"),
         (hide_the_pause_reason, run_cutoff_with_a_small_buffer, "P4: .* is paused and reports"),
         (ignore_the_buffer_limit, run_cutoff_with_a_small_buffer, "P4: .* holds .* bytes"),
@@ -579,7 +579,7 @@ def run_long_passes(seed):
         (keep_batches_without_a_next_stage, run_stranded_replica, "progress: "),
         (keep_released_stashes, run_fault_free, "leak: "),
         (restart_a_late_batch, run_fault_free, "replay: "),
-        (refuse_terms_while_leaving, run_handover, "replay: "),
+        (refuse_sums_while_leaving, run_handover, "replay: "),
         (resign_during_a_long_pass, run_long_passes, "election: "),
     ],
     ids=lambda value: getattr(value, "__name__", "is_caught"),
@@ -631,7 +631,7 @@ def forget_the_open_step(monkeypatch):
     [
         (keep_released_bytes, "byte_count"),
         (forget_to_queue_attempts, "sent tickets"),
-        (forget_claims, "batches with lost terms"),
+        (forget_claims, "batches with lost sums"),
         (forget_the_open_step, "batches of the open step"),
     ],
 )

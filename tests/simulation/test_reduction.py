@@ -85,7 +85,7 @@ def count_applied_after_fault(fault, reduction):
     impair_relay(cluster, leader, sent, fault)
     cluster.scheduler.run_for(4)
     count = count_applied(cluster, 4)
-    assert cluster.heads[0].term == 1
+    assert cluster.commit_records[0].term == 1
     finish_job(cluster)
     return count
 
@@ -106,7 +106,7 @@ def test_stage_keeps_70_percent_of_its_healthy_rate_without_a_failed_relay(fault
 
 
 def test_checkers_report_a_relay_that_omits_a_contribution(monkeypatch):
-    sum_terms = FakeReducer.sum_terms
-    monkeypatch.setattr(FakeReducer, "sum_terms", lambda self, terms, **kind: sum_terms(self, terms[:1], **kind))
+    merge_sums = FakeReducer.merge_sums
+    monkeypatch.setattr(FakeReducer, "merge_sums", lambda self, sums, **kind: merge_sums(self, sums[:1], **kind))
     with pytest.raises(Violation, match=r"alignment: .* without a quorum"):
         start_training()

@@ -7,7 +7,7 @@ import pytest
 from kinetic.protocol.messages import Contribution, Forward, Handover, Kind
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
-from tests.simulation.legacy import install_head
+from tests.simulation.legacy import install_commit_record
 from tests.simulation.model import State, Violation
 from tests.simulation.network import RESET
 from tests.simulation.progress import run_until
@@ -104,13 +104,13 @@ def restore_without_a_first_commit():
     restored = Cluster(cluster.scenario, Random(1), take_checkpoint(cluster))
     restored.machines[-1].disk.is_full = True
     restored.scheduler.run_for(5)
-    assert not restored.heads[0].commit
+    assert not restored.commit_records[0].commit
     return restored
 
 
 def test_unsaved_steps_are_bounded_before_the_first_commit_of_a_restore():
     restored = restore_without_a_first_commit()
-    assert restored.heads[0].step == restored.checkpoint.states[0].step  # the restored steps count as unsaved
+    assert restored.commit_records[0].step == restored.checkpoint.states[0].step  # the restored steps count as unsaved
     restored.machines[-1].disk.is_full = False
     finish_job(restored)
 
@@ -123,7 +123,7 @@ def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_cop
     run_with_broken_replica(cluster, stage, fault_name)
     keeps_leader = fault_name in ("full disk", "hung pass") or fault_name.endswith(" stage")
     keeps_leader &= not (stage and " or " in fault_name)
-    assert cluster.heads[stage].term == 2 - keeps_leader
+    assert cluster.commit_records[stage].term == 2 - keeps_leader
 
 
 @pytest.mark.parametrize("stage", [0, 1])
@@ -131,13 +131,13 @@ def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_cop
 def test_job_finishes_without_an_election_while_a_follower_stays_broken(fault_name, stage):
     cluster = create_cluster()
     run_with_broken_replica(cluster, stage, fault_name, is_leader=False)
-    assert [head.term for head in cluster.heads.values()] == [1, 1, 1]
+    assert [commit_record.term for commit_record in cluster.commit_records.values()] == [1, 1, 1]
 
 
 def test_leader_that_alone_cannot_reach_the_borrowed_disks_is_replaced():
     cluster = create_cluster(stage_count=2, durable_copies=3)
     run_with_broken_replica(cluster, 0, "cannot reach the next stage")
-    assert cluster.heads[0].term == 2
+    assert cluster.commit_records[0].term == 2
 
 
 def test_disks_that_are_all_full_cost_one_election():
@@ -146,9 +146,9 @@ def test_disks_that_are_all_full_cost_one_election():
         for machine in cluster.machines:
             machine.disk.is_full = is_full
         cluster.scheduler.run_for(20 * is_full)
-        assert all("no space left" in head.pause_reason for head in cluster.heads.values())
+        assert all("no space left" in commit_record.pause_reason for commit_record in cluster.commit_records.values())
     finish_job(cluster)
-    assert max(head.term for head in cluster.heads.values()) == 2
+    assert max(commit_record.term for commit_record in cluster.commit_records.values()) == 2
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])
@@ -160,7 +160,7 @@ def test_leader_whose_snapshot_becomes_unreadable_starts_another_term(replica_co
             cluster.scheduler.run_for(0.001)
     files.snapshot = None
     finish_job(cluster)
-    assert cluster.heads[1].term == 2
+    assert cluster.commit_records[1].term == 2
 
 
 def test_stop_of_every_worker_starts_no_term():
@@ -168,7 +168,7 @@ def test_stop_of_every_worker_starts_no_term():
     for _ in range(40):
         is_ready = [process.prepare_exit() for process in cluster.get_processes()]
         cluster.scheduler.run_for(0.05)
-    assert all(is_ready) and [head.term for head in cluster.heads.values()] == [1, 1, 1]
+    assert all(is_ready) and [commit_record.term for commit_record in cluster.commit_records.values()] == [1, 1, 1]
 
 
 def test_store_outage_causes_no_failover():
@@ -177,7 +177,7 @@ def test_store_outage_causes_no_failover():
     cluster.scheduler.run_for(10)
     cluster.store.outages.clear()
     finish_job(cluster)
-    assert [head.term for head in cluster.heads.values()] == [1, 1, 1]
+    assert [commit_record.term for commit_record in cluster.commit_records.values()] == [1, 1, 1]
 
 
 @pytest.mark.parametrize(
@@ -195,9 +195,9 @@ def test_stage_that_is_cut_off_for_90_seconds(limits, expected_pause):
     for stage in (0, 1):
         assert (count_applied(cluster)[stage] > applied_counts[stage]) == (expected_pause is None)
     # Without a limit, stage 0 is paced by healthy stage 1 through its window.
-    assert {report.pause for report in cluster.heads[0 if expected_pause else 1].replicas} == {expected_pause}
-    assert {report.pause for report in cluster.heads[0].replicas} <= {expected_pause, "window"}
-    assert all(report.downstream_silence_seconds > 80 for report in cluster.heads[1].replicas)
+    assert {report.pause for report in cluster.commit_records[0 if expected_pause else 1].replicas} == {expected_pause}
+    assert {report.pause for report in cluster.commit_records[0].replicas} <= {expected_pause, "window"}
+    assert all(report.downstream_silence_seconds > 80 for report in cluster.commit_records[1].replicas)
     finish_job(cluster, faults)
 
 
@@ -229,11 +229,11 @@ def test_first_commit_reports_no_stall_while_its_copies_are_progressing():
     cluster = create_cluster(stage_count=2, replica_count=1, **LARGE_STAGE)
     late_machine = cluster.machines.pop()
     cluster.scheduler.run_for(4)
-    assert "written on only" in cluster.heads[0].pause_reason
+    assert "written on only" in cluster.commit_records[0].pause_reason
     cluster.machines.append(late_machine)
     cluster.start_process(late_machine)
     cluster.scheduler.run_for(4)
-    assert not cluster.heads[0].commit and cluster.heads[0].pause_reason is None
+    assert not cluster.commit_records[0].commit and cluster.commit_records[0].pause_reason is None
 
 
 @pytest.mark.parametrize(("impairment", "replica_count"), [("slow leader 10x", 2), ("killed", 4)])
@@ -260,8 +260,8 @@ def kill_first_leader_after_its_pin(seed):
     faults = Faults(cluster)
     faults.inject_stage_cutoff(8, stage=2)
     cluster.request_checkpoint()
-    run_until(cluster, lambda: cluster.heads[0].pins)
-    cut = cluster.heads[0].pins[0].state.pinned_cut
+    run_until(cluster, lambda: cluster.commit_records[0].pins)
+    cut = cluster.commit_records[0].pins[0].state.pinned_cut
     for machine in cluster.get_machines(0) + cluster.get_machines(1):
         faults.restart_machine(machine, 0.1, is_power_loss=False)
     await_checkpoint(cluster, faults)
@@ -280,7 +280,7 @@ def restore_pins_that_were_made_in_reverse_order(seed):
 
     def delay_update(sender, receiver, message):
         is_selected = type(message) is Contribution and message.kind == Kind.UPDATE and message.cut_batches
-        return 3 if is_selected and sender.startswith("s0") and not cluster.heads[0].pins else None
+        return 3 if is_selected and sender.startswith("s0") and not cluster.commit_records[0].pins else None
 
     cluster.network.filters.append(delay_update)
     cluster.request_checkpoint()
@@ -296,14 +296,14 @@ def test_restore_replays_the_feedback_that_an_earlier_pin_lacks(seed):
 def test_pin_survives_the_successive_loss_of_every_disk_that_held_it():
     cluster = start_training(create_cluster(replica_count=3, microbatch_count=100_000, pass_seconds=0.1))
     take_checkpoint(cluster)
-    faults, (pin,) = Faults(cluster), cluster.heads[1].pins
+    faults, (pin,) = Faults(cluster), cluster.commit_records[1].pins
     for worker_id in pin.locations:
         machine = next(item for item in cluster.machines if item.disk.worker_id == worker_id)
         faults.restart_machine(machine, 1, is_power_loss=True)
         machine.disk.files.clear()
         machine.disk = cluster.create_disk(machine.disk.host)
         cluster.scheduler.run_for(8)
-    (repaired,) = cluster.heads[1].pins
+    (repaired,) = cluster.commit_records[1].pins
     assert repaired.id == pin.id and cluster.checkers.consistency.read_pin(1, repaired)
 
 
@@ -312,12 +312,12 @@ def test_stage_without_a_valid_copy_waits_and_says_so():
     machine = cluster.machines[1]
     cluster.stop_process(machine, is_power_loss=True)
     cluster.scheduler.run_for(0.1)
-    key = (1, cluster.heads[1].commit.id)
+    key = (1, cluster.commit_records[1].commit.id)
     copies = {disk: disk.files.pop(key) for disk in cluster.disks.values() if key in disk.files}
     cluster.start_process(machine)
     cluster.scheduler.run_for(10)
-    assert cluster.heads[1].commit.id == key[1]
-    assert "waiting for a valid copy" in cluster.heads[1].pause_reason
+    assert cluster.commit_records[1].commit.id == key[1]
+    assert "waiting for a valid copy" in cluster.commit_records[1].pause_reason
     disk, data = copies.popitem()
     disk.files[key] = data
     finish_job(cluster)
@@ -330,14 +330,14 @@ def test_failover_completes_although_loading_takes_longer_than_the_resignation_t
     faults = Faults(cluster)
     faults.restart_machine(cluster.get_leader(1), 1, is_power_loss=False)
     finish_job(cluster, faults)
-    assert cluster.heads[1].term == 2
+    assert cluster.commit_records[1].term == 2
 
 
 def test_lone_leader_keeps_its_term_through_commits_that_take_longer_than_the_resignation_timeout():
     cluster = create_cluster(stage_count=2, durable_copies=3, microbatch_count=12, **LARGE_STAGE)
     cluster.machines.pop()
     finish_job(cluster)
-    assert cluster.heads[1].term == 1
+    assert cluster.commit_records[1].term == 1
 
 
 def run_slow_handover():
@@ -345,7 +345,7 @@ def run_slow_handover():
     leader = cluster.get_leader(1)
     leader.slowdown, leader.is_contended = 10, True
     finish_job(cluster)
-    assert cluster.heads[1].term == 2
+    assert cluster.commit_records[1].term == 2
     cluster.checkers.check_repeated_work(2)  # a handover restarts each attempt at most once
 
 
@@ -399,7 +399,7 @@ def restart_the_first_stage_at_its_limit(seed):
 
 
 def test_replays_do_not_let_a_stage_run_more_than_k_steps_ahead():
-    assert restart_the_first_stage_at_its_limit(0).heads[0].term == 4  # `check_staleness` bounds the lead
+    assert restart_the_first_stage_at_its_limit(0).commit_records[0].term == 4  # `check_staleness` bounds the lead
 
 
 @pytest.mark.parametrize("stage", [0, 1])
@@ -421,6 +421,8 @@ def test_machine_that_joins_a_slow_stage_takes_its_share(stage):
 
 def test_stage_of_release_0_2_0_resumes_at_its_staleness_limit_with_its_next_step_fed_back():
     cluster = create_cluster(stage_count=2, max_staleness_steps=4, microbatch_count=80)
-    install_head(cluster, State(0, None, 9, 1, 5, applied=0b1111_0011_1111, fed_back=0b1111_1111), complete=0b11_1111)
-    install_head(cluster, State(1, None, 3, 1, 0, applied=0b1111_1111), complete=0)
+    install_commit_record(
+        cluster, State(0, None, 9, 1, 5, applied=0b1111_0011_1111, fed_back=0b1111_1111), complete=0b11_1111
+    )
+    install_commit_record(cluster, State(1, None, 3, 1, 0, applied=0b1111_1111), complete=0)
     finish_job(cluster)

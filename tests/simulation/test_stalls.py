@@ -42,7 +42,7 @@ def test_leader_whose_device_hangs_is_replaced(stage):
     process.passes.start_hang()
     process.steps.start_hang()
     run_for(cluster, 25)
-    assert cluster.heads[stage].term == 2 and measure_longest_gap(cluster, 2, 2) < 0.5
+    assert cluster.commit_records[stage].term == 2 and measure_longest_gap(cluster, 2, 2) < 0.5
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])
@@ -58,19 +58,19 @@ def partition_a_leader_partially(seed):
     """It reaches the store and the next stage, but not its followers or the previous stage."""
     shape = {"replica_count": 5, "batches_per_step": 5, "durable_copies": 3, "microbatch_count": 200_000}
     cluster = start_training(create_cluster(seed, **shape))
-    address = cluster.heads[1].leader.address
+    address = cluster.commit_records[1].leader.address
     unreachable = {machine.address for stage in (0, 1) for machine in cluster.get_machines(stage)} - {address}
     cluster.network.add_partition(lambda *pair: address in pair and not unreachable.isdisjoint(pair))
-    step = cluster.heads[1].step
+    step = cluster.commit_records[1].step
     cluster.scheduler.run_for(8)
-    if cluster.heads[1].commit.state.step < step + 30:
+    if cluster.commit_records[1].commit.state.step < step + 30:
         raise Violation("progress", "stage 1 has not resumed 8 s after the partition")
     return cluster
 
 
 def test_partially_partitioned_leader_is_replaced_once():
     cluster = partition_a_leader_partially(0)
-    assert measure_longest_gap(cluster, 1, 12) < 0.5 and cluster.heads[1].term == 2
+    assert measure_longest_gap(cluster, 1, 12) < 0.5 and cluster.commit_records[1].term == 2
 
 
 @pytest.mark.parametrize("reduction", ["leader", "tree"])

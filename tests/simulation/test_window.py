@@ -36,7 +36,9 @@ def run_uneven_chain(seed, replica_count=2):
 def test_first_stage_stays_within_the_windows_of_a_slower_last_stage(replica_count):
     cluster = run_uneven_chain(0, replica_count)
     assert cluster.checkers.window.get_lead_steps() <= 3 * cluster.plan.window_steps
-    assert "window" in {report.pause for head in cluster.heads.values() for report in head.replicas}
+    assert "window" in {
+        report.pause for commit_record in cluster.commit_records.values() for report in commit_record.replicas
+    }
     assert not cluster.checkers.shed_counts.total()
 
 
@@ -85,7 +87,7 @@ def fill_buffers_after_failed_spills(seed):
     cluster.scheduler.run_for(9)
     if (stash_count := host.model.usage["stashes"]) > threshold_count + 1:
         raise Violation("P4", f"{host.address} holds {stash_count} batches in memory after a failed spill")
-    assert cluster.heads[0].replicas[0].pause == "buffer"
+    assert cluster.commit_records[0].replicas[0].pause == "buffer"
     host.process.disk.is_full = False
     finish_job(cluster, faults)
 

@@ -41,9 +41,9 @@ def test_correct_history_is_verified_and_counted_in_microbatches(history):
 def test_unacknowledged_blocks_are_ignored(history):
     rolled_back = copy.deepcopy(history.blocks[1][4])
     rolled_back.id = CommitId(1, 5)
-    newer_than_head = copy.deepcopy(history.blocks[1][2])
-    newer_than_head.id, newer_than_head.parent = CommitId(2, 5), CommitId(2, 4)
-    history.blocks[1] += [rolled_back, newer_than_head]
+    newer_than_commit_record = copy.deepcopy(history.blocks[1][2])
+    newer_than_commit_record.id, newer_than_commit_record.parent = CommitId(2, 5), CommitId(2, 4)
+    history.blocks[1] += [rolled_back, newer_than_commit_record]
     assert history.run_audit().is_verified
 
 
@@ -68,7 +68,7 @@ def test_block_with_the_largest_commit_ids_is_indexed(history):
     block.id, parent_id = CommitId(2**32 - 1, 2**63), CommitId(2**32 - 1, 2**63 - 1)
     history.blocks[2] += [replace(block, id=parent_id)]
     block.parent = parent_id
-    history.heads[2] = replace(history.heads[2], commit=replace(history.commits[2][-1], id=block.id))
+    history.commit_records[2] = replace(history.commit_records[2], commit=replace(history.commits[2][-1], id=block.id))
     assert history.run_audit().is_verified
 
 
@@ -94,23 +94,25 @@ def test_ledger_holds_a_batch_that_no_record_applied(history):
     assert_violation(history, "P1", 1, "microbatch 30 to 39: in the ledger of step 2, but applied by no record")
 
 
-def test_head_has_lost_an_update(history):
-    history.change_head_state(2, applied=encode_ids(BitMap(range(11))))
+def test_commit_record_has_lost_an_update(history):
+    history.change_commit_record_state(2, applied=encode_ids(BitMap(range(11))))
     assert_violation(history, "P1", 2, "microbatch 110 to 118: applied earlier, but missing")
 
 
-def test_head_is_ahead_of_its_records(history):
-    history.change_head_state(2, step=7)
+def test_commit_record_is_ahead_of_its_records(history):
+    history.change_commit_record_state(2, step=7)
     assert_violation(history, "P1", 2, "but the records before it end at (2, 6, 6)")
 
 
-def test_head_with_too_few_copies(history):
-    history.heads[1] = replace(history.heads[1], commit=replace(history.commits[1][-1], locations=("first", "first")))
+def test_commit_record_with_too_few_copies(history):
+    history.commit_records[1] = replace(
+        history.commit_records[1], commit=replace(history.commits[1][-1], locations=("first", "first"))
+    )
     assert_violation(history, "P1", 1, "durable_copies=2")
 
 
-def test_stage_without_a_head(history):
-    del history.heads[2]
+def test_stage_without_a_commit_record(history):
+    del history.commit_records[2]
     assert_violation(history, "P1", 2, "no saved version")
 
 
@@ -122,8 +124,8 @@ def test_batch_outside_the_job(history):
 def test_dropped_batch(history):
     history.get_record(2, 6).applied.pop()
     history.blocks[2].pop()
-    history.heads[2] = replace(history.heads[2], commit=history.commits[2][6])
-    history.change_head_state(2, applied=encode_ids(BitMap(range(11))))
+    history.commit_records[2] = replace(history.commit_records[2], commit=history.commits[2][6])
+    history.change_commit_record_state(2, applied=encode_ids(BitMap(range(11))))
     assert_violation(history, "P1", 2, "microbatch 110 to 118: complete, but never applied")
     assert_violation(history, "P4", 2, "microbatch 110 to 118: dropped")
 
@@ -136,7 +138,7 @@ def test_batch_fed_back_twice(history):
 
 
 def test_batch_never_fed_back(history):
-    history.heads[1] = replace(history.heads[1], commit=history.commits[1][6])
+    history.commit_records[1] = replace(history.commit_records[1], commit=history.commits[1][6])
     assert_violation(history, "P2", 1, "complete, but never fed back")
 
 
@@ -257,7 +259,7 @@ def test_step_claims_feedback_that_arrived_only_with_it(history):
 
 
 def test_saved_feedback_step_differs_from_the_tags(history):
-    history.change_head_state(1, feedback_step=6)
+    history.change_commit_record_state(1, feedback_step=6)
     assert_violation(history, "P3", 1, "feedback_step=6, but the tags give 5")
 
 
@@ -329,7 +331,7 @@ def test_checkpoint_state_differs_from_the_chain(history):
 
 
 def test_pin_beyond_its_cut(history):
-    history.heads[0] = replace(history.heads[0], pins=(history.commits[0][4],))
+    history.commit_records[0] = replace(history.commit_records[0], pins=(history.commits[0][4],))
     assert_violation(history, "P5", 0, "the pin of step 4 has not applied exactly")
 
 

@@ -9,7 +9,7 @@ from kinetic.learning.adamw import AdamW
 from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
 from kinetic.learning.wire import decode_floats, encode_floats
-from tests.learning_support import CLASS_COUNT, ROW_COUNT, WIDTH, ToyDataset, build_model, decode_terms
+from tests.learning_support import CLASS_COUNT, ROW_COUNT, WIDTH, ToyDataset, build_model, decode_sums
 
 torch = pytest.importorskip("torch")
 functional = torch.nn.functional
@@ -107,7 +107,7 @@ def test_true_weight_gradients_match_autograd(rule, stage_count, is_regression):
     stages, states = run_product(build_model(stage_count, dataset, rule=rule, wire_dtype="float32"))
     references, loss = run_reference(states, dataset.read_microbatches(range(1)))
     for stage, (parameters, _, _) in zip(stages, references, strict=True):
-        vector, statistics = decode_terms(stage.take_update(is_remote=True))
+        vector, statistics = decode_sums(stage.take_update(is_remote=True))
         assert_close(
             vector[: -len(parameters)], flatten_tensors(torch.autograd.grad(loss, parameters, retain_graph=True))
         )
@@ -116,7 +116,7 @@ def test_true_weight_gradients_match_autograd(rule, stage_count, is_regression):
 
 @pytest.mark.parametrize("is_backlogged", [False, True])
 @pytest.mark.parametrize("interim_stage", [None, 2])
-def test_update_interim_and_feedback_terms_match_autograd(is_backlogged, interim_stage):
+def test_update_interim_and_feedback_sums_match_autograd(is_backlogged, interim_stage):
     dataset = ToyDataset()
     model = build_model(4, dataset, wire_dtype="float32")
     stages, states = run_product(model, is_backlogged, interim_stage)
@@ -128,15 +128,15 @@ def test_update_interim_and_feedback_terms_match_autograd(is_backlogged, interim
         local_loss = compute_head_loss(output, batch.labels, *heads[index])
         update = flatten_tensors(torch.autograd.grad(local_loss, parameters + heads[index], retain_graph=True))
         true = flatten_tensors(torch.autograd.grad(loss, parameters, retain_graph=True))
-        assert_close(decode_terms(stages[index].take_update(is_remote=False))[0][: update.size], update)
-        feedback, statistics = decode_terms(stages[index].take_feedback(is_remote=False))
+        assert_close(decode_sums(stages[index].take_update(is_remote=False))[0][: update.size], update)
+        feedback, statistics = decode_sums(stages[index].take_feedback(is_remote=False))
         assert_close(feedback[: true.size], true)
 
         synthetic = update[: true.size]
         assert statistics[-2:] == pytest.approx([synthetic @ synthetic, true @ true], rel=1e-3)
         assert abs(statistics.product - synthetic @ true) < 0.15 * np.linalg.norm(synthetic) * np.linalg.norm(true)
 
-        interim, interim_statistics = decode_terms(stages[index].take_interim(is_remote=False))
+        interim, interim_statistics = decode_sums(stages[index].take_interim(is_remote=False))
         has_interim = index < (interim_stage or 0)
         assert interim_statistics.row_count == has_interim * ROW_COUNT
         if has_interim:

@@ -10,8 +10,8 @@ from kinetic.errors import DivergenceError
 from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
 from kinetic.learning.rule import SyntheticRule
-from kinetic.learning.terms import Statistics, encode_terms
-from tests.learning_support import build_model, copy_state, decode_terms, evaluate_chain, train_chain
+from kinetic.learning.sums import Statistics, encode_sums
+from tests.learning_support import build_model, copy_state, decode_sums, evaluate_chain, train_chain
 
 SYNTHETIC = np.array([1, 0.5, 0], np.float32)
 
@@ -222,12 +222,12 @@ def test_the_last_stage_reports_divergence_across_a_restore(is_monitored):
     model = build_model(1, predictor={"drift_monitor": is_monitored})
     stage, optimizer = model.create_stage(0), model.create_optimizer(0, None)
     stage.forward(stage.load_weights(optimizer.dump_weights()), range(1), b"", accumulate=True, is_backlogged=False)
-    vector = decode_terms(stage.take_update(is_remote=False))[0]
+    vector = decode_sums(stage.take_update(is_remote=False))[0]
 
     def run_steps(optimizer, loss):
         for step in range(600):
-            optimizer.add_update(encode_terms(vector, Statistics(1.0, loss), "float32"))
-            optimizer.apply_terms(step, 0.5)
+            optimizer.add_update(encode_sums(vector, Statistics(1.0, loss), "float32"))
+            optimizer.apply_update(step, 0.5)
         return model.create_optimizer(0, copy_state(optimizer))
 
     restored = run_steps(optimizer, 1.0)

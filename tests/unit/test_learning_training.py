@@ -10,14 +10,14 @@ from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
-from kinetic.learning.terms import encode_terms
+from kinetic.learning.sums import encode_sums
 from tests.learning_support import (
     FEATURE_COUNT,
     ROW_COUNT,
     ToyDataset,
     build_model,
     copy_state,
-    decode_terms,
+    decode_sums,
     evaluate_chain,
     train_chain,
 )
@@ -87,18 +87,18 @@ def test_restored_optimizers_continue_identically(interim_stage):
     np.testing.assert_equal(*([copy_state(item) for item in chain.optimizers] for chain in (expected, restored)))
 
 
-def test_terms_of_several_batches_equal_those_of_one_large_batch():
+def test_sums_of_several_batches_equal_those_of_one_large_batch():
     chain = train_chain(build_model(2), 5, 0, 100)
     run_forward(chain, range(3))
-    expected, statistics = decode_terms(chain.stages[0].take_update(is_remote=False))
+    expected, statistics = decode_sums(chain.stages[0].take_update(is_remote=False))
     for index in range(3):
         run_forward(chain, range(index, index + 1))
     run_forward(chain, range(3, 4), accumulate=False)
-    terms = chain.stages[0].take_update(is_remote=True)
-    assert len(terms) < 0.6 * expected.nbytes
-    np.testing.assert_allclose(decode_terms(terms)[0], expected, rtol=1e-2, atol=1e-4)
-    assert decode_terms(terms)[1] == pytest.approx(statistics, rel=1e-4)
-    assert decode_terms(chain.stages[0].take_update(is_remote=False))[1][0] == 0
+    sums = chain.stages[0].take_update(is_remote=True)
+    assert len(sums) < 0.6 * expected.nbytes
+    np.testing.assert_allclose(decode_sums(sums)[0], expected, rtol=1e-2, atol=1e-4)
+    assert decode_sums(sums)[1] == pytest.approx(statistics, rel=1e-4)
+    assert decode_sums(chain.stages[0].take_update(is_remote=False))[1][0] == 0
 
 
 def test_feedback_alone_changes_the_predictor_but_not_the_stage():
@@ -122,9 +122,9 @@ def test_an_outlier_step_is_clipped():
     chain = train_chain(build_model(1), 100, 0, 1000)
     usual_norm = chain.optimizers[0].get_metrics()["gradient_norm"]
     run_forward(chain, range(1))
-    vector, statistics = decode_terms(chain.stages[0].take_update(is_remote=False))
-    chain.optimizers[0].add_update(encode_terms(vector * 1e6, statistics, "float32"))
-    chain.optimizers[0].apply_terms(100, 0.1)
+    vector, statistics = decode_sums(chain.stages[0].take_update(is_remote=False))
+    chain.optimizers[0].add_update(encode_sums(vector * 1e6, statistics, "float32"))
+    chain.optimizers[0].apply_update(100, 0.1)
     assert usual_norm < chain.optimizers[0].get_metrics()["gradient_norm"] < 1.1 * usual_norm
 
 
@@ -140,10 +140,10 @@ def test_non_finite_features_are_refused_without_accumulating(rule, stage_count,
     chain = train_chain(build_model(stage_count, InvalidDataset(), rule=rule), 0, 0, 1)
     with pytest.raises(NonFiniteError):
         run_forward(chain, range(1))
-    assert decode_terms(chain.stages[0].take_update(is_remote=False))[1][0] == 0
+    assert decode_sums(chain.stages[0].take_update(is_remote=False))[1][0] == 0
 
 
-def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
+def test_non_finite_gradients_and_sums_leave_the_state_unchanged():
     chain = train_chain(build_model(2), 5, 0, 100)
     stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
     payload, stash = run_forward(chain, range(1))
@@ -151,12 +151,12 @@ def test_non_finite_gradients_and_terms_leave_the_state_unchanged():
     gradient[8:12] = np.float32(np.nan).tobytes()  # the first row's scale
     with pytest.raises(NonFiniteError):
         stage.backward(stash, gradient, accumulate=True)
-    assert decode_terms(stage.take_feedback(is_remote=False))[1][0] == 0
-    terms = stage.take_update(is_remote=True)[:-2] + b"\xff\xff"
-    for add_terms in (optimizer.add_update, lambda terms: optimizer.add_feedback(terms, Arrival(1, 1, 1))):
+    assert decode_sums(stage.take_feedback(is_remote=False))[1][0] == 0
+    sums = stage.take_update(is_remote=True)[:-2] + b"\xff\xff"
+    for add_sums in (optimizer.add_update, lambda sums: optimizer.add_feedback(sums, Arrival(1, 1, 1))):
         with pytest.raises(NonFiniteError):
-            add_terms(terms)
-    optimizer.apply_terms(5, 0.05)
+            add_sums(sums)
+    optimizer.apply_update(5, 0.05)
     np.testing.assert_equal(optimizer.dump_state(), before)
 
 
@@ -267,7 +267,7 @@ def test_a_backward_pass_frees_the_stash_and_can_be_repeated(index):
     gradient = run_forward(chain, range(1), index + 1, payload)[0]
     for _ in range(2):
         input_gradient = stage.backward(stash, gradient, accumulate=True)
-        results.append((input_gradient, decode_terms(stage.take_feedback(is_remote=False))[0]))
+        results.append((input_gradient, decode_sums(stage.take_feedback(is_remote=False))[0]))
         assert stash.nbytes <= 2048
     assert results[0][0] == results[1][0]
     np.testing.assert_allclose(results[0][1], results[1][1], atol=1e-5)
@@ -295,15 +295,15 @@ def test_state_of_version_4_keeps_its_weights_moments_and_bias(has_head):
 
 
 def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient():
-    chain, terms = train_chain(build_model(2, predictor={"hidden_width": 16}), 50, 5, 600), []
+    chain, sums = train_chain(build_model(2, predictor={"hidden_width": 16}), 50, 5, 600), []
     widened = train_chain(build_model(2), 0, 0, 1)
     widened.optimizers[0] = widened.model.create_optimizer(0, copy_state(chain.optimizers[0]))
     for item in (chain, widened):
         run_forward(item, range(1))
-        terms.append(decode_terms(item.stages[0].take_update(is_remote=False))[0])
+        sums.append(decode_sums(item.stages[0].take_update(is_remote=False))[0])
     stage_size = chain.optimizers[0].dump_state()["optimizer/moments"].shape[1]
-    assert len(terms[1]) > len(terms[0])
-    np.testing.assert_allclose(terms[1][:stage_size], terms[0][:stage_size], atol=1e-5)
+    assert len(sums[1]) > len(sums[0])
+    np.testing.assert_allclose(sums[1][:stage_size], sums[0][:stage_size], atol=1e-5)
 
 
 def test_int8_boundaries_round_each_row_relative_to_its_own_magnitude():

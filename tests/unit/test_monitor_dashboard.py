@@ -81,8 +81,8 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
     page.wait_for_selector("#state[data-state=running]")
     assert page.locator("#heat-map button").count() == 4
 
-    run.change_head(0, step=190)
-    run.change_head(2, pause_reason=MARKUP)
+    run.change_commit_record(0, step=190)
+    run.change_commit_record(2, pause_reason=MARKUP)
     with Run(run.directory) as client:
         status = Observer(client).read_status()
     append_entries(run.directory / LOG_NAME, [create_entry(status, "held_out", metrics={"loss": 1.25}, message=MARKUP)])
@@ -111,7 +111,7 @@ def create_logged_entry(seconds, entry_type, **fields):
 
 
 def wait_for_redraw(page, run, step):
-    run.change_head(0, step=step)
+    run.change_commit_record(0, step=step)
     page.wait_for_selector(f"#heat-map [title='Stage 0, staleness: {step - 90}']")
 
 
@@ -144,7 +144,7 @@ def test_page_shows_a_week_with_its_start_dates_checkpoints_and_final_result(run
 
 
 def test_selected_text_survives_redraws(run, url, page):
-    run.change_head(2, pause_reason="waiting for a valid copy")
+    run.change_commit_record(2, pause_reason="waiting for a valid copy")
     page.goto(url)
     page.click("#replicas td:has-text('127.0.0.1:2')", click_count=3)
     run.change_replicas(2, inbox_batches=77)
@@ -206,19 +206,19 @@ def test_loan_is_shown_and_makes_one_event_at_each_end(run, url, page):
     page.click("#heat-map button[data-stage='3']")
     assert "50% on loan from stage 1" in page.inner_text("#replicas") and "borrows" in page.inner_text("#reasons")
     assert page.locator("#heat-map [title*=', replicas:']").all_inner_texts() == ["1.5", "1.5", "2", "3"]
-    run.change_head(3, replicas=own_reports)
+    run.change_commit_record(3, replicas=own_reports)
     page.wait_for_selector("#events td:has-text('Stage 3 has returned')")
     assert page.locator("#events tr").count() == 2
 
 
 def test_page_says_how_late_gradients_are_and_that_the_loss_has_risen(run, url, page):
-    run.change_head(3, metrics={"loss": 1.58, "best_loss": 1.58, "loss_excess": 0.0})
+    run.change_commit_record(3, metrics={"loss": 1.58, "best_loss": 1.58, "loss_excess": 0.0})
     page.goto(url)
     page.wait_for_selector("#summary :text('near its best of 1.58')")
     assert "up to 10 steps late; no stage has a backlog" in page.inner_text("#summary")
-    run.change_head(0, step=170)
+    run.change_commit_record(0, step=170)
     run.change_replicas(1, outbox_batches=70)
-    run.change_head(3, metrics={"loss": 2.14, "best_loss": 1.58, "loss_excess": 0.56})
+    run.change_commit_record(3, metrics={"loss": 2.14, "best_loss": 1.58, "loss_excess": 0.56})
     entries = [create_logged_entry(index, "held_out", metrics={"loss": loss}) for index, loss in enumerate([1.6, 2.2])]
     append_entries(run.directory / LOG_NAME, [replace(entry, time=time.time() - 3600) for entry in entries])
     page.wait_for_selector("#summary :text('held-out')")

@@ -22,7 +22,7 @@ class Watcher:
     def advance_clock(self, _=None):
         self.seconds += 1
         for stage in {0, 1, 2, 3} - self.silent_stages:
-            self.run.change_head(stage)
+            self.run.change_commit_record(stage)
 
     def read_events(self, read_count=1):
         entries = []
@@ -53,13 +53,13 @@ def watcher(run, monkeypatch):
 def test_run_with_heartbeats_and_no_progress_is_stalled(run, watcher):
     assert watcher.read_events(10) == ["Run stalled: no step has passed through the chain for 7 s"]
     assert api.get_status(run.directory).state == watcher.status.state == "stalled"
-    run.change_head(3, step=101)
+    run.change_commit_record(3, step=101)
     assert watcher.read_events() == ["Run advances again"]
 
 
 def test_steps_that_are_rolled_back_repeatedly_are_no_progress(run, watcher):
     for step in [100, 105] * 6:
-        run.change_head(3, step=step)
+        run.change_commit_record(3, step=step)
         watcher.read_events()
     assert watcher.status.state == "stalled"
 
@@ -84,9 +84,9 @@ def test_window_is_a_reason_but_no_event(run, watcher):
 
 
 def test_slow_stage_is_no_witness_against_the_next_one(run, watcher):
-    run.change_head(1, is_lagging=True)
+    run.change_commit_record(1, is_lagging=True)
     run.change_replicas(1, downstream_silence_seconds=5.0, is_shedding=True, inbox_batches=70)
-    run.change_head(3, is_lagging=True)  # without a backlog
+    run.change_commit_record(3, is_lagging=True)  # without a backlog
     assert watcher.read_events(4) == ["Stage 1 lagging: far slower than usual, and shedding optional passes"]
     assert "1 shedding" in render_text(watcher.status, 120)
 
@@ -109,7 +109,7 @@ def test_resumed_run_is_starting_until_its_new_leaders_work(run, watcher):
     assert api.get_status(run.directory).state == watcher.status.state == "starting"
     watcher.silent_stages = set()
     for stage in range(4):
-        run.change_head(stage, term=2)
+        run.change_commit_record(stage, term=2)
     assert watcher.read_events(3) == ["Run running"]
 
 
@@ -137,7 +137,7 @@ def test_bottleneck_changes_only_for_a_lasting_lead(run, watcher):
 
 
 def test_overdue_replica_is_named(run, watcher):
-    run.change_head(2, overdue=("127.0.0.1:2",), shares=(1.0, 0.0))
+    run.change_commit_record(2, overdue=("127.0.0.1:2",), shares=(1.0, 0.0))
     watcher.read_events()
     assert [(item.state, item.batch_share) for item in watcher.status.stages[2].replicas] == [
         ("running", 1),
@@ -147,7 +147,7 @@ def test_overdue_replica_is_named(run, watcher):
 
 
 def test_loss_above_its_best_is_a_warning_and_an_event(run, watcher):
-    run.change_head(3, metrics={"loss": 2.1, "best_loss": 1.58, "loss_excess": 0.56})
+    run.change_commit_record(3, metrics={"loss": 2.1, "best_loss": 1.58, "loss_excess": 0.56})
     text = "The training loss has stayed at 2.14, clearly above its best of 1.58."
     assert watcher.read_events(2) == [f"Run degraded. {text}"]
     assert f"Warning: {text}" in render_text(watcher.status, 120)

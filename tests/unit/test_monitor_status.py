@@ -1,4 +1,4 @@
-"""The observer and the terminal screen, on synthetic heads in a real embedded store."""
+"""The observer and the terminal screen, on synthetic commit records in a real embedded store."""
 
 from types import SimpleNamespace
 
@@ -67,7 +67,7 @@ def test_saved_microbatches_is_the_intersection_of_the_ledgers(run):
 
 def test_staleness_pause_names_the_limit_and_the_stage_that_is_cut_off(run):
     for stage in (0, 1):
-        run.change_head(stage, step=190)
+        run.change_commit_record(stage, step=190)
     run.change_replicas(1, downstream_silence_seconds=20.0)
     run.change_replicas(2, downstream_silence_seconds=20.0)
     status = read_status(run)
@@ -94,24 +94,24 @@ def test_one_full_buffer_pauses_its_stage(run):
 
 
 def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
-    run.change_head(2, pause_reason="waiting for a valid copy")
+    run.change_commit_record(2, pause_reason="waiting for a valid copy")
     run.change_replicas(1, downstream_silence_seconds=20.0)
     stage = read_status(run).stages[2]
     assert (stage.state, stage.reason) == ("paused", "waiting for a valid copy")
 
 
 def test_notice_is_shown_while_the_stage_runs(run):
-    run.change_head(1, warning="3 clips were skipped")
+    run.change_commit_record(1, warning="3 clips were skipped")
     status = read_status(run)
     assert (status.stages[1].state, status.stages[1].reason) == ("running", "3 clips were skipped")
     assert "3 clips were skipped" in render_text(status, 120)
 
 
-def test_heads_without_heartbeats_are_unresponsive(run):
+def test_commit_records_without_heartbeats_are_unresponsive(run):
     with Run(run.directory) as client:
         observer = Observer(client)
         observer.observe_status()
-        run.change_head(1)
+        run.change_commit_record(1)
         assert [stage.state == "unresponsive" for stage in observer.read_status().stages] == [True, False, True, True]
 
 
@@ -128,7 +128,7 @@ def test_single_status_finds_a_silent_stage_at_any_timeout(
             previous_seconds, clock.seconds = clock.seconds, clock.seconds + max(seconds, heartbeat_seconds / 5)
             if clock.seconds // heartbeat_seconds > previous_seconds // heartbeat_seconds:
                 for stage in {0, 1, 2, 3} - {silent_stage}:
-                    run.change_head(stage, step=100 + int(clock.seconds // heartbeat_seconds))
+                    run.change_commit_record(stage, step=100 + int(clock.seconds // heartbeat_seconds))
 
         clock.sleep = advance_clock
         monkeypatch.setattr(observer_module, "time", clock)
@@ -161,7 +161,7 @@ def test_percentiles_are_bucket_centers():
 def test_screen_fits_and_explains_a_pause_at_48_by_20(tmp_path, width, height):
     with SyntheticRun(tmp_path / "run", stage_count=48, replica_count=20) as run:
         for stage in range(31):
-            run.change_head(stage, step=190)
+            run.change_commit_record(stage, step=190)
         run.change_replicas(30, downstream_silence_seconds=20.0)
         text = render_text(read_status(run), width, height)
     assert len(text.splitlines()) <= height and "…" not in text
@@ -172,7 +172,7 @@ def test_screen_fits_and_explains_a_pause_at_48_by_20(tmp_path, width, height):
 
 
 def test_terminal_does_not_interpret_markup(run):
-    run.change_head(1, pause_reason="[bold]text[/red] :smile:")
+    run.change_commit_record(1, pause_reason="[bold]text[/red] :smile:")
     assert "[bold]text[/red] :smile:" in render_text(read_status(run), 120)
 
 
@@ -183,20 +183,20 @@ def test_transitions_are_grouped_and_ignore_a_single_read(run):
         return [entry.message for entry in detector.detect_transitions(read_status(run))]
 
     assert detect_messages() == []
-    run.change_head(0, step=190)
+    run.change_commit_record(0, step=190)
     assert detect_messages() == []
-    run.change_head(0, step=100)
-    run.change_head(3, term=2)
+    run.change_commit_record(0, step=100)
+    run.change_commit_record(3, term=2)
     assert detect_messages() == ["Stage 3 elected a new leader"]
-    run.change_head(0, step=190)
-    run.change_head(2, step=190)
+    run.change_commit_record(0, step=190)
+    run.change_commit_record(2, step=190)
     run.change_replicas(3, inbox_batches=50)
     assert detect_messages() == []
     (message,) = detect_messages()
     assert message.startswith("Stages 0, 2 paused: staleness is 100 steps")
     assert detect_messages() == []
     for step in (100, 190, 100):  # Sustained pushback is one event.
-        run.change_head(0, step=step)
+        run.change_commit_record(0, step=step)
         assert [message for _ in range(10) for message in detect_messages()] == []
     assert [message for _ in range(20) for message in detect_messages()] == ["Stage 0 running"]
 
@@ -213,27 +213,27 @@ def test_replicas_that_leave_return_restart_and_move_make_events(run):
 
         assert detect_messages() == []
         leader, follower = run.get_reports(1)
-        run.change_head(1, replicas=(leader,))
+        run.change_commit_record(1, replicas=(leader,))
         assert detect_messages() == ["Replica 127.0.0.1:2 (host) left stage 1"]
         assert [worker.pid for worker in observer.read_status().stages[1].missing_replicas] == [101]
-        run.change_head(1, replicas=(leader, follower))
+        run.change_commit_record(1, replicas=(leader, follower))
         assert detect_messages() == ["Replica 127.0.0.1:2 (host) rejoined stage 1"]
         run.write_record("workers/1-1", WorkerRecord(follower.member, 1, 999, "/data/1-1"))
         run.change_load(1, [1], messages_sent=3)
         assert detect_messages() == ["Replica 127.0.0.1:2 (host) restarted and rejoined stage 1"]
         assert observer.read_status().stages[1].replicas[1].pid == 999
-        run.change_head(3, replicas=(*run.get_reports(3), run.get_reports(1)[1]))
+        run.change_commit_record(3, replicas=(*run.get_reports(3), run.get_reports(1)[1]))
         assert detect_messages() == []
-        run.change_head(1, replicas=(leader,))
+        run.change_commit_record(1, replicas=(leader,))
         assert detect_messages() == ["Replica 127.0.0.1:2 (host) moved from stage 1 to stage 3"]
         for stage in (0, 2, 3):
-            run.change_head(stage, replicas=run.get_reports(stage)[:1])
+            run.change_commit_record(stage, replicas=run.get_reports(stage)[:1])
         assert detect_messages() == ["4 replicas left stages 0, 2-3"]
 
 
 def test_stranded_replica_is_named_and_not_the_next_stage(run):
     leader, follower = run.get_reports(1)
-    run.change_head(1, replicas=(leader, replace(follower, pause="stranded", downstream_silence_seconds=30.0)))
+    run.change_commit_record(1, replicas=(leader, replace(follower, pause="stranded", downstream_silence_seconds=30.0)))
     status = read_status(run)
     assert {status.state, *(stage.state for stage in status.stages)} == {"running"}
     ((state, text),) = list_reasons(status)
@@ -258,17 +258,17 @@ def test_long_pass_is_healthy_and_a_hung_one_is_not(run, slots, pass_seconds, ru
 
 def test_stages_that_wait_for_a_loading_stage_are_not_unresponsive(run):
     for stage in range(4):
-        run.change_head(stage, step=0, feedback_step=0)
+        run.change_commit_record(stage, step=0, feedback_step=0)
         run.change_state(stage, step=0, feedback_step=0)
         run.change_replicas(stage, forward_count=0, downstream_silence_seconds=90.0 if stage < 3 else 0.0)
-    run.change_head(3, pause_reason="loading the model")
+    run.change_commit_record(3, pause_reason="loading the model")
     status = read_status(run)
     assert (status.state, status.reason) == ("starting", "stage 3 is starting (loading the model)")
     assert {(stage.state, stage.stage_at_fault) for stage in status.stages} == {("starting", 3)}
 
 
 def test_stage_that_has_saved_everything_is_not_paused(run):
-    run.change_head(0, step=190)
+    run.change_commit_record(0, step=190)
     run.change_state(0, applied=encode_ids(BitMap(range(1000))))
     assert read_status(run).stages[0].state == "running"
 
@@ -282,15 +282,17 @@ def test_slow_replica_is_named(run):
 
 
 def test_commit_in_progress_is_a_declared_limit_and_not_a_stall(run):
-    run.change_head(1, step=200, feedback_step=190, pause_reason="max_unsaved_steps=100 steps are not yet saved")
+    run.change_commit_record(
+        1, step=200, feedback_step=190, pause_reason="max_unsaved_steps=100 steps are not yet saved"
+    )
     status = read_status(run)
     assert (status.state, status.stages[1].limit, status.bottleneck_stage) == ("running", "limits.max_unsaved_steps", 1)
-    run.change_head(2, pause_reason="waiting for a valid copy")
+    run.change_commit_record(2, pause_reason="waiting for a valid copy")
     assert (read_status(run).state, read_status(run).bottleneck_stage) == ("stalled", 2)
 
 
 def test_prometheus_text_has_run_stage_and_replica_series(run):
-    run.change_head(0, step=190, metrics={'name "with"\nquotes': 0.5})
+    run.change_commit_record(0, step=190, metrics={'name "with"\nquotes': 0.5})
     run.change_replicas(0, forward_count=7)
     text = encode_metrics(read_status(run)).decode()
     samples = {

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from kinetic.backends.pytorch.stage import HEAD_SAMPLE_STEPS
-from kinetic.learning.terms import view_terms
+from kinetic.learning.sums import view_sums
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, create_model
 
@@ -108,10 +108,10 @@ def test_a_shedding_stage_skips_its_head_and_sends_the_same_output():
     for is_shedding in (False, True):
         options = {"accumulate": True, "is_backlogged": False, "is_shedding": is_shedding}
         payload, _ = stage.forward(chain.weights[0], range(1), b"", **options)
-        terms = view_terms(stage.take_update(is_remote=True))
-        assert (terms.statistics.row_count, terms.statistics.shed_rows) == (16, 16 * is_shedding)
-        assert bool(terms.items.size) != is_shedding
-        results.append((payload, bytes(terms.trailer)))
+        sums = view_sums(stage.take_update(is_remote=True))
+        assert (sums.statistics.row_count, sums.statistics.shed_rows) == (16, 16 * is_shedding)
+        assert bool(sums.items.size) != is_shedding
+        results.append((payload, bytes(sums.trailer)))
     assert results[0] == results[1]
 
 

@@ -198,7 +198,7 @@ def test_a_step_and_its_held_out_loss_equal_those_of_pytorch_on_the_whole_step(n
     loss.backward()
     for index in range(len(batches)):
         chain.run_backward(*chain.run_forward(index, is_backlogged=index % 2))
-    chain.apply_terms(0)
+    chain.apply_update(0)
     for key, parameter in model.named_parameters():
         np.testing.assert_allclose(chain.get_parameters()[key], (parameter - parameter.grad).detach(), atol=2e-5)
 

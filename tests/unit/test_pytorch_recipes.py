@@ -49,7 +49,7 @@ def test_only_a_model_whose_weights_all_depend_on_the_seed_trusts_heads_without_
         assert np.array_equal(chain.get_parameters()["0.weight"], initial) or (is_random and step == 11)
         chain.run_forward(step)
         leader.add_update(chain.stages[0].take_update(is_remote=True))
-        leader.apply_terms(step, step / 100)
+        leader.apply_update(step, step / 100)
     assert np.array_equal(chain.get_parameters()["0.weight"], initial) != is_random
     assert chain.stages[0].load_weights(leader.dump_weights()).interim_trust == pytest.approx(
         is_random * leader.get_metrics()["trust"], rel=1e-2

@@ -11,15 +11,15 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
-from kinetic.backends.pytorch.device_terms import DeviceOperations
+from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.pipeline import get_unsplit_model
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
-from kinetic.learning.accumulator import TermAccumulator
+from kinetic.learning.accumulator import GradientAccumulator
 from kinetic.learning.layout import Layout
 from kinetic.learning.rule import Agreement
 from kinetic.pytorch import Pipeline, compute_ctc_loss, split_sequential
-from tests.learning_support import decode_terms
+from tests.learning_support import decode_sums
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, convert_to_tensors, create_model
 
 RULES = ["synthetic", "backprop", "delayed"]
@@ -187,7 +187,7 @@ def test_batch_norm_counts_each_accepted_batch_once(rule, momentum):
         for _ in range(step + 1):
             chain.run_backward(*chain.run_forward(step, is_backlogged=True))
             reference(torch.tensor(chain.dataset.read_microbatches(range(step, step + 1)).features))
-        chain.apply_terms(step)
+        chain.apply_update(step)
     parameters = chain.get_parameters()
     assert parameters["0.num_batches_tracked"] == 10
     for name, expected in reference.named_buffers():
@@ -255,7 +255,7 @@ def test_other_buffers_follow_accepted_passes_and_reach_the_replicas():
     for step in range(3):
         for index in range(2):
             chain.run_backward(*chain.run_forward(index, is_backlogged=True))
-        chain.apply_terms(step)
+        chain.apply_update(step)
     parameters = chain.get_parameters()
     assert (parameters["1.call_count"], parameters["1.scale"], parameters["1.mask"]) == (6, 0.125, [-np.inf])
     assert "1.cache" not in parameters
@@ -346,14 +346,14 @@ def test_synthetic_gradient_is_the_same_through_a_custom_and_the_built_in_loss(k
 
 @pytest.mark.parametrize("is_backlogged", [False, True])
 @pytest.mark.parametrize("kind", ["classes", "regression", "clips", "transcripts"])
-def test_feedback_terms_are_the_true_gradient(kind, is_backlogged):
+def test_feedback_sums_are_the_true_gradient(kind, is_backlogged):
     synthetic, backprop = (Chain(lambda: build_task(kind), kind, rule=rule) for rule in ("synthetic", "backprop"))
     backprop.run_backward(*backprop.run_forward(1))
     synthetic.run_backward(*synthetic.run_forward(1, is_backlogged=is_backlogged))
     for stage, reference in zip(synthetic.stages[:-1], backprop.stages, strict=False):
-        expected = decode_terms(reference.take_update(is_remote=False))[0]
+        expected = decode_sums(reference.take_update(is_remote=False))[0]
         assert np.abs(expected).max() > 1e-3
-        np.testing.assert_allclose(decode_terms(stage.take_feedback(is_remote=False))[0], expected, atol=1e-5)
+        np.testing.assert_allclose(decode_sums(stage.take_feedback(is_remote=False))[0], expected, atol=1e-5)
 
 
 @pytest.mark.parametrize("is_backlogged", [False, True])
@@ -406,11 +406,11 @@ def test_non_finite_output_raises_and_accumulates_nothing(rule):
             return super().forward(values) * factors[0]
 
     chain = Chain(split_mlp(lambda: Scale(12)), rule=rule)
-    empty_terms = chain.stages[0].take_update(is_remote=True)
+    empty_sums = chain.stages[0].take_update(is_remote=True)
     factors[0] = float("nan")
     with pytest.raises(NonFiniteError):
         chain.run_forward(0)
-    assert chain.stages[0].take_update(is_remote=True) == empty_terms
+    assert chain.stages[0].take_update(is_remote=True) == empty_sums
 
 
 def test_a_worker_keeps_only_its_own_stage():
@@ -475,7 +475,7 @@ def test_out_of_memory_raises_memory_error():
 
 @pytest.mark.parametrize("is_backlogged", [False, True])
 @pytest.mark.parametrize("kind", ["classes", "transcripts"])
-def test_interim_terms_are_the_gradient_of_the_senders_head_times_its_trust(kind, is_backlogged):
+def test_interim_sums_are_the_gradient_of_the_senders_head_times_its_trust(kind, is_backlogged):
     chain = Chain(lambda: build_task(kind), kind, lookahead_steps=0)
     options = {"accumulate": False, "is_backlogged": is_backlogged, "needs_interim": True}
 
@@ -488,7 +488,7 @@ def test_interim_terms_are_the_gradient_of_the_senders_head_times_its_trust(kind
     chain.publish_weights()
     stash, interim = run_forward()
     assert chain.stages[0].backward(stash, interim, accumulate=True, is_interim=True) == b""
-    vector, statistics = decode_terms(chain.stages[0].take_interim(is_remote=False))
+    vector, statistics = decode_sums(chain.stages[0].take_interim(is_remote=False))
 
     state, batch = chain.dump_states()[1], chain.dataset.read_microbatches(range(50, 51))
     up, down, out = (torch.tensor(state[f"predictor/{name}"]) for name in ("up", "down", "out"))
@@ -509,21 +509,21 @@ def test_interim_terms_are_the_gradient_of_the_senders_head_times_its_trust(kind
 
 
 @pytest.mark.parametrize("wire_dtype", ["float32", "bfloat16"])
-def test_terms_that_are_summed_on_the_device_equal_those_of_the_host(wire_dtype):
+def test_sums_that_are_summed_on_the_device_equal_those_of_the_host(wire_dtype):
     layout, generator = Layout({"large": (90, 70), "unused": (3,), "small": (5,)}), np.random.default_rng(0)
     synthetic, noise = generator.standard_normal((2, layout.size), np.float32)
     results = []
     for operations, convert in ((None, np.array), (DeviceOperations(layout.size, torch.device("cpu")), torch.tensor)):
-        terms = TermAccumulator(layout, Layout({"head": (2,)}), wire_dtype, operations)
+        sums = GradientAccumulator(layout, Layout({"head": (2,)}), wire_dtype, operations)
         first, second = ([convert(item[:6300]), None, convert(item[-5:])] for item in (synthetic, synthetic + noise))
         for seed in range(20):
-            estimate = terms.add_synthetic(first, [convert(noise[:2])], 4, 1.5, seed)
-            terms.add_interim(estimate, second, 4, 0.5)
-            terms.add_feedback(estimate, second, 4, 2.5)
-        takes = (terms.take_update, terms.take_interim, terms.take_feedback, terms.take_feedback)
-        results.append([decode_terms(take_terms(is_remote=True)) for take_terms in takes])
+            estimate = sums.add_synthetic(first, [convert(noise[:2])], 4, 1.5, seed)
+            sums.add_interim(estimate, second, 4, 0.5)
+            sums.add_feedback(estimate, second, 4, 2.5)
+        takes = (sums.take_update, sums.take_interim, sums.take_feedback, sums.take_feedback)
+        results.append([decode_sums(take_sums(is_remote=True)) for take_sums in takes])
         with pytest.raises(NonFiniteError):
-            terms.add_feedback(estimate, [first[0], None, np.inf * first[2]], 4, 2.5)
+            sums.add_feedback(estimate, [first[0], None, np.inf * first[2]], 4, 2.5)
     for (expected, expected_statistics), (actual, statistics) in zip(*results, strict=True):
         np.testing.assert_allclose(actual, expected, rtol=1e-2)
         assert statistics == pytest.approx(expected_statistics, rel=0.1)

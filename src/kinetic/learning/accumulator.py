@@ -1,9 +1,9 @@
 """The replica's half of the learning rule, for any back end, which only has to compute weight gradients.
 
-    forward:    estimate = terms.add_synthetic(stage_gradients, head_gradients, row_count, head_loss, seed)
-                estimate = terms.add_shed(row_count), if the head is skipped
-    backward:   terms.add_interim(estimate, stage_gradients, row_count, trust)
-                terms.add_feedback(estimate, stage_gradients, row_count, loss)
+    forward:    estimate = sums.add_synthetic(stage_gradients, head_gradients, row_count, head_loss, seed)
+                estimate = sums.add_shed(row_count), if the head is skipped
+    backward:   sums.add_interim(estimate, stage_gradients, row_count, trust)
+                sums.add_feedback(estimate, stage_gradients, row_count, loss)
 
 A stage without a head calls `add_update` with its true gradient. Gradients are flat float32 sums over rows, in layout
 order, and None for a parameter that got no gradient.
@@ -18,7 +18,7 @@ import numpy as np
 
 from kinetic import native
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.terms import Statistics, TermSum
+from kinetic.learning.sums import HostGradientSum, Statistics
 from kinetic.learning.wire import check_finite, read_items, require_finite, view_items
 
 Gradients = Sequence[Any]  # arrays, or the tensors that other `GradientOperations` take
@@ -52,7 +52,7 @@ class Estimate:
 
 
 class GradientSum(Protocol):
-    """See `TermSum`."""
+    """See `HostGradientSum`."""
 
     def add_gradients(self, gradients: Gradients, statistics: Statistics, factor: float = 1.0) -> None: ...
 
@@ -60,7 +60,7 @@ class GradientSum(Protocol):
 
 
 class GradientOperations(Protocol):
-    """The vector arithmetic of a `TermAccumulator`. The checks raise `NonFiniteError`."""
+    """The vector arithmetic of a `GradientAccumulator`. The checks raise `NonFiniteError`."""
 
     def create_sum(self, sizes: Sequence[int]) -> GradientSum: ...
 
@@ -71,8 +71,8 @@ class GradientOperations(Protocol):
 
 
 class HostOperations:
-    def create_sum(self, sizes: Sequence[int]) -> TermSum:
-        return TermSum(sizes)
+    def create_sum(self, sizes: Sequence[int]) -> HostGradientSum:
+        return HostGradientSum(sizes)
 
     def check_gradients(self, gradients: Gradients) -> None:
         for gradient in gradients:
@@ -87,7 +87,7 @@ class HostOperations:
         return sketch, require_finite(square_sum, "the weight gradient")
 
 
-class TermAccumulator:
+class GradientAccumulator:
     """The three sums of one replica. `head_layout` is empty at the last stage and under other rules."""
 
     def __init__(

@@ -24,7 +24,7 @@ from kinetic.learning.schedule import (
     get_lookahead_steps,
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
-from kinetic.learning.terms import Terms, TermSum, view_terms
+from kinetic.learning.sums import EncodedSum, HostGradientSum, view_sums
 from kinetic.learning.wire import allocate_items, check_finite, create_encoded, write_items
 
 STATE_VERSION = 6
@@ -71,7 +71,7 @@ class _Averages:
 
 
 class FlatOptimizer:
-    """Steps a stage and its head from the terms of a `TermAccumulator`. It continues from `state` if that is given.
+    """Steps a stage and its head from the sums of a `GradientAccumulator`. It continues from `state` if that is given.
 
     A held stage follows only late gradients until its head has had its warm-up to train. An untrained head destroys
     pretrained weights, and can leave a model that is trained from scratch on a plateau.
@@ -87,7 +87,9 @@ class FlatOptimizer:
     ) -> None:
         layout, head_layout = stage.layout, stage.head_layout
         self._stage, self._training = stage, training
-        self._open = TermSum([math.prod(shape) for item in (layout, head_layout) for shape in item.shapes.values()])
+        self._open = HostGradientSum(
+            [math.prod(shape) for item in (layout, head_layout) for shape in item.shapes.values()]
+        )
         self._gradient, self._head_gradient, _ = np.split(self._open.vector, np.cumsum([layout.size, head_layout.size]))
         self._weights = stage.create_weights() if state is None else layout.join_tensors(state, "model/")
         self._head_weights = stage.create_head_weights() if head_layout.size else np.empty(0, np.float32)
@@ -130,11 +132,11 @@ class FlatOptimizer:
         if state is not None:
             self._load_state(state)
 
-    def add_update(self, terms: bytes) -> None:
-        self._open.add_terms(_view_finite_terms(terms))
+    def add_update(self, sums: bytes) -> None:
+        self._open.add_sums(_view_finite_sums(sums))
 
-    def add_feedback(self, terms: bytes, arrival: Arrival) -> None:
-        items, statistics, _ = _view_finite_terms(terms)
+    def add_feedback(self, sums: bytes, arrival: Arrival) -> None:
+        items, statistics, _ = _view_finite_sums(sums)
         if not (self._rule and statistics.row_count):
             return
         averages, step_rows = self._averages, self._averages.step_rows or statistics.row_count
@@ -143,13 +145,13 @@ class FlatOptimizer:
         averages.real_loss += rate * (statistics.loss_sum / statistics.row_count - averages.real_loss)
         averages.delay_steps = get_delay_steps(arrival)
 
-    def add_interim(self, terms: bytes, arrival: Arrival) -> None:
-        items, statistics, _ = _view_finite_terms(terms)
+    def add_interim(self, sums: bytes, arrival: Arrival) -> None:
+        items, statistics, _ = _view_finite_sums(sums)
         if self._rule and statistics.row_count:
             step_rows = self._averages.step_rows or statistics.row_count
             self._rule.add_interim(self._split_late_items(items), statistics, arrival, step_rows)
 
-    def apply_terms(self, step: int, progress: float) -> None:
+    def apply_update(self, step: int, progress: float) -> None:
         averages, statistics = self._averages, self._open.take_statistics()
         if not statistics.row_count:
             return
@@ -233,7 +235,7 @@ class FlatOptimizer:
         write_items(scalars, items[-2:])
 
     def _split_late_items(self, items: Array) -> Array:
-        """Record the flags of feedback or interim terms, and return their gradient."""
+        """Record the flags of feedback or interim sums, and return their gradient."""
         flags = items[len(self._weights) :].tolist()
         self._late_flags = [bool(old or new) for old, new in zip(self._late_flags, flags, strict=True)]
         return items[: len(self._weights)]
@@ -268,7 +270,7 @@ class FlatOptimizer:
         moment holds the steps back for a thousand steps after that.
         """
         # Dividing by the usual row count gives each row the same weight, also in a partial step.
-        scale, norm = 1 / self._averages.step_rows, math.sqrt(check_finite(gradient, "the summed terms"))
+        scale, norm = 1 / self._averages.step_rows, math.sqrt(check_finite(gradient, "the gradient sum"))
         limit = min(self._training.clip_ratio * usual_norm or math.inf, self._training.clip_norm or math.inf)
         if limit < norm * scale:
             scale = limit / norm
@@ -337,9 +339,9 @@ def estimate_state_bytes(parameter_count: int) -> int:
     return 4 * _STATE_COPIES_MAX * parameter_count + (1 << 16)
 
 
-def _view_finite_terms(data: bytes) -> Terms:
-    terms = view_terms(data)
-    square_sum, loss_sum = check_finite(terms.items, "the summed terms"), terms.statistics.loss_sum
-    if square_sum > _SQUARE_SUM_MAX or not math.isfinite(sum(terms.statistics)):
-        raise NonFiniteError(f"The summed terms have norm {math.sqrt(square_sum):.3g} and loss {loss_sum:.3g}.")
-    return terms
+def _view_finite_sums(data: bytes) -> EncodedSum:
+    sums = view_sums(data)
+    square_sum, loss_sum = check_finite(sums.items, "the gradient sum"), sums.statistics.loss_sum
+    if square_sum > _SQUARE_SUM_MAX or not math.isfinite(sum(sums.statistics)):
+        raise NonFiniteError(f"The summed sums have norm {math.sqrt(square_sum):.3g} and loss {loss_sum:.3g}.")
+    return sums

@@ -1,25 +1,25 @@
-"""Summing the terms of several replicas."""
+"""Merging the gradient sums of several replicas."""
 
 from collections.abc import Sequence
 
-from kinetic.learning.terms import TermSum, view_terms
+from kinetic.learning.sums import HostGradientSum, view_sums
 
 
 class FlatReducer:
-    """A `TermReducer`. It sums in float32, and rounds each sum to `wire_dtype` once."""
+    """A `SumReducer`. It sums in float32, and rounds each sum to `wire_dtype` once."""
 
     def __init__(self, wire_dtype: str) -> None:
         self._wire_dtype = wire_dtype
 
-    def sum_terms(self, terms: Sequence[bytes], *, is_feedback: bool) -> bytes:
-        if len(terms) == 1:
-            return terms[0]
-        parts = [view_terms(item) for item in terms]
-        total = TermSum([], max(len(part.items) for part in parts))
+    def merge_sums(self, sums: Sequence[bytes], *, is_feedback: bool) -> bytes:
+        if len(sums) == 1:
+            return sums[0]
+        parts = [view_sums(item) for item in sums]
+        total = HostGradientSum([], max(len(part.items) for part in parts))
         for part in parts:
-            total.add_terms(part)
+            total.add_sums(part)
         return total.take_encoded(self._wire_dtype, self.sum_trailers([part.trailer for part in parts]))
 
     def sum_trailers(self, trailers: Sequence[memoryview]) -> bytes:
-        """A back end whose terms have trailers overrides this."""
+        """A back end whose sums have trailers overrides this."""
         return b""

@@ -24,7 +24,7 @@ from kinetic import native
 from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.filters import CorrectionFilter
 from kinetic.learning.layout import Array, copy_tensors
-from kinetic.learning.terms import Statistics
+from kinetic.learning.sums import Statistics
 from kinetic.learning.wire import add_items
 
 TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted

@@ -36,7 +36,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # An absolute limit on the norm of each stage's mean gradient, for recipes that call `clip_grad_norm_`. It is off
     # because a useful value depends on the model.
     clip_norm: Annotated[float, Meta(gt=0)] | None = None
-    # Type of activations, gradients, replicas' weights and remote terms. The optimizer's state is always float32.
+    # Type of activations, gradients, replicas' weights and remote sums. The optimizer's state is always float32.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
     # With "bfloat16", the built-in model sends activations and their gradients as int8 (journal/step-speed.md).
     quantize_boundaries: bool = True

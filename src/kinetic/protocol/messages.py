@@ -12,7 +12,7 @@ Index = Annotated[int, Meta(ge=0, lt=2**32)]
 
 
 class Kind(IntEnum):
-    """A kind of terms. Each has a ledger, which accepts a batch once."""
+    """A kind of gradient sum. Each has a ledger, which accepts a batch once."""
 
     UPDATE = 0  # steps the weights
     INTERIM = 1  # the gradient of a later stage's head; its ledger also holds every batch with a true gradient
@@ -62,7 +62,7 @@ class Acknowledge(_Message):
     lost: list[Index]  # must be sent again
 
 
-# Control: from a replica to its leader. These messages are small, so they never wait for weights or terms.
+# Control: from a replica to its leader. These messages are small, so they never wait for weights or sums.
 
 
 class Join(_Message):
@@ -106,7 +106,7 @@ class Handover(_Message):
     """Asks the receiver to replace the sender as leader."""
 
 
-# A subscription: from a replica or a relay to its parent. Terms go up, and weights come down.
+# A subscription: from a replica or a relay to its parent. Sums go up, and weights come down.
 
 
 class Subscribe(_Message):

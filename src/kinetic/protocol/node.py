@@ -7,13 +7,13 @@ from functools import partial
 
 from pyroaring import BitMap
 
-from kinetic.interfaces import StageModel, TermReducer
+from kinetic.interfaces import StageModel, SumReducer
 from kinetic.protocol.context import Context, LocalLink
 from kinetic.protocol.host import Host, Link
 from kinetic.protocol.ledger import EMPTY_IDS, encode_ids
 from kinetic.protocol.messages import Assign, Handover, Join, Message, OpenHop, Report, Subscribe, Sync
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Control, Head, Member
+from kinetic.protocol.records import CommitRecord, Control, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
@@ -37,7 +37,7 @@ class Node:
         model: StageModel,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
-        reducer: TermReducer | None = None,
+        reducer: SumReducer | None = None,
         spill: Spill | None = None,
     ) -> None:
         """Only tree reduction needs `reducer`."""
@@ -113,7 +113,9 @@ class Node:
         elif not sync or sync.term == self._election.offered_term:
             self._election.poll_store(is_leader_heard=False)
         elif sync.is_store_silent or now - self.synced_at > 2 * plan.heartbeat_seconds:
-            self._election.poll_store(is_leader_heard=True)  # so that the head's silence is known when the link closes
+            self._election.poll_store(
+                is_leader_heard=True
+            )  # so that the commit record's silence is known when the link closes
         if self._relay and not self._relay.publisher.sent_steps:  # it would receive every version for nobody
             self._relay.close()
             self._relay = None
@@ -139,7 +141,7 @@ class Node:
             elif self.leader:
                 self.leader.advance()
             if self._relay:
-                self._relay.send_due_terms()
+                self._relay.send_due_sums()
             if can_start_pass and not messages:
                 self.replica.start_work()
             if not messages:
@@ -187,9 +189,9 @@ class Node:
         link.peer.on_message = partial(self.accept_link, link.peer)
         return link
 
-    def _start_term(self, head: Head, revision: int) -> None:
-        self.leader = self._create_leader(head, revision)
-        self._follow_leader(head.term, self.context.member.address)
+    def _start_term(self, commit_record: CommitRecord, revision: int) -> None:
+        self.leader = self._create_leader(commit_record, revision)
+        self._follow_leader(commit_record.term, self.context.member.address)
         self.leader.handle_tick()
 
     def _end_term(self, reason: str) -> None:

@@ -28,7 +28,6 @@ class Plan(Struct, frozen=True, kw_only=True):
     tick_seconds_max: float | None = None
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
-    sends_early_gradients: bool = False
     lends_workers: bool = False
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size

@@ -13,7 +13,7 @@ READABLE_FORMAT_VERSIONS = (1, 2, 3)
 
 JOB_KEY = "job"
 CONTROL_KEY = "control"
-HEAD_PREFIX = "heads/"
+COMMIT_RECORD_PREFIX = "heads/"
 WORKER_PREFIX = "workers/"
 
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
@@ -24,8 +24,8 @@ Pause = Literal["leader", "buffer", "staleness", "stranded", "window"]
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
 
 
-def get_head_key(stage: int) -> str:
-    return f"{HEAD_PREFIX}{stage:04d}"
+def get_commit_record_key(stage: int) -> str:
+    return f"{COMMIT_RECORD_PREFIX}{stage:04d}"
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -120,7 +120,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     time_share: float = 1.0  # of its process, which lends the rest to another stage
 
 
-class Head(Struct, frozen=True):
+class CommitRecord(Struct, frozen=True):
     """A stage's record in the store. Swapping it acknowledges a commit; raising `term` fences the previous leader."""
 
     term: int

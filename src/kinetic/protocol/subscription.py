@@ -1,4 +1,4 @@
-"""Links that carry weights down and terms up, with credit in bytes so that neither end queues without bound."""
+"""Links that carry weights down and sums up, with credit in bytes so that neither end queues without bound."""
 
 from collections.abc import Callable
 from typing import Any

@@ -81,8 +81,8 @@ def decode_block(data: bytes) -> RecordBlock:
 
 
 def select_obsolete_files(files: Iterable[CommitId], confirmed: CommitId, pins: Iterable[CommitId]) -> list[CommitId]:
-    """Return the files that no present or future head names, given the `confirmed` commit and `pins` of any head.
+    """Return the files that no present or future commit record names, given any one's `confirmed` and `pins`.
 
-    The newest of them is left out, so that a client that has just read a head still finds its file.
+    The newest of them is left out, so that a client that has just read a commit record still finds its file.
     """
     return sorted({file for file in files if file < confirmed}.difference(pins))[:-1]

@@ -12,7 +12,7 @@ import msgspec
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.records import Commit, Head
+from kinetic.protocol.records import Commit, CommitRecord
 from kinetic.runtime.export_lease import ExportLease
 from kinetic.runtime.job import Job
 from kinetic.runtime.run import Run
@@ -65,29 +65,35 @@ def _fetch_cut(
     unreadable_since = math.inf
     commits: dict[int, Commit] = {}
     versions: dict[int, Tensors] = {}
-    revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first seen
+    revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first seen
     while True:
         try:
-            records = run.read_head_records()
-            heads = {stage: head for stage, (head, _) in records.items()}
+            records = run.read_commit_revisions()
+            commit_records = {stage: commit_record for stage, (commit_record, _) in records.items()}
             for stage, (_, revision) in records.items():
                 if revisions.get(stage, (0, 0))[0] != revision:
                     revisions[stage] = revision, time.monotonic()
             is_queued = False
-            if run.is_complete(heads):
-                selected = {stage: head.commit for stage, head in heads.items() if head.commit}
+            if run.is_complete(commit_records):
+                selected = {
+                    stage: commit_record.commit
+                    for stage, commit_record in commit_records.items()
+                    if commit_record.commit
+                }
             elif is_final or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
-                selected = _select_pins(heads, lease.request)
-                if _is_cut_missed(heads, selected):
+                selected = _select_pins(commit_records, lease.request)
+                if _is_cut_missed(commit_records, selected):
                     lease.request = 0
             versions = {stage: tensors for stage, tensors in versions.items() if selected.get(stage) == commits[stage]}
             commits = selected
             missing = [stage for stage in range(run.plan.stage_count) if stage not in commits]
             if missing:
                 _require_running(run)
-                reason = "the job to finish" if is_final else _describe_stage(run, missing[0], heads, revisions)
+                reason = (
+                    "the job to finish" if is_final else _describe_stage(run, missing[0], commit_records, revisions)
+                )
                 if is_queued:
                     reason = f"earlier checkpoint requests, and then for {reason}"
             else:
@@ -127,22 +133,31 @@ def _require_running(run: Run) -> None:
         raise KineticError(f"the job {state} before its end; a checkpoint needs running workers, so resume it first")
 
 
-def _select_pins(heads: Mapping[int, Head], request: int) -> dict[int, Commit]:
+def _select_pins(commit_records: Mapping[int, CommitRecord], request: int) -> dict[int, Commit]:
     """Return the pins of the oldest retained cut that serves `request`, for those stages that have passed it."""
-    first_pins = heads[0].pins if 0 in heads else ()
+    first_pins = commit_records[0].pins if 0 in commit_records else ()
     cuts = [pin.state.pinned_cut for pin in first_pins if pin.state.checkpoint_request >= request]
     return {
-        stage: pin for stage, head in heads.items() for pin in head.pins if cuts and pin.state.pinned_cut == cuts[0]
+        stage: pin
+        for stage, commit_record in commit_records.items()
+        for pin in commit_record.pins
+        if cuts and pin.state.pinned_cut == cuts[0]
     }
 
 
-def _is_cut_missed(heads: Mapping[int, Head], pins: Mapping[int, Commit]) -> bool:
+def _is_cut_missed(commit_records: Mapping[int, CommitRecord], pins: Mapping[int, Commit]) -> bool:
     """Return whether a stage has passed the cut of `pins` without a pin, which can happen after a failover."""
-    commits = [head.commit for stage, head in heads.items() if head.commit and stage not in pins]
+    commits = [
+        commit_record.commit
+        for stage, commit_record in commit_records.items()
+        if commit_record.commit and stage not in pins
+    ]
     return 0 in pins and any(len(decode_ids(commit.state.applied)) > pins[0].state.pinned_cut for commit in commits)
 
 
-def _describe_stage(run: Run, stage: int, heads: Mapping[int, Head], revisions: Mapping[int, tuple[int, float]]) -> str:
+def _describe_stage(
+    run: Run, stage: int, commit_records: Mapping[int, CommitRecord], revisions: Mapping[int, tuple[int, float]]
+) -> str:
     silent = [
         other
         for other in range(run.plan.stage_count)
@@ -150,7 +165,7 @@ def _describe_stage(run: Run, stage: int, heads: Mapping[int, Head], revisions: 
     ]
     if silent:
         return f"stage {silent[0]}, whose leader does not answer"
-    reason = heads[stage].pause_reason
+    reason = commit_records[stage].pause_reason
     return f"stage {stage} to reach the cut" + (f" (paused: {reason})" if reason else "")
 
 

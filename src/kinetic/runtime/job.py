@@ -14,7 +14,7 @@ from kinetic.config import JobConfig, delete_removed_settings, list_differences
 from kinetic.data.datasets import open_dataset, pin_dataset, sample_dataset, validate_dataset
 from kinetic.data.sample import DataSample
 from kinetic.errors import ConfigError, DataError
-from kinetic.interfaces import Dataset, Model, ModelProfile, TermReducer
+from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer
 from kinetic.learning.reduction import FlatReducer
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY, READABLE_FORMAT_VERSIONS
@@ -86,7 +86,7 @@ def create_job_model(
     return create_model(config.model, config.training, config.predictor, dataset, profile, is_validated=is_validated)
 
 
-def create_job_reducer(config: JobConfig) -> TermReducer:
+def create_job_reducer(config: JobConfig) -> SumReducer:
     if not config.model.factory:
         return FlatReducer(config.training.wire_dtype)
     from kinetic.backends.pytorch.reduction import PytorchReducer  # PyTorch is optional

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError
 from kinetic.learning.schedule import compute_decay_factor
-from kinetic.protocol.records import HEAD_PREFIX, JOB_KEY, Head
+from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
 from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
@@ -84,14 +84,14 @@ def resume_job(store: Store, job: Job, revision: int) -> None:
     """Store the job's current settings and clear a stop or a failure. No worker may be running."""
     if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
         raise ConfigError("another process changed the job record at the same time")
-    terms = {
-        int(key.removeprefix(HEAD_PREFIX)): msgspec.msgpack.decode(record.value, type=Head).term
-        for key, record in store.list_records(HEAD_PREFIX).items()
+    sums = {
+        int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord).term
+        for key, record in store.list_records(COMMIT_RECORD_PREFIX).items()
     }
     update_control(
         store,
         lambda old: replace(
-            old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(terms), resumed_terms=terms
+            old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(sums), resumed_terms=sums
         ),
     )
 

@@ -16,7 +16,7 @@ from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.records import HEAD_PREFIX, WORKER_PREFIX, Commit, Control, Head, WorkerRecord
+from kinetic.protocol.records import COMMIT_RECORD_PREFIX, WORKER_PREFIX, Commit, CommitRecord, Control, WorkerRecord
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import STORE_NAME, WORKERS_NAME, Access, read_control
 from kinetic.runtime.job import list_import_paths, read_job, require_same_credentials
@@ -63,15 +63,18 @@ class Run:
     def __exit__(self, *_: object) -> None:
         self.store.close()
 
-    def read_head_records(self) -> dict[int, tuple[Head, int]]:
-        """Return each stage's head and its revision, which rises with every heartbeat."""
+    def read_commit_revisions(self) -> dict[int, tuple[CommitRecord, int]]:
+        """Return each stage's commit record and its revision, which rises with every heartbeat."""
         return {
-            int(key.removeprefix(HEAD_PREFIX)): (msgspec.msgpack.decode(record.value, type=Head), record.revision)
-            for key, record in self.store.list_records(HEAD_PREFIX).items()
+            int(key.removeprefix(COMMIT_RECORD_PREFIX)): (
+                msgspec.msgpack.decode(record.value, type=CommitRecord),
+                record.revision,
+            )
+            for key, record in self.store.list_records(COMMIT_RECORD_PREFIX).items()
         }
 
-    def read_heads(self) -> dict[int, Head]:
-        return {stage: head for stage, (head, _) in self.read_head_records().items()}
+    def read_commit_records(self) -> dict[int, CommitRecord]:
+        return {stage: commit_record for stage, (commit_record, _) in self.read_commit_revisions().items()}
 
     def read_workers(self) -> dict[str, WorkerRecord]:
         """Return the record of every worker that has ever joined, by worker id."""
@@ -83,8 +86,8 @@ class Run:
     def read_control(self) -> Control:
         return read_control(self.store)[0]
 
-    def is_complete(self, heads: Mapping[int, Head]) -> bool:
-        commit = heads[0].commit if 0 in heads else None
+    def is_complete(self, commit_records: Mapping[int, CommitRecord]) -> bool:
+        commit = commit_records[0].commit if 0 in commit_records else None
         return commit is not None and len(decode_ids(commit.state.complete)) == self.plan.batch_count
 
     def fetch_versions(self, commits: Mapping[int, Commit]) -> dict[int, Tensors]:
@@ -111,9 +114,13 @@ class Run:
         while missing := sorted(set(range(self.plan.stage_count)) - set(parameters)):
             if failure_count == _SNAPSHOT_ATTEMPTS_MAX:  # a busy stage may delete a file between the two reads
                 raise KineticError(f"no saved version is reachable for stage {', '.join(map(str, missing))}")
-            heads = self.read_heads()
+            commit_records = self.read_commit_records()
             versions = self.fetch_versions(
-                {stage: head.commit for stage, head in heads.items() if head.commit and stage in missing}
+                {
+                    stage: commit_record.commit
+                    for stage, commit_record in commit_records.items()
+                    if commit_record.commit and stage in missing
+                }
             )
             failure_count += not versions
             while versions:  # The copies do not keep the rest of the file in memory.

@@ -14,7 +14,7 @@ from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.runtime.run import Run, select_parameters
 
 _POLL_SECONDS = 0.25
-_FETCH_ATTEMPTS_MAX = 8  # a busy stage may delete a file between the read of its head and the fetch
+_FETCH_ATTEMPTS_MAX = 8  # a busy stage may delete a file between the read of its commit record and the fetch
 
 
 def fetch_aligned_parameters(run: Run, sleep: Callable[[float], None]) -> tuple[int, Tensors]:
@@ -23,7 +23,11 @@ def fetch_aligned_parameters(run: Run, sleep: Callable[[float], None]) -> tuple[
     attempt_counts: Counter[int] = Counter()
     target_count = None
     while True:
-        commits = {stage: head.commit for stage, head in run.read_heads().items() if head.commit}
+        commits = {
+            stage: commit_record.commit
+            for stage, commit_record in run.read_commit_records().items()
+            if commit_record.commit
+        }
         counts = {stage: count_microbatches(run.plan, decode_ids(c.state.applied)) for stage, c in commits.items()}
         if target_count is None:
             target_count = max(counts.values(), default=0)
@@ -41,7 +45,7 @@ def fetch_aligned_parameters(run: Run, sleep: Callable[[float], None]) -> tuple[
 
 def fetch_pinned_parameters(run: Run, microbatch_count: int) -> Tensors | None:
     """Return the parameters of the checkpoint after `microbatch_count`, unless a newer one has replaced it."""
-    pins = select_newest_pins(run.plan, run.read_heads())
+    pins = select_newest_pins(run.plan, run.read_commit_records())
     if not pins or count_microbatches(run.plan, decode_ids(pins[0].state.applied)) != microbatch_count:
         return None
     versions = run.fetch_versions(pins)

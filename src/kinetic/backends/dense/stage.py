@@ -17,7 +17,7 @@ from kinetic.backends.dense.losses import compute_loss
 from kinetic.backends.dense.products import FLOAT32_PRODUCTS, Products, transpose_matrix
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
-from kinetic.learning.accumulator import Estimate, TermAccumulator, Weights
+from kinetic.learning.accumulator import Estimate, GradientAccumulator, Weights
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.wire import check_finite, decode_matrix, encode_items, read_items
 from kinetic.learning.workspace import allocate_floats
@@ -104,7 +104,7 @@ class DenseStage:
     def __init__(
         self, layout: Layout, head_layout: Layout, dataset: Dataset | None, wire_dtype: str, boundary_dtype: str
     ) -> None:
-        self._terms, self._dataset = TermAccumulator(layout, head_layout, wire_dtype), dataset
+        self._sums, self._dataset = GradientAccumulator(layout, head_layout, wire_dtype), dataset
         self._wire_dtype, self._boundary_dtype, self._has_head = wire_dtype, boundary_dtype, bool(head_layout.size)
         self._products = Products(allows_bfloat16=wire_dtype == "bfloat16")
         self._is_last = "output" in layout.shapes
@@ -113,16 +113,16 @@ class DenseStage:
         self._late_weights = _ParameterViews(layout, Layout({}))
 
     def load_weights(self, data: bytes) -> Weights:
-        return self._terms.load_weights(data)
+        return self._sums.load_weights(data)
 
     def take_update(self, *, is_remote: bool) -> bytes:
-        return self._terms.take_update(is_remote=is_remote)
+        return self._sums.take_update(is_remote=is_remote)
 
     def take_feedback(self, *, is_remote: bool) -> bytes:
-        return self._terms.take_feedback(is_remote=is_remote)
+        return self._sums.take_feedback(is_remote=is_remote)
 
     def take_interim(self, *, is_remote: bool) -> bytes:
-        return self._terms.take_interim(is_remote=is_remote)
+        return self._sums.take_interim(is_remote=is_remote)
 
     @np.errstate(all="ignore")
     def forward(
@@ -159,7 +159,7 @@ class DenseStage:
         gradients, row_count = self._gradients, len(labels)
         if is_shedding:
             if accumulate:
-                self._terms.add_shed(row_count)
+                self._sums.add_shed(row_count)
             return output, stash
         loss_sum, synthetic_WR = predict_gradient(views.head, output_WR, labels, gradients.head, self._products)
         synthetic_HR = branch.compute_hidden_gradient(synthetic_WR)
@@ -168,7 +168,7 @@ class DenseStage:
             stash.interim = self._encode_gradient(input_gradient_WR, 0.0, weights.interim_trust)
         if accumulate:
             self._write_gradients(branch, features, synthetic_WR, synthetic_HR)
-            stash.estimate = self._terms.add_synthetic(
+            stash.estimate = self._sums.add_synthetic(
                 gradients.stage_vectors, gradients.head_vectors, row_count, loss_sum / row_count, ids.start
             )
         return output, stash
@@ -187,11 +187,11 @@ class DenseStage:
             if accumulate:
                 self._write_gradients(branch, features, gradient_WR, gradient_HR)
                 if is_interim:
-                    self._terms.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
+                    self._sums.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
                 elif self._has_head:
-                    self._terms.add_feedback(stash.estimate, vectors, row_count, loss)
+                    self._sums.add_feedback(stash.estimate, vectors, row_count, loss)
                 else:
-                    self._terms.add_update(vectors, row_count, loss)
+                    self._sums.add_update(vectors, row_count, loss)
         if not is_interim:
             stash.projection, stash.features = b"", None
         return result
@@ -242,7 +242,7 @@ class DenseStage:
             result = self._encode_gradient(input_gradient_WR, loss)
         if accumulate:
             self._write_gradients(branch, features, true_WR, true_HR)
-            self._terms.add_update(self._gradients.stage_vectors, row_count, loss)
+            self._sums.add_update(self._gradients.stage_vectors, row_count, loss)
         return result
 
     def _write_gradients(self, branch: Branch, features: Array | None, gradient_WR: Array, gradient_HR: Array) -> None:

@@ -1,7 +1,7 @@
 """A stage's saved tensors that no gradient updates: buffers and frozen parameters.
 
 A forward pass never changes them for a later pass. It starts from the values of its weight version, and its effect on
-the buffers becomes part of the update terms. The leader applies accepted terms exactly once, so replayed and
+the buffers becomes part of the update sums. The leader applies accepted sums exactly once, so replayed and
 recomputed passes do not count. Only tensors that differ from the factory's values are sent with the weights.
 """
 
@@ -22,7 +22,7 @@ from kinetic.learning.layout import Array
 _BATCH_NORM_TYPES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
 # By buffer name: the number of observations, and the float64 sum of the values (of the increments, for integers).
-BufferTerms = dict[str, tuple[int, Array]]
+BufferSums = dict[str, tuple[int, Array]]
 _values_decoder = msgspec.msgpack.Decoder(tuple[bytes, dict[str, memoryview]])
 
 
@@ -129,10 +129,10 @@ class ReplicaBuffers:
             if getattr(*self._state.owners[name]) is not buffer:
                 setattr(*self._state.owners[name], buffer)
 
-    def collect_terms(self) -> BufferTerms:
+    def collect_sums(self) -> BufferSums:
         """Return the effect of the forward pass since `reset_buffers`."""
         results = {name: getattr(*owner).numpy(force=True) for name, owner in self._state.owners.items()}
-        terms: BufferTerms = {}
+        sums: BufferSums = {}
         for name, result in results.items():
             before = self._values[name]
             if result.shape != before.shape:
@@ -151,8 +151,8 @@ class ReplicaBuffers:
                 values -= before.reshape(-1)
             if not np.isfinite(values).all():
                 raise NonFiniteError(f"NaN or infinity in buffer {name!r}")
-            terms[name] = count, values
-        return terms
+            sums[name] = count, values
+        return sums
 
 
 class LeaderBuffers:
@@ -177,20 +177,20 @@ class LeaderBuffers:
         changed = {name: values.tobytes() for name, values in self._changed.items()}
         return msgspec.msgpack.encode((self._state.digest, changed))
 
-    def apply_terms(self, terms: BufferTerms) -> None:
-        if not terms:
+    def apply_update(self, sums: BufferSums) -> None:
+        if not sums:
             return
         current = self.get_values()
         rates: dict[str, float] = {}
         for names in self._state.batch_norms.values():
-            if names.mean in terms:
-                count = terms[names.mean][0]
+            if names.mean in sums:
+                count = sums[names.mean][0]
                 if names.momentum is None:
                     rate = count / (int(current[names.count]) + count)
                 else:
                     rate = 1 - (1 - names.momentum) ** count
                 rates[names.mean] = rates[names.variance] = rate
-        for name, (count, total) in terms.items():
+        for name, (count, total) in sums.items():
             before = current[name]
             total = total.reshape(before.shape)
             if before.dtype.kind in "iu":

@@ -8,14 +8,14 @@ from kinetic.backends.pytorch.buffers import LeaderBuffers
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer_state import count_saved_optimizers
-from kinetic.backends.pytorch.side_terms import SideTerms
+from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
-from kinetic.learning.terms import view_terms
+from kinetic.learning.sums import view_sums
 
 
 class PytorchOptimizer(FlatOptimizer):
@@ -33,7 +33,7 @@ class PytorchOptimizer(FlatOptimizer):
     ) -> None:
         self._aliases = definition.aliases
         self._buffers = LeaderBuffers(definition.fixed_state, state)
-        self._side_terms, self._skipped = SideTerms(), SkippedClips()
+        self._side_sums, self._skipped = SideSums(), SkippedClips()
         if state is not None and (count_saved_optimizers(state) > 0) != (create_updater is not None):
             raise DataError(
                 "Pipeline.create_optimizer or create_scheduler was added or removed since the optimizer state was saved"
@@ -60,20 +60,20 @@ class PytorchOptimizer(FlatOptimizer):
             WeightAverage(definition.layout, self._weights, average_decay, state) if average_decay else None
         )
 
-    def add_update(self, terms: bytes) -> None:
-        super().add_update(terms)
-        self._side_terms.add_encoded(view_terms(terms).trailer)
+    def add_update(self, sums: bytes) -> None:
+        super().add_update(sums)
+        self._side_sums.add_encoded(view_sums(sums).trailer)
 
     @convert_memory_errors()
-    def apply_terms(self, step: int, progress: float) -> None:
-        side_terms, self._side_terms = self._side_terms, SideTerms()
+    def apply_update(self, step: int, progress: float) -> None:
+        side_sums, self._side_sums = self._side_sums, SideSums()
         if isinstance(self._updater, TorchUpdater):
             self._updater.advance_schedulers(progress)
-        super().apply_terms(step, progress)
+        super().apply_update(step, progress)
         if self._weight_average:
             self._weight_average.update_values()
-        self._buffers.apply_terms(side_terms.buffers)
-        self._skipped.add_clips(side_terms.skipped)
+        self._buffers.apply_update(side_sums.buffers)
+        self._skipped.add_clips(side_sums.skipped)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         return super().dump_weights(self._buffers.encode_values())

@@ -1,11 +1,11 @@
-"""The `TermReducer` of a PyTorch stage."""
+"""The `SumReducer` of a PyTorch stage."""
 
 from collections.abc import Sequence
 
-from kinetic.backends.pytorch.side_terms import sum_side_terms
+from kinetic.backends.pytorch.side_sums import merge_side_sums
 from kinetic.learning.reduction import FlatReducer
 
 
 class PytorchReducer(FlatReducer):
     def sum_trailers(self, trailers: Sequence[memoryview]) -> bytes:
-        return sum_side_terms(trailers)
+        return merge_side_sums(trailers)

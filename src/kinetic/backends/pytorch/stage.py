@@ -14,10 +14,10 @@ from torch import Tensor
 
 from kinetic.backends.pytorch import boundary
 from kinetic.backends.pytorch.boundary import Targets, check_finite, get_differentiable
-from kinetic.backends.pytorch.buffers import BufferTerms, ReplicaBuffers, allow_single_frame_batches
+from kinetic.backends.pytorch.buffers import BufferSums, ReplicaBuffers, allow_single_frame_batches
 from kinetic.backends.pytorch.ctc import list_unalignable_clips
 from kinetic.backends.pytorch.definition import StageDefinition
-from kinetic.backends.pytorch.device_terms import DeviceOperations
+from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
 from kinetic.backends.pytorch.heads import Head
 from kinetic.backends.pytorch.losses import Loss
@@ -30,10 +30,10 @@ from kinetic.backends.pytorch.parameters import (
     flatten_gradients,
 )
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
-from kinetic.backends.pytorch.side_terms import SideTerms
+from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
 from kinetic.interfaces import Dataset
-from kinetic.learning.accumulator import Estimate, Gradients, TermAccumulator, Weights
+from kinetic.learning.accumulator import Estimate, GradientAccumulator, Gradients, Weights
 from kinetic.learning.settings import TrainingSettings
 
 # A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
@@ -47,7 +47,7 @@ class ForwardPass:
     outputs: list[Tensor]
     targets: Targets
     seed: int
-    buffer_terms: BufferTerms
+    buffer_sums: BufferSums
     loss_sum: Tensor | None  # at the last stage
 
 
@@ -101,24 +101,24 @@ class PytorchStage:
         self._buffers = ReplicaBuffers(definition.fixed_state, self._device)
         self._is_on_host = self._device.type == "cpu"
         operations = None if self._is_on_host else DeviceOperations(self._size, self._device)
-        self._terms = TermAccumulator(definition.layout, definition.head_layout, training.wire_dtype, operations)
-        self._side_terms = SideTerms()
+        self._sums = GradientAccumulator(definition.layout, definition.head_layout, training.wire_dtype, operations)
+        self._side_sums = SideSums()
         self._active_weights: Weights | None = None
         self._head_weights: Weights | None = None
         self._named_clip_count = 0
 
     def load_weights(self, data: bytes) -> Weights:
-        return self._terms.load_weights(data)
+        return self._sums.load_weights(data)
 
     def take_update(self, *, is_remote: bool) -> bytes:
-        side_terms, self._side_terms = self._side_terms, SideTerms()
-        return self._terms.take_update(is_remote=is_remote, trailer=side_terms.encode_terms())
+        side_sums, self._side_sums = self._side_sums, SideSums()
+        return self._sums.take_update(is_remote=is_remote, trailer=side_sums.encode_sums())
 
     def take_feedback(self, *, is_remote: bool) -> bytes:
-        return self._terms.take_feedback(is_remote=is_remote)
+        return self._sums.take_feedback(is_remote=is_remote)
 
     def take_interim(self, *, is_remote: bool) -> bytes:
-        return self._terms.take_interim(is_remote=is_remote)
+        return self._sums.take_interim(is_remote=is_remote)
 
     @convert_memory_errors()
     def forward(
@@ -148,8 +148,8 @@ class PytorchStage:
             self._backpropagate_head(self._head, forward_pass, stash, accumulate, needs_interim)
         elif self._head is not None and accumulate:
             stash.is_head_unused = not weights.needs_head
-            stash.estimate = self._terms.add_shed(forward_pass.targets.label_count)
-            self._side_terms.add_buffers(forward_pass.buffer_terms)
+            stash.estimate = self._sums.add_shed(forward_pass.targets.label_count)
+            self._side_sums.add_buffers(forward_pass.buffer_sums)
         if saved_sizes is not None:
             for tensor in (*forward_pass.inputs, *forward_pass.outputs, forward_pass.targets.labels):
                 _record_size(saved_sizes, tensor)
@@ -171,12 +171,12 @@ class PytorchStage:
         outputs, row_count = get_differentiable(forward_pass.outputs), forward_pass.targets.label_count
         result, arrays = self._backpropagate(forward_pass.inputs, outputs, gradients, loss_or_trust, accumulate)
         if accumulate and is_interim:
-            self._terms.add_interim(stash.estimate, arrays, row_count, loss_or_trust)
+            self._sums.add_interim(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate and self._head is not None:
-            self._terms.add_feedback(stash.estimate, arrays, row_count, loss_or_trust)
+            self._sums.add_feedback(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate:
-            self._terms.add_update(arrays, row_count, loss_or_trust)
-            self._side_terms.add_buffers(forward_pass.buffer_terms)
+            self._sums.add_update(arrays, row_count, loss_or_trust)
+            self._side_sums.add_buffers(forward_pass.buffer_sums)
         return result
 
     def _activate_weights(self, weights: Weights) -> None:
@@ -208,7 +208,7 @@ class PytorchStage:
             check_finite(get_differentiable(outputs), "stage's output")
         else:
             check_finite([loss_sum], "loss")
-        return ForwardPass(inputs, outputs, targets, seed, self._buffers.collect_terms(), loss_sum)
+        return ForwardPass(inputs, outputs, targets, seed, self._buffers.collect_sums(), loss_sum)
 
     def _backpropagate_loss(self, forward_pass: ForwardPass, loss_sum: Tensor, ids: range, accumulate: bool) -> bytes:
         row_count = forward_pass.targets.label_count
@@ -216,8 +216,8 @@ class PytorchStage:
         gradients = [torch.ones_like(loss_sum)]
         result, arrays = self._backpropagate(forward_pass.inputs, [loss_sum], gradients, loss, accumulate)
         if accumulate:
-            self._terms.add_update(arrays, row_count, loss)
-            self._side_terms.add_buffers(forward_pass.buffer_terms)
+            self._sums.add_update(arrays, row_count, loss)
+            self._side_sums.add_buffers(forward_pass.buffer_sums)
             if self._loss.profile.uses_ctc:
                 self._record_skipped_clips(ids, forward_pass)
         return result
@@ -235,8 +235,8 @@ class PytorchStage:
         stash.interim, arrays = self._backpropagate(inputs, outputs, synthetic, weights.interim_trust, accumulate)
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
-            stash.estimate = self._terms.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
-            self._side_terms.add_buffers(forward_pass.buffer_terms)
+            stash.estimate = self._sums.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
+            self._side_sums.add_buffers(forward_pass.buffer_sums)
 
     def _backpropagate(
         self,
@@ -272,7 +272,7 @@ class PytorchStage:
             known = self._dataset.read_microbatches(ids).names
             names = [known[index] if known else f"clip {index} of microbatch {ids.start}" for index in indices]
             self._named_clip_count += len(names)
-        self._side_terms.skipped.add_clips(SkippedClips(len(indices), names))
+        self._side_sums.skipped.add_clips(SkippedClips(len(indices), names))
 
 
 def _record_size(sizes: dict[int, int], tensor: Tensor) -> Tensor:

@@ -18,7 +18,7 @@ from kinetic.monitor.audit.stage import BufferExcess, StageReplay, describe_batc
 from kinetic.monitor.audit.tags import SavedVersions, report_unsaved_tags
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Commit, Head, RecordBlock
+from kinetic.protocol.records import Commit, CommitRecord, RecordBlock
 from kinetic.protocol.version_format import unpack_block
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.run import Run
@@ -29,18 +29,19 @@ _PROCESS_BYTES_MIN = 16 << 20  # replaying this many compressed bytes takes long
 
 
 def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
-    # Each read names only what was saved before the next one: checkpoints, heads from the first stage on, records.
+    # Each read names only what was saved before the next one: checkpoints, commit records from the first stage on,
+    # records.
     checkpoints = {
         key: msgspec.msgpack.decode(record.value, type=list[Commit])
         for key, record in run.store.list_records(CHECKPOINT_PREFIX).items()
     }
-    heads = run.read_heads()
+    commit_records = run.read_commit_records()
     with ExitStack() as stack:
         writer = RecordWriter(stack.enter_context(records_file.open("wb")), run.job) if records_file else None
         return audit_records(
             run.job.run_id,
             run.plan,
-            heads,
+            commit_records,
             checkpoints,
             run.fetch_segments(run.read_workers().values()),
             # An empty buffer admits a batch with the larger stash.
@@ -52,7 +53,7 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
 def audit_records(
     run_id: str,
     plan: Plan,
-    heads: Mapping[int, Head],
+    commit_records: Mapping[int, CommitRecord],
     checkpoints: Mapping[str, Sequence[Commit]],
     segments: Iterable[bytes],
     get_footprints: Callable[[], Sequence[Footprint]],
@@ -60,14 +61,14 @@ def audit_records(
 ) -> AuditReport:
     """`get_footprints` is called only if a recorded buffer exceeds its limit."""
     findings = Findings()
-    commits = {stage: head.commit for stage, head in heads.items() if head.commit}
+    commits = {stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit}
     with tempfile.TemporaryDirectory() as directory:
         index = BlockIndex(Path(directory, "blocks"), segments)
         for stage, commit_id in index.conflicts:
             findings.add_violation("P1", stage, f"the copies of commit {commit_id.term}-{commit_id.number} differ")
         chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
         pins = {
-            stage: [*heads[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
+            stage: [*commit_records[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
             for stage in chains
         }
         replays = _replay_stages(plan, chains, commits, pins, 1 + index.byte_count // _PROCESS_BYTES_MIN)
@@ -88,9 +89,9 @@ def audit_records(
     for stage in set(range(plan.stage_count)) - set(commits):
         if any(result.fed_back_microbatches for result in results):
             findings.add_violation("P1", stage, "the store names no saved version, although gradients have returned")
-    _check_heads(plan, commits, complete, findings)
+    _check_commit_records(plan, commits, complete, findings)
     _check_buffers(plan, buffer_excesses, get_footprints, findings)
-    _check_checkpoints(plan, heads, checkpoints, findings)
+    _check_checkpoints(plan, commit_records, checkpoints, findings)
     return AuditReport(
         run_id=run_id,
         is_complete=len(complete) == plan.batch_count,
@@ -118,12 +119,14 @@ def _replay_stages(
     return dict(zip(chains, joblib.Parallel(min(process_count_max, joblib.cpu_count()))(calls), strict=True))
 
 
-def _check_heads(plan: Plan, commits: Mapping[int, Commit], complete: BitMap, findings: Findings) -> None:
+def _check_commit_records(plan: Plan, commits: Mapping[int, Commit], complete: BitMap, findings: Findings) -> None:
     """A batch that the first stage has marked complete is never issued again, so every ledger must hold it."""
     for stage, commit in commits.items():
         applied, fed_back = decode_ids(commit.state.applied), decode_ids(commit.state.fed_back)
         if len(set(commit.locations)) < plan.durable_copies:
-            message = f"the head names {len(set(commit.locations))} copies; durable_copies={plan.durable_copies}"
+            message = (
+                f"the commit record names {len(set(commit.locations))} copies; durable_copies={plan.durable_copies}"
+            )
             findings.add_violation("P1", stage, message)
         if applied and applied.max() >= plan.batch_count:
             findings.add_violation("P1", stage, f"batch {applied.max()} is applied; the job has {plan.batch_count}")
@@ -170,7 +173,10 @@ def _check_buffers(
 
 
 def _check_checkpoints(
-    plan: Plan, heads: Mapping[int, Head], checkpoints: Mapping[str, Sequence[Commit]], findings: Findings
+    plan: Plan,
+    commit_records: Mapping[int, CommitRecord],
+    checkpoints: Mapping[str, Sequence[Commit]],
+    findings: Findings,
 ) -> None:
     def check_prefix(name: str, stage: int, commit: Commit, batch_count: int) -> None:
         applied = decode_ids(commit.state.applied)
@@ -178,8 +184,8 @@ def _check_checkpoints(
             different = describe_batches(plan, applied ^ BitMap(range(batch_count)))
             findings.add_violation("P5", stage, f"{name} has not applied exactly the ids below its cut: {different}")
 
-    for stage, head in heads.items():
-        for pin in head.pins:
+    for stage, commit_record in commit_records.items():
+        for pin in commit_record.pins:
             check_prefix(f"the pin of step {pin.state.step}", stage, pin, pin.state.pinned_cut)
     for key, commits in checkpoints.items():
         if len(commits) != plan.stage_count:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from kinetic.monitor.status.schema import RunState, StageStatus
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Head
+from kinetic.protocol.records import CommitRecord
 from kinetic.runtime.job import Job
 
 _STALENESS_LIMIT = "limits.max_staleness_steps"
@@ -41,19 +41,22 @@ class Diagnoser:
         self,
         plan: Plan,
         stages: Sequence[StageStatus],
-        heads: Mapping[int, Head],
-        stale_heads: Mapping[int, float],
+        commit_records: Mapping[int, CommitRecord],
+        stale_commit_records: Mapping[int, float],
         now: float,
     ) -> Bottleneck:
         """Set each stage's state, reason, limit and stage at fault, and its replicas' states.
 
-        `stale_heads` holds, for each head whose heartbeat is overdue, the seconds for which it has not changed.
+        `stale_commit_records` holds, for each commit record whose heartbeat is overdue, the seconds for which it has
+        not changed.
         """
         silence_seconds = 0.0
         for stage in stages:
             _classify_replicas(stage)
             stage.stage_at_fault = stage.stage
-            if not _find_own_cause(plan, stage, silence_seconds, heads.get(stage.stage), stale_heads.get(stage.stage)):
+            if not _find_own_cause(
+                plan, stage, silence_seconds, commit_records.get(stage.stage), stale_commit_records.get(stage.stage)
+            ):
                 stage.stage_at_fault = None
                 _find_pushback(plan, stage)
             # Silence that began while this stage was itself cut off or slow is no evidence against the next one.
@@ -79,21 +82,25 @@ class Diagnoser:
 
 
 def diagnose_run(
-    job: Job, stages: Sequence[StageStatus], heads: Mapping[int, Head], bottleneck: Bottleneck, idle_seconds: float
+    job: Job,
+    stages: Sequence[StageStatus],
+    commit_records: Mapping[int, CommitRecord],
+    bottleneck: Bottleneck,
+    idle_seconds: float,
 ) -> tuple[RunState, str | None]:
-    """Return the state and reason of a run that has not ended. `heads` are those written since the last resume."""
+    """Return the state and reason of a run that has not ended. `commit_records` postdate the last resume."""
     # Until a batch has passed through the chain, the stages load their weights for as long as that takes.
     has_started = any(
         report.round_trips or (stage == len(stages) - 1 and report.forward_count)
-        for stage, head in heads.items()
-        for report in head.replicas
+        for stage, commit_record in commit_records.items()
+        for report in commit_record.replicas
     )
     if blocked_states := {stage.state for stage in stages if is_blocked(stage)}:
         is_starting = not has_started and "starting" in blocked_states
         return "starting" if is_starting else "stalled", f"stage {bottleneck.stage} {bottleneck.predicate}"
     if not has_started:
         return "starting", "no batch has reached the last stage yet"
-    is_stalled = idle_seconds > max(_IDLE_NOTICE_SECONDS, _STALL_FACTOR * _estimate_step_seconds(job, heads))
+    is_stalled = idle_seconds > max(_IDLE_NOTICE_SECONDS, _STALL_FACTOR * _estimate_step_seconds(job, commit_records))
     reason = None
     if idle_seconds > _IDLE_NOTICE_SECONDS:
         reason = f"no step has passed through the chain for {idle_seconds:,.0f} s"
@@ -102,10 +109,13 @@ def diagnose_run(
     return "stalled" if is_stalled else "running", reason
 
 
-def _estimate_step_seconds(job: Job, heads: Mapping[int, Head]) -> float:
+def _estimate_step_seconds(job: Job, commit_records: Mapping[int, CommitRecord]) -> float:
     """Return the time for one step to pass forward and back through an empty chain, with a failover and a commit."""
     plan = job.plan
-    longest = [max((report.longest_pass_seconds for report in head.replicas), default=0.0) for head in heads.values()]
+    longest = [
+        max((report.longest_pass_seconds for report in commit_record.replicas), default=0.0)
+        for commit_record in commit_records.values()
+    ]
     pass_seconds = 2 * (sum(longest) + plan.get_share(plan.replica_count) * max(longest))
     return pass_seconds + plan.commit_seconds + job.exit_seconds - plan.failure_timeout_seconds
 
@@ -162,21 +172,25 @@ def _awaits_next_stage(stage: StageStatus) -> bool:
 
 
 def _find_own_cause(
-    plan: Plan, stage: StageStatus, silence_seconds: float, head: Head | None, stale_seconds: float | None
+    plan: Plan,
+    stage: StageStatus,
+    silence_seconds: float,
+    commit_record: CommitRecord | None,
+    stale_seconds: float | None,
 ) -> bool:
     """Set the stage's state and reason and return True, if the stage is itself why it does not advance."""
     is_silent = silence_seconds > plan.failure_timeout_seconds
     silence = f"no answer to stage {stage.stage - 1} for {silence_seconds:.0f} s"
-    if head is None:
+    if commit_record is None:
         stage.state, stage.reason = "starting", "no replica has become the leader"
     elif stale_seconds is not None:
         heartbeat = f"no heartbeat in the store for at least {stale_seconds:.1f} s"
         stage.state, stage.reason = "unresponsive", silence if is_silent else heartbeat
         discard_replica_figures(stage)
-    elif head.pause_reason and not head.pause_reason.startswith(_UNSAVED_REASON_PREFIX):
-        stage.state = "starting" if head.pause_reason.startswith(_LOADING_REASON_PREFIX) else "paused"
-        stage.reason = head.pause_reason
-    elif head.commit is None:
+    elif commit_record.pause_reason and not commit_record.pause_reason.startswith(_UNSAVED_REASON_PREFIX):
+        stage.state = "starting" if commit_record.pause_reason.startswith(_LOADING_REASON_PREFIX) else "paused"
+        stage.reason = commit_record.pause_reason
+    elif commit_record.commit is None:
         stage.state, stage.reason = "starting", "the initial version is not saved yet"
     elif all(replica.pause == "leader" for replica in stage.replicas):
         stage.state, stage.reason = "starting", "the replicas have no weights from the current leader"
@@ -186,8 +200,8 @@ def _find_own_cause(
     elif is_silent and not _awaits_next_stage(stage):
         stage.state, stage.reason = "unresponsive", silence
         discard_replica_figures(stage)
-    elif head.pause_reason:
-        stage.state, stage.reason, stage.limit = "paused", head.pause_reason, _UNSAVED_LIMIT
+    elif commit_record.pause_reason:
+        stage.state, stage.reason, stage.limit = "paused", commit_record.pause_reason, _UNSAVED_LIMIT
     else:
         return False
     return True

@@ -1,6 +1,7 @@
 """Derives a run's status from successive reads of the store.
 
-Rates and heartbeat ages use only this process's monotonic clock: a head is stale when its revision stops rising.
+Rates and heartbeat ages use only this process's monotonic clock: a commit record is stale when its revision stops
+rising.
 """
 
 import time
@@ -23,7 +24,7 @@ from kinetic.monitor.status.reports import (
 )
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
-from kinetic.protocol.records import Control, Head, WorkerRecord, get_head_key
+from kinetic.protocol.records import CommitRecord, Control, WorkerRecord, get_commit_record_key
 from kinetic.runtime.job import read_job
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.files import is_directory_locked
@@ -38,9 +39,9 @@ _RunPhase = Literal["running", "complete", "stopped", "failed", "dead"]
 class Observer:
     def __init__(self, run: Run) -> None:
         self._run, self._job = run, run.job
-        self._revisions: dict[int, tuple[int, float]] = {}  # each head's revision, and when it was first read
+        self._revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first read
         self._advanced_stages: set[int] = set()
-        self._stale_heads: dict[int, float] = {}
+        self._stale_commit_records: dict[int, float] = {}
         self._reset_meters()
         self._message_counts: dict[str, int] = {}  # by worker id
         self._workers: dict[str, WorkerRecord] = {}
@@ -56,11 +57,11 @@ class Observer:
     def observe_status(self, *, with_rates: bool = False) -> RunStatus:
         """Read until each stage's heartbeat has arrived or is overdue, and the run has progressed or is stalled.
 
-        One read cannot tell a live head from the last one that a dead stage wrote.
+        One read cannot tell a live commit record from the last one that a dead stage wrote.
         """
         while True:
             status = self.read_status()
-            is_decided = self._revisions.keys() <= self._advanced_stages | self._stale_heads.keys()
+            is_decided = self._revisions.keys() <= self._advanced_stages | self._stale_commit_records.keys()
             rates = [status.microbatches_per_second, *(stage.microbatches_per_second for stage in status.stages)]
             awaits_progress = status.state == "running" and not self._idle_meter.has_progressed
             is_decided &= not awaits_progress or status.idle_seconds > _PROGRESS_WAIT_SECONDS
@@ -72,21 +73,27 @@ class Observer:
     def read_status(self) -> RunStatus:
         started_at = time.monotonic()
         try:
-            records, control = self._run.read_head_records(), self._run.read_control()
+            records, control = self._run.read_commit_revisions(), self._run.read_control()
         except StoreUnavailableError:
             self._revisions.clear()  # The leaders could not write heartbeats either.
             raise
-        heads = {stage: head for stage, (head, _) in records.items()}
-        live_heads = {stage: head for stage, head in heads.items() if head.term > control.resumed_terms.get(stage, 0)}
-        stale_heads = self._find_stale_heads({stage: records[stage][1] for stage in live_heads}, started_at)
-        self._stale_heads = stale_heads
-        self._refresh_workers(heads)
+        commit_records = {stage: commit_record for stage, (commit_record, _) in records.items()}
+        live_commit_records = {
+            stage: commit_record
+            for stage, commit_record in commit_records.items()
+            if commit_record.term > control.resumed_terms.get(stage, 0)
+        }
+        stale_commit_records = self._find_stale_commit_records(
+            {stage: records[stage][1] for stage in live_commit_records}, started_at
+        )
+        self._stale_commit_records = stale_commit_records
+        self._refresh_workers(commit_records)
         plan = self._job.plan
-        stages = [create_stage_status(plan, stage, heads, self._workers) for stage in range(plan.stage_count)]
-        states = [get_saved_state(heads.get(stage)) for stage in range(plan.stage_count)]
+        stages = [create_stage_status(plan, stage, commit_records, self._workers) for stage in range(plan.stage_count)]
+        states = [get_saved_state(commit_records.get(stage)) for stage in range(plan.stage_count)]
         saved_count = count_microbatches(plan, BitMap.intersection(*(decode_ids(state.applied) for state in states)))
         complete_count = count_microbatches(plan, decode_ids(states[0].complete))
-        state, reason = self._classify_run(heads, control, stale_heads)
+        state, reason = self._classify_run(commit_records, control, stale_commit_records)
         is_live = state == "running"
         if not is_live:
             self._reset_meters()
@@ -97,21 +104,25 @@ class Observer:
             stage.microbatches_per_second = saved_meter.measure_rate(started_at, stage.saved_microbatches)
             interim_count = sum(replica.interim_count for replica in stage.replicas)
             stage.interim_batches_per_second = interim_meter.measure_rate(started_at, interim_count)
-            if not (is_live and stage.stage in live_heads):
+            if not (is_live and stage.stage in live_commit_records):
                 discard_replica_figures(stage)
         bottleneck = (
-            self._diagnoser.diagnose_stages(plan, stages, live_heads, stale_heads, started_at) if is_live else None
+            self._diagnoser.diagnose_stages(plan, stages, live_commit_records, stale_commit_records, started_at)
+            if is_live
+            else None
         )
         run_state, reason = (
-            diagnose_run(self._job, stages, live_heads, bottleneck, idle_seconds) if bottleneck else (state, reason)
+            diagnose_run(self._job, stages, live_commit_records, bottleneck, idle_seconds)
+            if bottleneck
+            else (state, reason)
         )
         if run_state == "starting":  # Loading the stages is no idle time.
             self._idle_meter = IdleMeter()
-        first_reports = heads[0].replicas if 0 in heads else ()
+        first_reports = commit_records[0].replicas if 0 in commit_records else ()
         histograms = {report.member.worker_id: report.round_trips for report in first_reports}
         round_trips = self._round_trip_meter.measure_histogram(started_at, histograms)
         goodput = 0.0 if goodput and idle_seconds and run_state == "stalled" else goodput
-        pins, metrics = select_newest_pins(plan, heads), stages[-1].metrics
+        pins, metrics = select_newest_pins(plan, commit_records), stages[-1].metrics
         return RunStatus(
             run_id=self._run.job.run_id,
             state=run_state,
@@ -145,9 +156,9 @@ class Observer:
             spares=[create_worker_status(worker) for worker in self._workers.values() if worker.stage is None],
         )
 
-    def _find_stale_heads(self, revisions: Mapping[int, int], read_started_at: float) -> dict[int, float]:
-        """Measure from the end of one read to the start of another, so that a slow store makes no head stale."""
-        stale_heads = {}
+    def _find_stale_commit_records(self, revisions: Mapping[int, int], read_started_at: float) -> dict[int, float]:
+        """Measure from the end of one read to the start of another, so that a slow store makes no record stale."""
+        stale_commit_records = {}
         self._revisions = {stage: self._revisions[stage] for stage in self._revisions.keys() & revisions.keys()}
         for stage, revision in revisions.items():
             previous_revision, since = self._revisions.get(stage, (0, 0.0))
@@ -158,20 +169,24 @@ class Observer:
                 if previous_revision:
                     self._advanced_stages.add(stage)
             elif read_started_at - since > timeout:
-                stale_heads[stage] = read_started_at - since
-        return stale_heads
+                stale_commit_records[stage] = read_started_at - since
+        return stale_commit_records
 
-    def _refresh_workers(self, heads: Mapping[int, Head]) -> None:
+    def _refresh_workers(self, commit_records: Mapping[int, CommitRecord]) -> None:
         """Read the worker records rarely, since there is one for each replica. A resume may also change the limits."""
         counts = {
             item.member.worker_id: item.load.messages_sent
-            for head in heads.values()
-            for item in head.replicas
+            for commit_record in commit_records.values()
+            for item in commit_record.replicas
             if not self._job.plan.is_guest(item.member.slot)
         }
         has_restart = any(count < self._message_counts.get(worker_id, 0) for worker_id, count in counts.items())
         self._message_counts |= counts
-        is_known = all(member.worker_id in self._workers for head in heads.values() for member in head.get_members())
+        is_known = all(
+            member.worker_id in self._workers
+            for commit_record in commit_records.values()
+            for member in commit_record.get_members()
+        )
         if has_restart or not is_known or time.monotonic() - self._workers_read_at > _WORKER_REFRESH_SECONDS:
             job = read_job(self._run.store)[0]
             if job is None or job.run_id != self._run.job.run_id:
@@ -180,10 +195,10 @@ class Observer:
             self._workers, self._workers_read_at = self._run.read_workers(), time.monotonic()
 
     def _classify_run(
-        self, heads: Mapping[int, Head], control: Control, stale_heads: Mapping[int, float]
+        self, commit_records: Mapping[int, CommitRecord], control: Control, stale_commit_records: Mapping[int, float]
     ) -> tuple[_RunPhase, str | None]:
         run_directory = self._run.access.run_directory
-        if self._run.is_complete(heads):
+        if self._run.is_complete(commit_records):
             return "complete", None
         if control.failure:
             return "failed", control.failure
@@ -191,12 +206,12 @@ class Observer:
             return "stopped", f"`kinetic {'train' if run_directory else 'resume'}` continues the run"
         if run_directory and not is_directory_locked(Path(run_directory)):
             return "dead", "the launcher has exited without stopping the run; `kinetic train` continues it"
-        if not run_directory and heads and len(stale_heads) == len(heads):
+        if not run_directory and commit_records and len(stale_commit_records) == len(commit_records):
             return "dead", "no stage sends heartbeats"
         return "running", None
 
 
 def is_job_complete(run: Run) -> bool:
-    """Read only the first stage's head, which is cheap enough to poll often."""
-    record = run.store.get_records([get_head_key(0)]).get(get_head_key(0))
-    return record is not None and run.is_complete({0: msgspec.msgpack.decode(record.value, type=Head)})
+    """Read only the first stage's commit record, which is cheap enough to poll often."""
+    record = run.store.get_records([get_commit_record_key(0)]).get(get_commit_record_key(0))
+    return record is not None and run.is_complete({0: msgspec.msgpack.decode(record.value, type=CommitRecord)})

@@ -5,47 +5,47 @@ from collections.abc import Mapping, Sequence
 from kinetic.monitor.status.schema import ReplicaStatus, StageStatus, WorkerStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Commit, Control, Head, StageState, WorkerRecord
+from kinetic.protocol.records import Commit, CommitRecord, Control, StageState, WorkerRecord
 
 _PREFETCH_BATCHES = 32
 
 
-def get_saved_state(head: Head | None) -> StageState:
-    return head.commit.state if head and head.commit else StageState()
+def get_saved_state(commit_record: CommitRecord | None) -> StageState:
+    return commit_record.commit.state if commit_record and commit_record.commit else StageState()
 
 
 def create_stage_status(
-    plan: Plan, stage: int, heads: Mapping[int, Head], workers: Mapping[str, WorkerRecord]
+    plan: Plan, stage: int, commit_records: Mapping[int, CommitRecord], workers: Mapping[str, WorkerRecord]
 ) -> StageStatus:
-    if stage not in heads:
+    if stage not in commit_records:
         return StageStatus(stage=stage)
-    head = heads[stage]
-    saved, reports = get_saved_state(head), head.replicas
-    upstream_reports = heads[stage - 1].replicas if stage - 1 in heads else ()
-    newest = head if head.step >= saved.step else saved
+    commit_record = commit_records[stage]
+    saved, reports = get_saved_state(commit_record), commit_record.replicas
+    upstream_reports = commit_records[stage - 1].replicas if stage - 1 in commit_records else ()
+    newest = commit_record if commit_record.step >= saved.step else saved
     waiting_batches = sum(r.inbox_batches for r in reports) + sum(r.outbox_batches for r in upstream_reports)
     has_backlog = waiting_batches > _PREFETCH_BATCHES + 2 * plan.window_steps * plan.batches_per_step
     capacity = sum(report.capacity * report.time_share for report in reports)
     return StageStatus(
         stage=stage,
-        term=head.term,
+        term=commit_record.term,
         step=newest.step,
         saved_step=saved.step,
         staleness_steps=newest.step - newest.feedback_step if plan.has_predictor(stage) else 0,
         saved_microbatches=count_microbatches(plan, decode_ids(saved.applied)),
         fed_back_microbatches=count_microbatches(plan, decode_ids(saved.fed_back)) if plan.has_predictor(stage) else 0,
         capacity_microbatches_per_second=round(plan.batch_microbatches * capacity, 1),
-        is_lagging=head.is_lagging,
+        is_lagging=commit_record.is_lagging,
         is_shedding=any(report.is_shedding for report in reports),
-        notice=head.warning,
+        notice=commit_record.warning,
         waiting_batches=waiting_batches,
         backlog_steps=waiting_batches // plan.batches_per_step if has_backlog else 0,
         buffer_bytes=max((report.buffer_bytes for report in reports), default=0),
         utilization=round(sum(report.load.utilization for report in reports) / max(1, len(reports)), 3),
         oldest_feedback_steps=max((report.oldest_feedback_steps for report in reports), default=0),
-        metrics=head.metrics,
-        replicas=[_create_replica_status(plan, head, index, workers) for index in range(len(reports))],
-        missing_replicas=_list_missing_replicas(plan, stage, head, workers),
+        metrics=commit_record.metrics,
+        replicas=[_create_replica_status(plan, commit_record, index, workers) for index in range(len(reports))],
+        missing_replicas=_list_missing_replicas(plan, stage, commit_record, workers),
     )
 
 
@@ -55,17 +55,20 @@ def list_checkpoint_pending_stages(control: Control, states: Sequence[StageState
     return [stage for stage, state in enumerate(states) if len(decode_ids(state.applied)) < states[0].pinned_cut]
 
 
-def select_newest_pins(plan: Plan, heads: Mapping[int, Head]) -> dict[int, Commit]:
+def select_newest_pins(plan: Plan, commit_records: Mapping[int, CommitRecord]) -> dict[int, Commit]:
     """Return the versions of the newest checkpoint that every stage has reached, or nothing."""
-    pins = {stage: {pin.state.pinned_cut: pin for pin in head.pins} for stage, head in heads.items()}
-    cuts = set.intersection(*map(set, pins.values())) if len(heads) == plan.stage_count else set()
+    pins = {
+        stage: {pin.state.pinned_cut: pin for pin in commit_record.pins}
+        for stage, commit_record in commit_records.items()
+    }
+    cuts = set.intersection(*map(set, pins.values())) if len(commit_records) == plan.stage_count else set()
     return {stage: pins[stage][max(cuts)] for stage in pins} if cuts else {}
 
 
 def _list_missing_replicas(
-    plan: Plan, stage: int, head: Head, workers: Mapping[str, WorkerRecord]
+    plan: Plan, stage: int, commit_record: CommitRecord, workers: Mapping[str, WorkerRecord]
 ) -> list[WorkerStatus]:
-    free_slots = set(range(plan.replica_count)) - {member.slot for member in head.get_members()}
+    free_slots = set(range(plan.replica_count)) - {member.slot for member in commit_record.get_members()}
     return [
         create_worker_status(worker)
         for worker in (workers.values() if free_slots else ())
@@ -77,20 +80,22 @@ def create_worker_status(worker: WorkerRecord) -> WorkerStatus:
     return WorkerStatus(worker.pid, worker.member.address, worker.data_dir, worker.member.host)
 
 
-def _create_replica_status(plan: Plan, head: Head, index: int, workers: Mapping[str, WorkerRecord]) -> ReplicaStatus:
-    report = head.replicas[index]
+def _create_replica_status(
+    plan: Plan, commit_record: CommitRecord, index: int, workers: Mapping[str, WorkerRecord]
+) -> ReplicaStatus:
+    report = commit_record.replicas[index]
     worker = workers.get(report.member.worker_id)
     return ReplicaStatus(
         pid=worker.pid if worker else None,
         address=report.member.address,
         data_dir=worker.data_dir if worker else None,
-        is_leader=report.member.worker_id == head.leader.worker_id,
+        is_leader=report.member.worker_id == commit_record.leader.worker_id,
         buffer_bytes=report.buffer_bytes,
         worker_id=report.member.worker_id,
         host=report.member.host,
-        state="overdue" if report.member.address in head.overdue else "running",
+        state="overdue" if report.member.address in commit_record.overdue else "running",
         pause=report.pause,
-        batch_share=head.shares[index] if len(head.shares) == len(head.replicas) else None,
+        batch_share=commit_record.shares[index] if len(commit_record.shares) == len(commit_record.replicas) else None,
         time_share=report.time_share,
         lent_by_stage=worker.stage if worker and plan.is_guest(report.member.slot) else None,
         inbox_batches=report.inbox_batches,

@@ -13,7 +13,7 @@ from kinetic.protocol.host import Host, Link, Records
 from kinetic.protocol.lending.policy import estimate_own_capacity
 from kinetic.protocol.messages import ReplicaSpeed, StageLoad
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Head, get_head_key
+from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.stage.leader import Leader
 
 _WARM_UP_PASSES = 16  # earlier ones compete with the opening of links, and define no usual speed
@@ -33,7 +33,7 @@ class LoadReporter:
         plan, now = self._plan, self._host.now
         if now >= self._lookup_at:
             self._lookup_at = math.inf
-            self._host.read_records([get_head_key(plan.stage_count - 1)], self._handle_records)
+            self._host.read_records([get_commit_record_key(plan.stage_count - 1)], self._handle_records)
         if not self._link:
             return
         reports, relays = leader.followers.get_reports(), {group[0] for group in leader.followers.list_groups()}
@@ -65,8 +65,13 @@ class LoadReporter:
 
     def _handle_records(self, records: Records | None) -> None:
         plan, now = self._plan, self._host.now
-        heads = [msgspec.msgpack.decode(value, type=Head) for value, _ in (records or {}).values()]
-        members = [member for head in heads for member in head.get_members() if not plan.is_guest(member.slot)]
+        commit_records = [msgspec.msgpack.decode(value, type=CommitRecord) for value, _ in (records or {}).values()]
+        members = [
+            member
+            for commit_record in commit_records
+            for member in commit_record.get_members()
+            if not plan.is_guest(member.slot)
+        ]
         is_complete = len(members) >= plan.replica_count
         self._lookup_at = now + (2 * plan.failure_timeout_seconds if is_complete else 2 * plan.heartbeat_seconds)
         if members and not (self._link and members[-1].address == self._broker_address):

@@ -1,1 +1,1 @@
-"""The data path of one replica: its queues, its buffer and its terms."""
+"""The data path of one replica: its queues, its buffer and its sums."""

@@ -1,4 +1,4 @@
-"""A replica's view of its stage's ledgers, the terms that it sends to them, and the weights that it gets back.
+"""A replica's view of its stage's ledgers, the sums that it sends to them, and the weights that it gets back.
 
 The view may lag behind the leader's. That costs a refusal and a restart, never a second update.
 """
@@ -25,7 +25,7 @@ class Contributor:
 
     def __init__(self, context: Context, model: StageModel, on_loss: Callable[[], None]) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
-        self._take_terms = (model.take_update, model.take_interim, model.take_feedback)
+        self._take_sums = (model.take_update, model.take_interim, model.take_feedback)
         self._on_loss = on_loss
         self._accepted = [BitMap() for _ in Kind]
         self._claimed: list[set[int]] = [set() for _ in Kind]  # open or sent, and not known to be accepted
@@ -34,10 +34,10 @@ class Contributor:
         self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
         self._is_taking = self._is_update_due = self._is_stalled = self._has_synced = False
         self._synced_step, self._has_new_update = -1, False
-        # Late terms feed filters that are slower than their delay, so they cross the network only every few steps.
+        # Late sums feed filters that are slower than their delay, so they cross the network only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
-        # Closing a link loses the terms on it, so a former parent's stays open until its claims are accepted.
+        # Closing a link loses the sums on it, so a former parent's stays open until its claims are accepted.
         self._retired: dict[Subscription, list[set[int]]] = {}
         self._term = 0
         self._leader_address = self._parent_address = ""
@@ -68,7 +68,7 @@ class Contributor:
         return is_needed and (kind != Kind.INTERIM or self.needs_batch(Kind.FEEDBACK, batch))
 
     def claim_batch(self, kind: Kind, attempt: Attempt) -> bool:
-        """Record that the attempt's pass of `kind` begins. Return whether it must accumulate its terms."""
+        """Record that the attempt's pass of `kind` begins. Return whether it must accumulate its sums."""
         attempt.kinds.append(kind)
         if kind == Kind.UPDATE:
             self._count_pass(attempt)
@@ -92,7 +92,7 @@ class Contributor:
             accepted = decode_ids(message.accepted[kind])
             if is_new_term:
                 if self._open[kind]:
-                    self._host.run_pass(partial(self._take_terms[kind], is_remote=False), ignore_event)
+                    self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)
                 self._accepted[kind], self._open[kind], self.version = accepted, [], None
             else:
                 self._accepted[kind] |= accepted
@@ -118,11 +118,11 @@ class Contributor:
         """Send the open update if it completes this replica's share of a step, or if `is_final`."""
         self._is_update_due = (self._is_update_due or is_final) and self.has_open_update
         if self._is_update_due:
-            self._send_terms(Kind.UPDATE, buffer_bytes)
+            self._send_sums(Kind.UPDATE, buffer_bytes)
             self._is_update_due = self.has_open_update
 
     def send_corrections(self, buffer_bytes: int, *, is_idle: bool) -> None:
-        """Send open interim or feedback terms and confirmations if they are many, or if no more are coming."""
+        """Send open interim or feedback sums and confirmations if they are many, or if no more are coming."""
         interim, feedback = self._open[Kind.INTERIM], self._open[Kind.FEEDBACK]
         if not (interim or feedback or self._confirmed):
             return
@@ -131,11 +131,11 @@ class Contributor:
         is_deferred = self._is_remote() and weights is not None and weights.is_trusted
         due_count = self._share * (self._late_period_steps if is_deferred else 1)
         is_feedback_due = is_urgent or len(feedback) >= due_count
-        # The leader refuses an interim gradient after the true one, so interim terms go first.
+        # The leader refuses an interim gradient after the true one, so interim sums go first.
         if interim and (is_feedback_due or len(interim) >= due_count):
-            self._send_terms(Kind.INTERIM, buffer_bytes)
+            self._send_sums(Kind.INTERIM, buffer_bytes)
         elif is_feedback_due:
-            self._send_terms(Kind.FEEDBACK, buffer_bytes)
+            self._send_sums(Kind.FEEDBACK, buffer_bytes)
         if self._confirmed and (is_urgent or self._has_synced):
             self._send_confirmations()
 
@@ -168,7 +168,7 @@ class Contributor:
     def _is_remote(self) -> bool:
         return self._leader_address != self._context.member.address
 
-    def _send_terms(self, kind: Kind, buffer_bytes: int) -> None:
+    def _send_sums(self, kind: Kind, buffer_bytes: int) -> None:
         subscription, attempts = self._subscription, self._open[kind]
         if not attempts or not subscription or (self._is_taking and kind != Kind.UPDATE):
             return
@@ -187,7 +187,7 @@ class Contributor:
                 for attempt in attempts if kind == Kind.FEEDBACK else ():
                     attempt.feedback_subscription = subscription
 
-        self._host.run_pass(partial(self._take_terms[kind], is_remote=self._is_remote()), send_contribution)
+        self._host.run_pass(partial(self._take_sums[kind], is_remote=self._is_remote()), send_contribution)
 
     def _open_subscription(self) -> None:
         now, plan = self._host.now, self._plan

@@ -1,6 +1,6 @@
 """A replica's data path: forward passes, late backward passes and recovery.
 
-An attempt computes each of its terms once. If one is lost, or its weights are rolled back, the attempt is dropped and
+An attempt computes each of its sums once. If one is lost, or its weights are rolled back, the attempt is dropped and
 its sender is told. A sender that still has its output sends that again, and any other drops its own attempt in turn,
 back to the data. Ledgers make the repeated passes harmless. An attempt is reported complete once its batch is saved in
 this stage's ledgers and complete downstream, so one that ends at the first stage is complete at every stage.
@@ -141,7 +141,7 @@ class Replica:
             self.inbox.send_acknowledgements()
 
     def start_work(self) -> None:
-        """Send the terms that are due and start the next pass, unless one is running."""
+        """Send the sums that are due and start the next pass, unless one is running."""
         contributor, version = self._contributor, self._contributor.version
         if self._meter.is_running or not (self._has_started or (version and self._start_chain(version))):
             return
@@ -151,7 +151,7 @@ class Replica:
         if self._updates_on_forward:  # a replay adds nothing, so the open update does not wait for it
             is_adding = attempt is not None and not self._is_replay(attempt.batch)
         elif has_backward and not contributor.is_open_step(self._returnable[0].step):
-            contributor.send_update(self._buffer.byte_count, is_final=True)  # each step has its own terms
+            contributor.send_update(self._buffer.byte_count, is_final=True)  # each step has its own sums
             has_backward = not contributor.has_open_update
         is_final = contributor.has_open_update and not is_adding and self._is_share_final(version)
         contributor.send_update(self._buffer.byte_count, is_final=is_final)
@@ -197,7 +197,7 @@ class Replica:
         self._buffer.check_invariants()
         require_empty("dropped batches", [attempt.batch for attempt in self._attempts if attempt.is_dropped])
         require_empty("buffered batches", [item.batch for item in self._buffer.attempts if item not in self._attempts])
-        require_empty("batches with lost terms", [item.batch for item in self._attempts if self._has_lost_terms(item)])
+        require_empty("batches with lost sums", [item.batch for item in self._attempts if self._has_lost_sums(item)])
         sent = [attempt for attempt in self._attempts if attempt.ticket >= 0 and not attempt.is_complete_downstream]
         self._outbox.check_invariants(sent)
 
@@ -431,12 +431,12 @@ class Replica:
         else:
             self._restart_attempt(attempt)
 
-    def _has_lost_terms(self, attempt: Attempt) -> bool:
+    def _has_lost_sums(self, attempt: Attempt) -> bool:
         """A lost interim gradient needs no replay: the true gradient then corrects the synthetic one."""
         return any(self._contributor.needs_batch(kind, attempt.batch) for kind in attempt.kinds if kind != Kind.INTERIM)
 
     def _restart_lost_attempts(self) -> None:
-        for attempt in [attempt for attempt in self._attempts if self._has_lost_terms(attempt)]:
+        for attempt in [attempt for attempt in self._attempts if self._has_lost_sums(attempt)]:
             self._restart_attempt(attempt)
 
     def _restart_attempt(self, attempt: Attempt) -> None:
@@ -444,7 +444,7 @@ class Replica:
         self.inbox.report_lost(attempt)
 
     def _drop_attempt(self, attempt: Attempt) -> None:
-        """The queues skip a dropped attempt. Terms that it has accumulated stay valid."""
+        """The queues skip a dropped attempt. Sums that it has accumulated stay valid."""
         attempt.is_dropped = True
         self._restart_count += self._attempts.pop(attempt, True) is None
         self._outbox.cancel_attempt(attempt)

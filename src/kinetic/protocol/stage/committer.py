@@ -1,4 +1,4 @@
-"""Makes versions durable: copies on distinct hosts, and then a compare-and-swap of the stage's head."""
+"""Makes versions durable: copies on distinct hosts, and then a compare-and-swap of the stage's commit record."""
 
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -11,8 +11,8 @@ from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, Member, RecordBlock, ReplicaReport, StageState, StepRecord
+from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO
-from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.version_format import encode_block
 
 PIN_COUNT = 2
@@ -30,7 +30,7 @@ class _Replication:
 
 
 class Committer:
-    def __init__(self, context: Context, writer: HeadWriter) -> None:
+    def __init__(self, context: Context, writer: CommitRecordWriter) -> None:
         self._context, self._plan, self._host, self._writer = context, context.plan, context.host, writer
         self._replication: _Replication | None = None
         self._commit_number = 0
@@ -79,16 +79,19 @@ class Committer:
     def start_commit(
         self, before: StageState, state: StageState, records: list[StepRecord], dump_state: Callable[[], Tensors]
     ) -> None:
-        head, stage = self._writer.confirmed, self._context.stage
+        commit_record, stage = self._writer.confirmed, self._context.stage
         self._commit_number += 1
-        commit_id, parent = CommitId(head.term, self._commit_number), head.commit.id if head.commit else None
+        commit_id, parent = (
+            CommitId(commit_record.term, self._commit_number),
+            commit_record.commit.id if commit_record.commit else None,
+        )
         limits = self._plan.max_staleness_steps, self._plan.buffer_bytes
         block = encode_block(RecordBlock(stage, commit_id, parent, before, records, *limits))
         self._replication = replication = _Replication(state)
         self._started_at = self._host.now
 
         def handle_snapshot(sha256: str) -> None:
-            pins = tuple(pin.id for pin in head.pins)
+            pins = tuple(pin.id for pin in commit_record.pins)
             replication.request = CopyRequest(stage, commit_id, sha256, (), block, parent, pins)
             self.request_copies()
 
@@ -114,13 +117,18 @@ class Committer:
 
     def repair_pins(self) -> None:
         """Make one more copy of a pinned version that has lost one."""
-        head = self._writer.confirmed
-        for pin in head.pins if head.commit and not self._is_repairing else ():
+        commit_record = self._writer.confirmed
+        for pin in commit_record.pins if commit_record.commit and not self._is_repairing else ():
             sources = [disk for disk in self._disks if disk.worker_id in pin.locations]
             targets = [disk for disk in self._list_disks() if all(disk.host != source.host for source in sources)]
-            if head.commit and sources and targets and self.has_lost_copy(pin):
-                addresses, pins = tuple(source.address for source in sources), tuple(other.id for other in head.pins)
-                request = CopyRequest(self._context.stage, pin.id, pin.sha256, addresses, b"", head.commit.id, pins)
+            if commit_record.commit and sources and targets and self.has_lost_copy(pin):
+                addresses, pins = (
+                    tuple(source.address for source in sources),
+                    tuple(other.id for other in commit_record.pins),
+                )
+                request = CopyRequest(
+                    self._context.stage, pin.id, pin.sha256, addresses, b"", commit_record.commit.id, pins
+                )
                 self._is_repairing = True
                 self._host.copy_version(targets[0].address, request, partial(self._handle_repair, pin, targets[0]))
                 return
@@ -154,11 +162,11 @@ class Committer:
             self._durations.append(now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
         self._host.release_snapshot()
-        head, state = self._writer.proposed, replication.state
+        commit_record, state = self._writer.proposed, replication.state
         commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), state)
-        is_pin = state.pinned_cut > (head.commit.state.pinned_cut if head.commit else 0)
-        pins = (*head.pins, commit)[-PIN_COUNT:] if is_pin else head.pins
-        self._writer.propose_head(replace(head, commit=commit, pins=pins))
+        is_pin = state.pinned_cut > (commit_record.commit.state.pinned_cut if commit_record.commit else 0)
+        pins = (*commit_record.pins, commit)[-PIN_COUNT:] if is_pin else commit_record.pins
+        self._writer.propose_commit_record(replace(commit_record, commit=commit, pins=pins))
 
     def _handle_repair(self, pin: Commit, disk: Member, result: CopyResult) -> None:
         self._is_repairing = False
@@ -169,5 +177,7 @@ class Committer:
         live_ids = {other.worker_id for other in self._disks}
         locations = sorted({*pin.locations, result.worker_id}, key=lambda name: (name not in live_ids, name))
         repaired = replace(pin, locations=tuple(locations[: 2 * self._plan.durable_copies]))
-        head = self._writer.proposed
-        self._writer.propose_head(replace(head, pins=tuple(repaired if old.id == pin.id else old for old in head.pins)))
+        commit_record = self._writer.proposed
+        self._writer.propose_commit_record(
+            replace(commit_record, pins=tuple(repaired if old.id == pin.id else old for old in commit_record.pins))
+        )

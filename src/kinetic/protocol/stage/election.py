@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
-from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, Control, Head, get_head_key
+from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, CommitRecord, Control, get_commit_record_key
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
@@ -22,11 +22,11 @@ class Election:
         self,
         context: Context,
         on_leader: Callable[[int, str], None],
-        on_elected: Callable[[Head, int], None],
+        on_elected: Callable[[CommitRecord, int], None],
         may_lead: Callable[[], bool],
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
-        self._key = get_head_key(context.stage)
+        self._key = get_commit_record_key(context.stage)
         self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
@@ -69,37 +69,46 @@ class Election:
         may_claim, is_guest = now >= self._suspended_until and self._may_lead(), self._plan.is_guest(member.slot)
         if self._key not in records:
             if may_claim and not is_guest:
-                self._claim_term(Head(1, member), 0)
+                self._claim_term(CommitRecord(1, member), 0)
             return
         value, revision = records[self._key]
-        head = msgspec.msgpack.decode(value, type=Head)
+        commit_record = msgspec.msgpack.decode(value, type=CommitRecord)
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
-        is_own, is_dead = head.leader.worker_id == member.worker_id, self._polled_at - self._unchanged_since > timeout
-        is_suspected = head.term == self.suspected_term and not is_guest  # a guest leads only when it is asked to
-        has_failed = is_suspected and (is_dead or self._is_isolated(head))
-        if may_claim and (is_own or has_failed or head.term == self.offered_term):
+        is_own, is_dead = (
+            commit_record.leader.worker_id == member.worker_id,
+            self._polled_at - self._unchanged_since > timeout,
+        )
+        is_suspected = (
+            commit_record.term == self.suspected_term and not is_guest
+        )  # a guest leads only when it is asked to
+        has_failed = is_suspected and (is_dead or self._is_isolated(commit_record))
+        if may_claim and (is_own or has_failed or commit_record.term == self.offered_term):
             # The new leader waits for the listed replicas, and the previous stage dials them.
-            replicas = tuple(report for report in head.replicas if not (is_dead and report.member == head.leader))
-            self._claim_term(replace(head, term=head.term + 1, leader=member, replicas=replicas), revision)
+            replicas = tuple(
+                report for report in commit_record.replicas if not (is_dead and report.member == commit_record.leader)
+            )
+            self._claim_term(
+                replace(commit_record, term=commit_record.term + 1, leader=member, replicas=replicas), revision
+            )
         elif not is_own:
-            self._on_leader(head.term, head.leader.address)
+            self._on_leader(commit_record.term, commit_record.leader.address)
 
-    def _is_isolated(self, head: Head) -> bool:
+    def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""
-        now, progress = self._host.now, (head.term, head.step)
-        if progress != self._progress or 2 * len(head.replicas) > self._plan.replica_count:
+        now, progress = self._host.now, (commit_record.term, commit_record.step)
+        if progress != self._progress or 2 * len(commit_record.replicas) > self._plan.replica_count:
             self._progress, self._progressed_at = progress, now
         if now - self._progressed_at <= self._isolation_timeout:
             return False
         self._isolation_timeout *= 2  # the stall may have another cause, or a step may take longer than this
         return True
 
-    def _claim_term(self, head: Head, expected_revision: int) -> None:
+    def _claim_term(self, commit_record: CommitRecord, expected_revision: int) -> None:
         def handle_swap(revision: int | None) -> None:
             self._is_busy = self.is_claiming = False
             if revision is not None:
-                self._on_elected(head, revision)
+                self._on_elected(commit_record, revision)
 
         self._is_busy = self.is_claiming = True
-        self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(head), handle_swap)
+        self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(commit_record), handle_swap)

@@ -63,7 +63,7 @@ class Followers:
     def list_groups(self) -> list[list[int]]:
         """Return the groups of tree reduction, as indices of about sqrt(R) consecutive ranks. The first one relays.
 
-        Guests have groups of their own, so that their terms do not pass through the stage's slow replicas.
+        Guests have groups of their own, so that their sums do not pass through the stage's slow replicas.
         """
         plan = self._context.plan
         groups: dict[tuple[int, int], list[int]] = {}
@@ -74,7 +74,7 @@ class Followers:
         return [self._order_group(group) for group in groups.values() if len(group) > 1]
 
     def _order_group(self, group: list[int]) -> list[int]:
-        """Put the relay first. A change delays the group's terms, so only a relay that is far slower is replaced."""
+        """Put the relay first. A change delays the group's sums, so only a relay that is far slower is replaced."""
         capacities = {
             index: self.members[index].is_present * (self.members[index].report.capacity or math.inf) for index in group
         }

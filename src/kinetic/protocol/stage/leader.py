@@ -1,4 +1,4 @@
-"""One term of a stage's leader: loads the head, then steps, publishes and commits until it is fenced."""
+"""One term of a stage's leader: loads the commit record, then steps, publishes and commits until it is fenced."""
 
 import math
 from collections import deque
@@ -14,14 +14,14 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, Control, Head, StageState, get_head_key
+from kinetic.protocol.records import CONTROL_KEY, CommitRecord, Control, StageState, get_commit_record_key
 from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
+from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers
-from kinetic.protocol.stage.head_writer import HeadWriter
 from kinetic.protocol.stage.loader import Loader
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
@@ -39,28 +39,30 @@ class Leader:
     def __init__(
         self,
         context: Context,
-        head: Head,
+        commit_record: CommitRecord,
         revision: int,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._create_optimizer = create_optimizer
-        self.term = head.term
+        self.term = commit_record.term
         self.control = Control()
         self.on_speed_change: Callable[[], None] = ignore_event
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
-        self._writer = HeadWriter(context, head, revision, self._describe_head, self._handle_saved)
+        self._writer = CommitRecordWriter(
+            context, commit_record, revision, self._describe_commit_record, self._handle_saved
+        )
         self._committer = Committer(context, self._writer)
         self.followers = Followers(context)
-        self._router = Router(context, head.term)
+        self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution | Confirmation]] = deque()
         self._stepper: Stepper | None = None
         self._allocator: Allocator | None = None
-        self._base = head.commit.state if head.commit else StageState(step=-1)
+        self._base = commit_record.commit.state if commit_record.commit else StageState(step=-1)
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
-        self._heads: dict[int, Head] = {}
+        self._commit_records: dict[int, CommitRecord] = {}
         self._started_at = self._synced_at = self._host.now
         self._sync_due_at = math.inf
         self._polled_at = float("-inf")
@@ -69,10 +71,14 @@ class Leader:
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {
-            member.worker_id for member in head.get_members() if not self._plan.is_guest(member.slot)
-        } - {head.leader.worker_id}
-        self._loader = Loader(context, head.commit, head.replicas, self._start_optimizer) if head.commit else None
-        if not head.commit:
+            member.worker_id for member in commit_record.get_members() if not self._plan.is_guest(member.slot)
+        } - {commit_record.leader.worker_id}
+        self._loader = (
+            Loader(context, commit_record.commit, commit_record.replicas, self._start_optimizer)
+            if commit_record.commit
+            else None
+        )
+        if not commit_record.commit:
             self._host.run_step(read_initial_state, self._start_initial_state)
 
     @property
@@ -309,8 +315,14 @@ class Leader:
 
     def _update_disks(self) -> None:
         stage, count = self._context.stage, self._plan.stage_count
-        heads = [self._heads[other] for other in sorted(self._heads, key=lambda other: (other - stage) % count)]
-        self._committer.set_disks(self.followers.get_reports(), (report for head in heads for report in head.replicas))
+        commit_records = [
+            self._commit_records[other]
+            for other in sorted(self._commit_records, key=lambda other: (other - stage) % count)
+        ]
+        self._committer.set_disks(
+            self.followers.get_reports(),
+            (report for commit_record in commit_records for report in commit_record.replicas),
+        )
 
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
@@ -324,7 +336,7 @@ class Leader:
 
     def _send_syncs(self) -> None:
         self._synced_at = self._host.now
-        commit, next_head = self._writer.confirmed.commit, self._heads.get(self._context.stage + 1)
+        commit, next_commit_record = self._writer.confirmed.commit, self._commit_records.get(self._context.stage + 1)
         saved, reports = commit.state if commit else StageState(), self.followers.get_reports()
         sync = Sync(
             term=self.term,
@@ -337,7 +349,7 @@ class Leader:
             saved_complete=saved.complete,
             routing=self._router.routing,
             is_lagging=self.is_lagging,
-            downstream=[report.member.address for report in next_head.replicas] if next_head else [],
+            downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
@@ -350,23 +362,27 @@ class Leader:
         for follower, message in zip(self.followers.members, syncs, strict=True):
             follower.link.send(message)
 
-    def _describe_head(self, head: Head) -> Head:
+    def _describe_commit_record(self, commit_record: CommitRecord) -> CommitRecord:
         routing, reports = self._router.routing, self.followers.get_reports()
         shares = tuple(count / routing.ends[-1] for count in routing.list_counts()[: len(reports)])
-        head = replace(head, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue)
+        commit_record = replace(
+            commit_record, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue
+        )
         if not (stepper := self._stepper):
-            return replace(head, pause_reason=self._loader.describe_wait() if self._loader else "loading the model")
+            return replace(
+                commit_record, pause_reason=self._loader.describe_wait() if self._loader else "loading the model"
+            )
         reason = self._committer.describe_stall()
         if not reason and self._is_leaving:
             reason = "the leader is handing over"
         elif not reason and self._is_paused(stepper):
             reason = f"max_unsaved_steps={self._plan.max_unsaved_steps} steps are not yet saved"
         feedback_step = stepper.step - stepper.staleness_steps
-        head = replace(head, step=stepper.step, feedback_step=feedback_step, pause_reason=reason)
-        return replace(head, metrics=stepper.metrics, warning=stepper.warning)
+        commit_record = replace(commit_record, step=stepper.step, feedback_step=feedback_step, pause_reason=reason)
+        return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning)
 
     def _poll_store(self) -> None:
-        """Read the control record and the heads that name the next stage's replicas and the disks to borrow."""
+        """Read the control record, and the commit records that name the next stage's replicas and other disks."""
         plan, now, stage = self._plan, self._host.now, self._context.stage
         if self._is_polling or now - self._polled_at < plan.heartbeat_seconds * (2 if self._has_settled() else 0.5):
             return
@@ -375,7 +391,7 @@ class Leader:
         count = plan.stage_count if self._committer.describe_stall() else count
         stages = {(stage + offset) % plan.stage_count for offset in range(1, count + 1)} - {stage}
         self._host.read_records(
-            [CONTROL_KEY, *map(get_head_key, sorted(stages))], partial(self._handle_records, stages)
+            [CONTROL_KEY, *map(get_commit_record_key, sorted(stages))], partial(self._handle_records, stages)
         )
 
     def _handle_records(self, stages: Iterable[int], records: Records | None) -> None:
@@ -385,8 +401,8 @@ class Leader:
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
         for stage in stages:
-            if record := records.get(get_head_key(stage)):
-                self._heads[stage] = msgspec.msgpack.decode(record[0], type=Head)
+            if record := records.get(get_commit_record_key(stage)):
+                self._commit_records[stage] = msgspec.msgpack.decode(record[0], type=CommitRecord)
         self._update_disks()
         if self._stepper:
             self._stepper.update_metrics()

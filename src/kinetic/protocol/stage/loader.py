@@ -1,4 +1,4 @@
-"""Fetches the head's version for a new leader."""
+"""Fetches the commit record's version for a new leader."""
 
 from collections.abc import Callable, Iterable
 

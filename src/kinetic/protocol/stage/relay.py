@@ -1,25 +1,25 @@
-"""Tree reduction: a replica that sums its group's terms for the leader, and passes the weights on to the group."""
+"""Tree reduction: a replica that merges its group's sums for the leader, and passes the weights on to the group."""
 
 import math
 from functools import partial
 
-from kinetic.interfaces import TermReducer
+from kinetic.interfaces import SumReducer
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Confirmation, Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
 
 class Relay:
-    """If its link to the leader closes, it closes its group's links, whose terms then count as lost."""
+    """If its link to the leader closes, it closes its group's links, whose sums then count as lost."""
 
-    def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: TermReducer) -> None:
+    def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: SumReducer) -> None:
         self._plan, self._host, self.sync, self._reducer = context.plan, context.host, sync, reducer
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._parent = Subscription(
             context.open_link(leader_address),
             context.plan.window_bytes,
             on_message=self._handle_message,
-            on_credit=self.send_due_terms,
+            on_credit=self.send_due_sums,
             on_close=self.close,
         )
         self._parent.link.send(Subscribe(context.stage, sync.term, False))
@@ -41,15 +41,15 @@ class Relay:
         if self._host.now - self._received_at > min(*self._step_seconds, self._plan.failure_timeout_seconds):
             self._is_due = [bool(pending) for pending in self._pending]
 
-    def send_due_terms(self) -> None:
+    def send_due_sums(self) -> None:
         if self._is_summing or self.is_closed:
             return
         updates, interim, feedback = self._pending
         is_late_due = self._is_due[Kind.INTERIM] or self._is_due[Kind.FEEDBACK] or self._needs_feedback
         if updates and self._is_due[Kind.UPDATE] and self._parent.has_reserve:
-            self._sum_terms(Kind.UPDATE)
+            self._merge_sums(Kind.UPDATE)
         elif (interim or feedback) and is_late_due and self._parent.has_credit:
-            self._sum_terms(Kind.INTERIM if interim else Kind.FEEDBACK)
+            self._merge_sums(Kind.INTERIM if interim else Kind.FEEDBACK)
         elif self._confirmations and not feedback:
             self._send_confirmations(len(self._confirmations))
 
@@ -80,7 +80,7 @@ class Relay:
             for child in self.publisher.sent_steps:
                 child.link.send(message)
 
-    def _sum_terms(self, kind: Kind) -> None:
+    def _merge_sums(self, kind: Kind) -> None:
         parts: list[tuple[Subscription, Contribution]] = []
         batches: list[int] = []
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
@@ -106,5 +106,5 @@ class Relay:
             self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
             self._send_confirmations(confirmation_count)
 
-        terms = [message.data for message in messages]
-        self._host.run_step(partial(self._reducer.sum_terms, terms, is_feedback=kind != Kind.UPDATE), send_sum)
+        sums = [message.data for message in messages]
+        self._host.run_step(partial(self._reducer.merge_sums, sums, is_feedback=kind != Kind.UPDATE), send_sum)

@@ -8,7 +8,7 @@ A true gradient corrects the predictor when it arrives, but is *provisional* unt
 again, now of saved versions. One that is never confirmed is replaced by a replay's, which the optimizer is told.
 A repeat is never refused: that would restart every batch of its sum, and those replays would cause further repeats.
 
-The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Terms
+The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Sums
 that miss their step join the next one, and those that overtake it join the open one.
 """
 
@@ -118,12 +118,12 @@ class Stepper:
             for batch in message.cut_batches:
                 self._cut_batches.add(batch)
                 self.add_cut(self._plan.get_step_end(batch // self._plan.batches_per_step))
-            add_terms = partial(optimizer.add_update, message.data)
+            add_sums = partial(optimizer.add_update, message.data)
         else:
-            add_late_terms = optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim
-            add_terms = partial(add_late_terms, message.data, self._count_arrival(message, batches))
+            add_late_sums = optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim
+            add_sums = partial(add_late_sums, message.data, self._count_arrival(message, batches))
         self._buffer_bytes = max(self._buffer_bytes, message.buffer_bytes)
-        self._host.run_step(partial(self._call_optimizer, add_terms, message.batches), on_added)
+        self._host.run_step(partial(self._call_optimizer, add_sums, message.batches), on_added)
         return True
 
     def confirm_feedback(self, message: Confirmation) -> list[int]:
@@ -150,7 +150,7 @@ class Stepper:
             return False
         plan, batches = self._plan, self._open_batches
         progress = (plan.first_microbatch + len(self.applied) * plan.batch_microbatches) / plan.microbatch_count
-        apply_terms = partial(self.optimizer.apply_terms, self.step, min(progress, 1.0))
+        apply_update = partial(self.optimizer.apply_update, self.step, min(progress, 1.0))
         self.step, self.sequence, self._weights_term = self.step + 1, self.sequence + 1, self._term
         self.applied.update(batches)
         self._records.append(
@@ -161,7 +161,7 @@ class Stepper:
         if is_cut and self._cut_batches.contains_range(cut - plan.batches_per_step, cut):
             self.pinned_cut = cut
         self._advance_open_step()
-        self._queue_publication(partial(self._call_optimizer, apply_terms, batches))
+        self._queue_publication(partial(self._call_optimizer, apply_update, batches))
         return True
 
     def take_snapshot(self, state: StageState) -> tuple[StageState, list[StepRecord]]:
@@ -198,7 +198,7 @@ class Stepper:
         return self._corrections
 
     def _count_arrival(self, message: Contribution, batches: BitMap) -> Arrival:
-        """Enter late terms in the ledgers, and return what those held for their batches."""
+        """Enter late sums in the ledgers, and return what those held for their batches."""
         count, awaiting = len(message.batches), self._interim - self._provisional
         own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
         unconfirmed = batches - self.accepted[Kind.FEEDBACK]
@@ -240,20 +240,20 @@ class Stepper:
         cut_steps = (cut // plan.batches_per_step - 1 for cut in self.cuts)
         self._open_step = min(closed_count, plan.step_count - 1, *cut_steps)
 
-    def _queue_publication(self, apply_terms: Callable[[], None] | None) -> None:
+    def _queue_publication(self, apply_update: Callable[[], None] | None) -> None:
         plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit
         # Near K, a term that is computed early and arrives late would be refused.
         allows_overlap = plan.has_overlap and self.staleness_steps + plan.window_steps < plan.max_staleness_steps
         allows_overlap &= step_limit * plan.batches_per_step not in self.cuts
 
         def create_weights() -> tuple[bool, bytes]:
-            if apply_terms:
-                apply_terms()
+            if apply_update:
+                apply_update()
             return self.optimizer.get_metrics().get("trust", 1.0) >= _TRUST_MIN, self.optimizer.dump_weights()
 
         def publish_weights(result: tuple[bool, bytes]) -> None:
             seconds = self._host.now - self._queued_at.popleft()
-            if apply_terms:
+            if apply_update:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
             self._publish(Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1]))
 

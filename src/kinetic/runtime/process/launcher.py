@@ -60,7 +60,7 @@ def launch_local_run(
             require_empty_disks(existing_directories)
         write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
         resume_job(store, job, revision)
-        # The directories of replicas that the job no longer has may hold the only copies of a head.
+        # The directories of replicas that the job no longer has may hold the only copies of a commit record.
         slots: dict[Path, Slot | None] = dict.fromkeys(existing_directories)
         for number in range(job.plan.replica_count):
             for stage in range(job.plan.stage_count):

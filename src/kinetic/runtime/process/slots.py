@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import HEAD_PREFIX, Head, get_head_key
+from kinetic.protocol.records import COMMIT_RECORD_PREFIX, CommitRecord, get_commit_record_key
 from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.storage.store import Record, Store
 
@@ -34,7 +34,7 @@ class SlotFinder:
         self._slots = [Slot(stage, number) for number in range(plan.replica_count) for stage in stages]
         self._prefix = _SLOT_PREFIX if stage is None else f"{_SLOT_PREFIX}{stage:04d}/"
         self._absent_since: dict[tuple[Slot, int], float] = {}  # by slot and the revision of its record
-        self._head_revisions: dict[str, int] = {}
+        self._commit_record_revisions: dict[str, int] = {}
 
     def is_holder(self, slot: Slot) -> bool:
         record = self._store.get_records([slot.key]).get(slot.key)
@@ -64,25 +64,36 @@ class SlotFinder:
         return None
 
     def _find_dead_slots(self, holders: dict[str, Record]) -> list[tuple[Slot, int]]:
-        records, now = self._store.list_records(HEAD_PREFIX), time.monotonic()
-        heads = {key: msgspec.msgpack.decode(record.value, type=Head) for key, record in records.items()}
-        present_ids = {member.worker_id for head in heads.values() for member in head.get_members()}
+        records, now = self._store.list_records(COMMIT_RECORD_PREFIX), time.monotonic()
+        commit_records = {
+            key: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()
+        }
+        present_ids = {
+            member.worker_id for commit_record in commit_records.values() for member in commit_record.get_members()
+        }
         absent = []
         for slot in self._slots:
-            key, holder = get_head_key(slot.stage), holders[slot.key]
-            if key not in heads or records[key].revision == self._head_revisions.get(key):
+            key, holder = get_commit_record_key(slot.stage), holders[slot.key]
+            if key not in commit_records or records[key].revision == self._commit_record_revisions.get(key):
                 is_absent = slot.number == 0  # one spare is enough to find out whether a silent stage can continue
             else:
                 is_absent = holder.value.decode() not in present_ids  # it may have moved to another stage
             if is_absent:
                 absent.append((slot, holder.revision))
-        self._head_revisions = {key: record.revision for key, record in records.items()}
+        self._commit_record_revisions = {key: record.revision for key, record in records.items()}
         self._absent_since = {item: self._absent_since.get(item, now) for item in absent}
         timeout = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
         overdue = [item for item, since in self._absent_since.items() if now - since > timeout]
-        return [item for item in overdue if not self._is_leader_busy(heads.get(get_head_key(item[0].stage)))]
+        return [
+            item
+            for item in overdue
+            if not self._is_leader_busy(commit_records.get(get_commit_record_key(item[0].stage)))
+        ]
 
-    def _is_leader_busy(self, head: Head | None) -> bool:
-        """A leader whose pass holds the interpreter lock leaves its head unchanged, although it is running."""
+    def _is_leader_busy(self, commit_record: CommitRecord | None) -> bool:
+        """A leader whose pass holds the interpreter lock leaves its commit record unchanged, although it is running."""
         timeout_seconds = self._plan.failure_timeout_seconds
-        return head is not None and asyncio.run(probe_process(head.leader.address, timeout_seconds)) == "busy"
+        return (
+            commit_record is not None
+            and asyncio.run(probe_process(commit_record.leader.address, timeout_seconds)) == "busy"
+        )

@@ -1,8 +1,8 @@
 """Sums of weight gradients, and their encoding.
 
-Encoded terms are a header, a vector and a trailer that belongs to the back end. The vector holds the gradient of the
-stage's parameters, then in update terms that of the head's, and last one flag for each of these parameters, which is
-zero unless it got a gradient. Gradients are sums over rows. Terms of shed rows need no vector.
+Encoded sums are a header, a vector and a trailer that belongs to the back end. The vector holds the gradient of the
+stage's parameters, then in update sums that of the head's, and last one flag for each of these parameters, which is
+zero unless it got a gradient. Gradients are sums over rows. Sums of shed rows need no vector.
 """
 
 import struct
@@ -19,11 +19,12 @@ from kinetic.learning.workspace import allocate_floats
 
 
 class Statistics(NamedTuple):
-    """Sums over the batches of some terms. G is the gradient of the stage's parameters, and S the synthetic one."""
+    """Totals over the batches of a gradient sum. G is the gradient of the stage's parameters, and S the synthetic
+    one."""
 
-    row_count: float = 0.0  # in interim terms, weighted by the sender's trust
+    row_count: float = 0.0  # in interim sums, weighted by the sender's trust
     loss_sum: float = 0.0
-    shed_rows: float = 0.0  # in update terms, the part of `row_count` without a gradient or a loss
+    shed_rows: float = 0.0  # in update sums, the part of `row_count` without a gradient or a loss
     compared_rows: float = 0.0  # the rows of the next three sums; a replayed or shed batch has no S
     product: float = 0.0  # <G, S>
     synthetic_square: float = 0.0  # <S, S>
@@ -34,8 +35,8 @@ class Statistics(NamedTuple):
         return self.row_count > self.shed_rows
 
 
-class Terms(NamedTuple):
-    """Views of encoded terms."""
+class EncodedSum(NamedTuple):
+    """Views of encoded sums."""
 
     items: Array
     statistics: Statistics
@@ -47,36 +48,36 @@ _DTYPE_NAMES = {4: "float32", 2: "bfloat16"}
 _NO_ROWS = Statistics()
 
 
-def view_terms(data: bytes) -> Terms:
+def view_sums(data: bytes) -> EncodedSum:
     item_size, item_count, *statistics = _HEADER.unpack_from(data)
     items = view_items(data, _HEADER.size, _DTYPE_NAMES[item_size], item_count)
-    return Terms(items, Statistics(*statistics), memoryview(data)[_HEADER.size + items.nbytes :])
+    return EncodedSum(items, Statistics(*statistics), memoryview(data)[_HEADER.size + items.nbytes :])
 
 
-def create_terms(
+def create_sums(
     size: int, write: Callable[[Array], None], statistics: Statistics, dtype_name: str, trailer: bytes
 ) -> bytes:
-    """Return encoded terms whose `size` items `write` produces."""
+    """Return encoded sums whose `size` items `write` produces."""
     header = _HEADER.pack(4 if dtype_name == "float32" else 2, size, *statistics)
     return create_encoded(header, size, dtype_name, write, trailer)
 
 
-def encode_terms(vector: Array, statistics: Statistics, dtype_name: str, trailer: bytes = b"") -> bytes:
-    return create_terms(len(vector), partial(write_items, vector), statistics, dtype_name, trailer)
+def encode_sums(vector: Array, statistics: Statistics, dtype_name: str, trailer: bytes = b"") -> bytes:
+    return create_sums(len(vector), partial(write_items, vector), statistics, dtype_name, trailer)
 
 
 def add_statistics(total: Statistics, statistics: Statistics) -> Statistics:
     return Statistics(*map(sum, zip(total, statistics, strict=True))) if total.row_count else statistics
 
 
-class TermSum:
-    """A sum of terms for parameters of the given `sizes`. `vector` is undefined until `has_vector`.
+class HostGradientSum:
+    """A gradient sum for parameters of the given `sizes`. `vector` is undefined until `has_vector`.
 
     Its memory is not touched before the first term, so an unused sum costs none.
     """
 
     def __init__(self, sizes: Sequence[int], item_count: int | None = None) -> None:
-        """A sum that only gets encoded terms may give their `item_count` instead of `sizes`."""
+        """A sum that only gets encoded sums may give their `item_count` instead of `sizes`."""
         bounds = np.cumsum([0, *sizes]).tolist()
         self.vector = allocate_floats(bounds[-1] + len(sizes) if item_count is None else item_count)
         self.flags = self.vector[bounds[-1] :]
@@ -103,16 +104,16 @@ class TermSum:
             if is_first or gradient is not None:
                 self.flags[index] = gradient is not None
 
-    def add_terms(self, terms: Terms) -> None:
-        if terms.statistics.has_vector and self.statistics.has_vector:
-            add_items(self.vector, terms.items)
-        elif terms.statistics.has_vector:
-            read_items(terms.items, self.vector)
-        self.statistics = add_statistics(self.statistics, terms.statistics)
+    def add_sums(self, sums: EncodedSum) -> None:
+        if sums.statistics.has_vector and self.statistics.has_vector:
+            add_items(self.vector, sums.items)
+        elif sums.statistics.has_vector:
+            read_items(sums.items, self.vector)
+        self.statistics = add_statistics(self.statistics, sums.statistics)
 
     def take_encoded(self, dtype_name: str, trailer: bytes = b"") -> bytes:
         vector = self.vector if self.statistics.has_vector else self.vector[:0]
-        return encode_terms(vector, self.take_statistics(), dtype_name, trailer)
+        return encode_sums(vector, self.take_statistics(), dtype_name, trailer)
 
     def take_statistics(self) -> Statistics:
         """Reset the sum. `vector` keeps its values until the next term."""

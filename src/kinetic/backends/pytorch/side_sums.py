@@ -1,23 +1,23 @@
-"""The trailer of a PyTorch stage's update terms: the effects of its passes that are not gradients."""
+"""The trailer of a PyTorch stage's update sums: the effects of its passes that are not gradients."""
 
 from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from kinetic.backends.pytorch.buffers import BufferTerms
+from kinetic.backends.pytorch.buffers import BufferSums
 from kinetic.backends.pytorch.skipped_clips import SkippedClips
 
 _decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], SkippedClips])
 
 
-class SideTerms:
+class SideSums:
     def __init__(self) -> None:
-        self.buffers: BufferTerms = {}
+        self.buffers: BufferSums = {}
         self.skipped = SkippedClips()
 
-    def add_buffers(self, terms: BufferTerms) -> None:
-        for name, (count, values) in terms.items():
+    def add_buffers(self, sums: BufferSums) -> None:
+        for name, (count, values) in sums.items():
             total_count, total = self.buffers.get(name, (0, 0.0))
             self.buffers[name] = total_count + count, total + values
 
@@ -27,15 +27,15 @@ class SideTerms:
             self.add_buffers({name: (count, np.frombuffer(values)) for name, (count, values) in buffers.items()})
             self.skipped.add_clips(skipped)
 
-    def encode_terms(self) -> bytes:
+    def encode_sums(self) -> bytes:
         if not (self.buffers or self.skipped.count):
             return b""
         buffers = {name: (count, values.tobytes()) for name, (count, values) in self.buffers.items()}
         return msgspec.msgpack.encode((buffers, self.skipped))
 
 
-def sum_side_terms(trailers: Sequence[memoryview]) -> bytes:
-    total = SideTerms()
+def merge_side_sums(trailers: Sequence[memoryview]) -> bytes:
+    total = SideSums()
     for trailer in trailers:
         total.add_encoded(trailer)
-    return total.encode_terms()
+    return total.encode_sums()

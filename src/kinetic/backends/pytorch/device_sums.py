@@ -1,4 +1,4 @@
-"""Sums and sketches of gradients that stay on an accelerator. A sum reaches the host only when its terms are taken."""
+"""Sums and sketches of gradients that stay on an accelerator. A sum reaches the host only when it is taken."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -9,7 +9,7 @@ from torch import Tensor
 
 from kinetic.learning.accumulator import SKETCH_SIZE
 from kinetic.learning.layout import Array
-from kinetic.learning.terms import Statistics, add_statistics, create_terms
+from kinetic.learning.sums import Statistics, add_statistics, create_sums
 from kinetic.learning.wire import require_finite
 
 
@@ -44,7 +44,7 @@ class DeviceSum:
                 out[len(vector) :] = torch.tensor(flags)
 
         size = 0 if vector is None else len(vector) + len(flags)
-        return create_terms(size, write_items, statistics, dtype_name, trailer)
+        return create_sums(size, write_items, statistics, dtype_name, trailer)
 
 
 class DeviceOperations:
