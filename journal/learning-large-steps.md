@@ -57,3 +57,4 @@ Processor time of a whole cycle in µs for each row and stage, float32, on a bus
 | 1,024 | 1.23, 1.64 | 3.62, 3.96 |
 
 In float32 it gains 10% only at the depth benchmark's size. It stays because it also multiplies in bfloat16, which NumPy cannot.
+The AVX2 tile saved 17 to 22% at width 32 when its code ran on a newer processor, but nothing in one pair of whole runs on Zen 3.
