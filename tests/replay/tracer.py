@@ -68,8 +68,8 @@ class _TracedStash:
         return self.stash.nbytes
 
     @property
-    def is_commit_record_unused(self) -> bool:
-        return self.stash.is_commit_record_unused
+    def is_head_unused(self) -> bool:
+        return self.stash.is_head_unused
 
     def take_interim(self) -> bytes:
         output = self.stash.take_interim()

@@ -72,7 +72,7 @@ def test_snapshot_aligns_stages_and_waits_for_the_slowest():
     def record_counts(*counts):
         states = [SimpleNamespace(applied=encode_ids(BitMap(range(count)))) for count in counts]
         commits = [SimpleNamespace(state=state, count=count) for state, count in zip(states, counts, strict=True)]
-        recorder.record_heads(
+        recorder.record_commits(
             {stage: SimpleNamespace(commit=commit, replicas=()) for stage, commit in enumerate(commits)}
         )
         return [parameters for _, parameters in recorder.snapshots]
