@@ -44,6 +44,7 @@ The missing skip connections were the first suspect, and explain a quarter of th
 minimum than the convolutional decoder, and c = 0.24 gave the true gradient too little weight to move it. **Chosen:** 4 c, fading beyond
 a delay of 32 steps. The rows above also raised the rate to sqrt(1 + w^2); the product changes only the mixture. 3 c left the
 Conformer unchanged (0.158 against 0.159). The dense chain keeps c, because a larger direct term had failed there.
+On running workers, seeds 0, 1 and 2 of the U-Net end at 0.0125, 0.0127 and 0.0126, and under `backprop` at 0.0123, 0.0131 and 0.0124.
 
 ## Pretrained weights
 

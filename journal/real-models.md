@@ -117,3 +117,6 @@ The job grew to 2,022,400 frames, so that every run lasts two minutes. Tuning ru
 
 The validation split barely separates these runs, so the target was set on the test split, at 0.05, before any reported seed ran. The reported
 seeds therefore share their held-out clips with the tuning. Steps of 16 clips save the pipeline 23% of its time a frame and end 47% higher, so it kept 8.
+
+**The controls do not hold.** The shallow model's miss with seed 10 was taken as enough. With seed 0 it ended at 0.042, and heads alone at
+0.040. Six speakers saying ten words need neither depth nor true gradients. A harder corpus is needed for that claim.
