@@ -31,15 +31,15 @@ simulator had no fault that leaves links open, and its progress check was satisf
 | Other faults and jobs | The partial partition, a slow stage, arbitrary loans, uneven stash sizes, predictors without trust, single faults of 10 and 40 failure timeouts, and lag that moves while other faults occur. |
 | Recovery bound | Without an active fault, a batch must complete at *every* stage within 12 failure timeouts plus the time of the work. The fault's duration is not part of it. On 480e38d, 3 of the first 600 seeds showed both stalls. |
 | Window | Once detection has had its time, no sender reports `window` in front of a cut-off or slowed stage. Without lag, no stage starts a step more than a window ahead of the next one, so a backlog must drain. |
-| P2 | One true gradient of a batch reaches the optimizer, with its own tags. The batch is confirmed once, with the tags of a gradient that was really computed from saved versions. Every field of `Arrival` is recomputed from the fake optimizer's state. |
+| P2 | Every counted true gradient has its own tags. The batch is confirmed once, with the tags of one of them, which name saved versions. Every field of `Arrival` is recomputed from the fake optimizer's state. |
 | Buffer | Strict, except for a single batch that exceeds the limit by itself. With uneven batches the running pass is left out, since its size is not known before it ends. |
 | Cuts | No stage ran the step before an exported cut on inputs from weights more than 50 steps after it. The real exporter runs against the simulator, and must request another cut. |
 | Steps | Without a failure, the job makes exactly its number of steps. |
 
 ### Bugs
 
-The new protocol passed 495 of its first 500 seeds, and one of the five was a checker's error. Random seeds found only three
-of these twelve bugs. Scripted cases with a bound on time found most.
+The new protocol passed 495 of its first 500 seeds, and one of the five was a checker's error. Random seeds found only four
+of these thirteen bugs. Scripted cases with a bound on time found most.
 
 | # | Bug | Found by | Fix |
 |---|---|---|---|
@@ -53,13 +53,56 @@ of these twelve bugs. Scripted cases with a bound on time found most.
 | 8 | A replica ten times slower got 1 batch in 48, fell 25 steps behind, and held its stage to 66% | the relay test | its capacity counts half. Not waiting for it at the relay, the first guess, gave 65% |
 | 9 | The router divided by zero when every replica was lent | 10 of 600 seeds, and real workers | lent replicas serve if no other can |
 | 10 | Steps merged without a fault: 33 for 40. An update that awaited credit took the next step's batches, and a paused leader kept adding | real workers; 6 of 700 seeds once it was checked | both wait |
-| 11 | After a rollback, a replay's gradient reached the optimizer in one sum with new ones, and only the replay's tags were saved | a review by another model | a replay only confirms; both sets of tags are saved |
+| 11 | After a rollback, a replay's gradient reached the optimizer in one sum with new ones, and only the replay's tags were saved | a review by another model | both sets of tags are saved. The mixed sums remain; see [below](#two-replay-loops) |
 | 12 | With a commit period of 20 durations, a stage with steps of 1 s saved nothing for 20 s | 1 of 3,000 seeds, and eight scripted cases | back to 4 |
+| 13 | A relay's sum could exceed a step, which merged two | 2 of 4,000 seeds | it is split |
 
 Bug 11 passed because the checker had been written from the design, "the gradient that was counted last", while the rule
 kept the first. A checker must follow the promise instead.
 
 With fixes 5 and 8 and the routing table, the three relay cases that were expected failures pass with their limits unchanged.
+
+### Two replay loops
+
+The first fix of bug 11 was exact: a replica skipped the gradient of a batch that was already counted, and the leader refused
+a sum that held one anyway. It passed 1,500 seeds, and on 48 x 20 machines one handover then caused 55,000 restarts a second
+without end. A refusal restarts every batch of a relay's sum. Each replay passes every stage, on other replicas that do not
+know yet that the batch is counted, so in a long chain one refusal causes more than one. The seeds have at most 5 stages and
+6 replicas, where the loop dies out. Six simulated shapes of up to 16 x 6 did not reproduce it either. It was reverted.
+
+A slower loop remained on those machines during lag. The likely cause was the same, for batches that were already confirmed.
+It shows in the simulator once confirmations and syncs are 0.3 s late and a hop's links break, on 5 x 5:
+
+| The leader refuses a sum of true gradients with | Restarts at the first stage, of which the fault causes 75 |
+|---|---|
+| A counted batch, which replicas skip if they know of it | 114 |
+| A confirmed batch | 359 |
+| Nothing; any counted gradient's tags confirm, and a lost interim sum restarts nothing | 77 |
+
+The last is the default, and its three parts were not measured separately. The price is that P2's "exactly once" holds for
+confirmations and for the total weight in the bias, but not for each gradient of a sum that holds a repeat. Skipping known
+repeats at the replica without any refusal would make those rarer. That was not tried.
+
+### Results
+
+At commit 07ce15d, 9,400 of the seeds below 12,000 were run to the end, and some more in ranges that were interrupted. **Three
+fail, and their checks are unchanged.** None loses or repeats an update.
+
+| Seed | Failure |
+|---|---|
+| 5202 | With pass times that vary 19-fold, a stage that is 5 times slower ceases to count as lagging, and its window binds |
+| 6918 | Under `delayed`, one lost leader costs two replays, one when its links close and one for the rollback: 88 passes against a bound of 80 |
+| 11286 | After a cut-off, a stage starts a step 7 ahead of the next one against a bound of 6, with 3 replicas and one batch a step. The cause is not known |
+
+One simulated run of 48 x 20 with 40 faults passed at e578d34, with 1.08 forward passes a batch. It did not show the replay loop.
+
+Held-out loss on real workers, 4 x 2 with a fault every 10 s, over that of the same seed without faults:
+
+| Commit | Seeds | Median | Worst | Worst checkpoint over the mean of its neighbours |
+|---|---|---|---|---|
+| As documented at 480e38d | 10 | +4.6% | +17% | |
+| b8d2e54 | 10 | +0.15% | +1.17% | +2.0%, of 275 |
+| 07ce15d | 3 | +0.21% | +0.48% | +0.8%, of 108 |
 
 ### Changed tests
 
@@ -74,6 +117,8 @@ With fixes 5 and 8 and the routing table, the three relay cases that were expect
 | `delayed` with several replicas may miss one cut | Its terms announce the cut after later passes have begun. The exporter asks again |
 | The 90 s cut-off has 5,000 microbatches for 3,000 and K = 2,000 for 1,000; the slow handover has 120 for 40 | The job ended before the part under test |
 | A spare or a restarted machine takes only a vacant slot | Further slots now belong to guests, which the `loan` fault covers |
+| The audit and the checkers count a true gradient after its confirmation as a repeat, not as a violation | See the replay loops. The planted bug that skips the ledger is now caught through `Arrival` |
+| On real workers, one replica of the paused stage must be full, not both | Shares are unequal. Every buffer must be within its limit |
 | Two planted bugs run on other workloads | Overlap and steps by count hid them in the old ones |
 
 ### Found and not fixed
