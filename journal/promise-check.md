@@ -304,3 +304,78 @@ Reassigning a full replica's batches would use the other buffers too; it has not
 
 Under `moves`, a slowed last stage made no step for 34 s while it ran about 450 passes that were not replays. They were
 probably batches that its earlier steps had closed without, and that then joined one step. This was not isolated.
+
+## The check of release 0.3.0
+
+By a model that had written none of the source. Each run had 9 to 16 workers on 5 or 6 cores that the test suite shared,
+with a load average of 60 to 100 on 32 cores. A stopped process stands for a cut-off one: real partitions, power loss, etcd
+and TLS were not part of these runs.
+
+### What is promised, beyond the earlier tables
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A guest is an ordinary replica, also as the leader, so a fault during a loan loses nothing | P1, P5 | `scenarios mixed` |
+| A batch is confirmed once, with the tags of a gradient that was counted and of weights that survived | P2 | Observer |
+| Each true gradient trains the predictor exactly once | P2 as first worded | Observer's `repeated_gradient_count`; **not kept**, see below |
+| Only a confirmed gradient that trained the predictor counts against K | P3 | Observer |
+| The window never binds in front of a lagging stage; a buffer stays within its limit | P4 | `test_pushback.py`, `test_lag.py`, the observer |
+| Shed passes, relayed sums and late updates are those that the records name | P1, P2 | `python -m tests.replay --lag` |
+
+`scenarios mixed` slows a stage tenfold under tree reduction until a guest leads it, for at most 12 s. It then kills, stops or
+empties the disk of that leader or the guests, or injects a random fault, while clients request checkpoints and `status`.
+
+### Result at a52c85e
+
+| `mixed`, 3 stages | 4 replicas, K = 30 | 4 replicas, default limits | PyTorch, 3 replicas |
+|---|---|---|---|
+| Duration; faults, of which emptied disks | 194 s; 14, 4 | 186 s; 12, 3 | 172 s; 9, 2 |
+| Violations in the observer's record and the audit | 0 | 0 | 0 |
+| Commits that clients saw, all of which survived | 1,244 | 757 | 773 |
+| Checkpoints, all of which reloaded exactly | 13 | 9 | 7 |
+| Terms led by a guest; samples of a shedding replica | 6; 91 | 8; 81 | 7; 25 |
+| Interim gradients | 2,079 | 2,476 | 621 |
+| Highest staleness | 30 | 209 | 39 |
+| Longest gap in saved steps; stops last up to 6 s | 4.2 s | 6.6 s | 7.5 s |
+| Held-out loss of the first and last checkpoint | 2.49, 1.62 | 2.57, 1.63 | 1.457, 0.025 |
+| Largest rise between checkpoints | 1.671 to 1.693 | None | 0.035 to 0.053 |
+| **Repeated true gradients**, and their share of the complete batches' gradients | 842, 4.0% | 1,659, 7.5% | 410, 2.1% |
+
+Four earlier `mixed` runs had no violation either, one of them with buffers of 6 MiB that filled to 6.0 MiB.
+
+### Findings
+
+**Open: P2 holds for confirmations, but no longer for what reaches the predictor.** A gradient is counted before its weights
+are saved. After a failure or a handover its batch is replayed, and the second gradient reaches the optimizer too. It adds no
+weight to the bias in total, but it counts towards the trust, and a sum that mixes repeats with first gradients is scaled as a
+whole. Every checker had been changed with the engine, so none reported it; it was found by reading them.
+
+fa894b9 made the count exact by refusing such sums, and three `mixed` runs, a replay and 600 simulator seeds passed with it. At
+48 x 20 each refusal then restarted about 60 batches, whose replays caused further refusals without end, so d182784 reverted it.
+Wrong guess: that runs of 3 x 4 could clear that change. What remains of it is that every counted gradient's tags are saved, and that
+the audit reports the repeats. Not tried: replicas skip the repeats that they know of, and the leader accepts the rest.
+
+The dashboard showed "lends 100%" for a replica that did not answer. Its test had turned lending off, and failed in 3 of 4 runs
+with lending on. The page is fixed.
+
+### Review of the changed fault tests, from 480e38d
+
+| Change | Verdict |
+|---|---|
+| The simulator, the observer and the audit count a second true gradient, even after the confirmation, instead of failing | **Looser, and not restored**: the engine would fail. They do require exact tags, one confirmation, and that the optimizer is told |
+| Small buffer: a full buffer needed only half of its limit, and stage 1 could stop for any reason | Looser; restored. It is within one batch of the limit, and stage 1 has caught up or is full |
+| Spilling: the killed leader need not have spilled | Looser; restored. A process with spilled batches is killed too |
+| Long passes: a lower bound on their count replaced the exact one, which had also excluded restarts | Looser; restarts are excluded again. The count varies with loans |
+| The dashboard's operator test without lending | Narrower; restored |
+| Replica counts ignore guests; `test_lending.py` replaces the test of a move | As strict, and it adds the return and the absence of restarts |
+| A buffer may no longer exceed its limit by a batch; three relay cases lost their expected failure; recovery has a time bound | Stricter |
+| Contention and slow stages begin after a healthy period, and the allowance includes the time to detect lag | Narrower by design: a stage that is slow from its start does not lag, so the window binds in front of it |
+| The simulator's slow-stage rate is measured without lending | Narrower: a lender slows itself. The runs with moving lag check safety and progress with it |
+| The 90 s cut-off is longer, has K = 2,000, and checked stage 1's pause instead of stage 0's | Stage 0 is checked again, and may wait only on its window |
+| Alignment allows weights one step old and counts a quorum over all batches; exact steps are required of single replicas only | Looser by design. A new check forbids merged steps |
+| Without a failure, the simulator allows two terms for each guest, a missed cut for each overdue replica and under `delayed`, and two passes a batch after a restore with a small buffer | Looser but bounded, and not restored. Guests need a slow replica, and overdue replicas a long pass |
+| Simulated moves and joins use free slots only | Narrower, as the product is; random loans are new |
+| The planted bugs `run_one_step_ahead` and the late sums have other workloads | As strict: the same messages are required |
+| A damaged block leaves steps 0 to 2 unverified, not 1 to 2 | As strict: the audit claims less |
+
+The simulator's seeds draw other scenarios than at 480e38d, because it has more kinds of faults.
