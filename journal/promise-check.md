@@ -343,6 +343,9 @@ empties the disk of that leader or the guests, or injects a random fault, while 
 
 Four earlier `mixed` runs had no violation either, one of them with buffers of 6 MiB that filled to 6.0 MiB.
 
+On the same source, `tests.replay --lag` recomputed 3,807 steps of 3 x 4 across 13 failovers and 2,596 relayed sums, and all 18
+sampled version files were bit-identical. Under `window`, stage 0 made 1,171 steps while stage 2 was stopped for 20 s, without a violation.
+
 ### Findings
 
 **Open: P2 holds for confirmations, but no longer for what reaches the predictor.** A gradient is counted before its weights
