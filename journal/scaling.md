@@ -269,3 +269,41 @@ Workers have one-core AMD EPYC virtual machines with 4 GiB. Their speeds differ 
 passes through tunnels that take about a quarter of the same core; the least round trip is 2 ms. Two runs without moves differed
 by 4% in goodput, and by 10% over one minute. Power losses were injected from outside the machines.
 
+
+### Faults on separate machines
+
+All figures below come from virtual machines with AMD EPYC cores, whose speed varies by up to a factor of 2.
+
+The dense chain ran as 6 stages x 3 replicas with 2 spares, 3 etcd members and TLS, one core each, and the observer watched
+it for 9 minutes. Neither its record nor `kinetic audit` shows a violation. All 9,512 commits that it saw survived, 12 of
+12 checkpoints reloaded exactly, and the peak RSS was 478 MiB.
+
+| Fault | Longest gap in a stage's saved steps |
+|---|---|
+| Power loss of a leader | 1.8 s |
+| Power loss of the first stage, restarted after 3 s | 7.0 s |
+| One replica cut off from the next stage only, for 25 s | 2.8 s; `status` shows it as stranded |
+| A whole stage cut off for 90 s | 91 s. The earlier stages train for 22 s, until K binds |
+| A machine destroyed | 5.1 s |
+| Power loss of 8 machines, while a contended stage makes workers move | 6.3 s |
+| etcd without a quorum for 10 s | 11.8 s |
+| A third of the machines partitioned off for 20 s | 5.0 s |
+| Power loss of every worker and of etcd, restarted after 4 to 8 s | 19.5 s |
+| Packet loss, reordering and duplication; a paused worker; a one-way partition | 1.3 s |
+
+## Release 0.3.0 on 960 machines
+
+[scaling.md](../docs/scaling.md) has the figures. The gates were 4 x 20 at 8,285 microbatches a second and a stable 24 x 10 run.
+
+- **The first attempt was abandoned after 100 s.** It had steps of 240 and `fa894b9`, which refused a sum that mixes repeated and new
+  true gradients. Each refusal caused a replay, and each replay more mixed sums: 55,000 restarts a second and a goodput of 2,300. The
+  commit was reverted, which leaves P2 weaker than exactly once.
+- **Moving lag was turned off after 525 s of the second attempt**, so that 2 billion frames would fit the machine time. A second replay
+  loop followed about a third of the moves. It was then reproduced and fixed in the simulator (359 restarts fell to 77).
+- **Wrong guesses about the fall from 6,800 to 5,100:** the last stage's leader (replacing it twice changed nothing) and the round-trip
+  time. The last stage made 16 steps a second at low processor use. Neither the simulator nor one machine reproduced it.
+- **The baseline finished after the run**, at 0.0705 against 0.132 (AdamW, rate 0.0015, steps of 4,096 frames, no int8). Its weights
+  score 0.070 in float32, 0.071 in bfloat16 and 0.099 through int8. int8 had been judged at losses of 0.26 and above, where it costs 1%.
+  Training with and without it at a low loss is the next measurement.
+- **There is no proper comparison with 48 x 2.** A short run (6M frames, steps of 16) ended at 0.507 in 45 s, which 48 x 20 passed after
+  138 s. A longer run's results were lost.

@@ -30,7 +30,7 @@ def report_user_errors(description: str) -> Iterator[None]:
     try:
         yield
     except ConfigError as error:
-        raise ConfigError(f"{description}: {error}") from error
+        raise ConfigError(f"{description.removesuffix(',')}: {error}") from error
     except KineticError:
         raise
     except Exception as error:
