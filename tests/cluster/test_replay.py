@@ -4,11 +4,38 @@ import copy
 import os
 import signal
 
+from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Kind
-from tests.cluster.support import stop_processes
+from tests.cluster.support import stop_processes, wait_until
 from tests.replay import trace
 from tests.replay.comparison import compare_replay, fetch_saved_versions
 from tests.replay.replayer import Replayer
+
+MAX_STALENESS_STEPS = 64
+
+
+def has_saved_interim_gradient(commit_records):
+    return bool(decode_ids(commit_records[0].commit.state.interim))
+
+
+def has_interim_gradient_or_is_stale(commit_records):
+    staleness_steps = commit_records[0].step - commit_records[0].feedback_step
+    return has_saved_interim_gradient(commit_records) or staleness_steps >= MAX_STALENESS_STEPS
+
+
+def stop_stage_until_interim_gradient(job, stage):
+    """Return the versions that were saved during the stop.
+
+    A stop that begins within `interim_backlog_steps` of K builds no backlog, so it may take several stops.
+    """
+
+    def stop_stage():
+        job.wait_for_progress()
+        with stop_processes(job.get_pids(stage)):
+            commit_records = job.wait_for_commit_records(has_interim_gradient_or_is_stale)
+            return has_saved_interim_gradient(commit_records) and fetch_saved_versions(job.run)
+
+    return wait_until(stop_stage, job.describe_state)
 
 
 def has_repeated_step(calls):
@@ -18,16 +45,17 @@ def has_repeated_step(calls):
 
 
 def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job):
-    job = create_job({"model.stages": 4, "limits.max_staleness_steps": 64, "training.warmup_steps": 10})
+    job = create_job(
+        {"model.stages": 4, "limits.max_staleness_steps": MAX_STALENESS_STEPS, "training.warmup_steps": 10}
+    )
     job.trace_workers()
     launcher = job.start_training()
     job.wait_for_replicas()
     job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.state.step > 150)
     saved_versions = fetch_saved_versions(job.run)
-    with stop_processes(job.get_pids(2)):
-        job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.state.interim)
-        saved_versions |= fetch_saved_versions(job.run)
-    os.kill(job.get_pids(0)[1], signal.SIGKILL)
+    saved_versions |= stop_stage_until_interim_gradient(job, 2)
+    follower_pids = wait_until(lambda: job.get_pids(0)[1:])  # one that was lent to the stopped stage has to rejoin
+    os.kill(follower_pids[0], signal.SIGKILL)
     job.wait_for_progress()
     while not has_repeated_step(job.read_trace()):  # a kill right after a commit rolls nothing back
         term = job.wait_for_replicas()[1].term
