@@ -5,7 +5,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
-from kinetic.backends.dense.boundary import decode_boundary, encode_boundary
+from kinetic.backends.dense.boundary import BOUNDARY_DTYPES, decode_boundary, encode_boundary
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
@@ -14,6 +14,7 @@ from kinetic.learning.sums import encode_sums
 from tests.learning_support import (
     FEATURE_COUNT,
     ROW_COUNT,
+    WIDTH,
     ToyDataset,
     build_model,
     copy_state,
@@ -306,8 +307,29 @@ def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient(
     np.testing.assert_allclose(sums[1][:stage_size], sums[0][:stage_size], atol=1e-5)
 
 
-def test_int8_boundaries_round_each_row_relative_to_its_own_magnitude():
+@pytest.mark.parametrize(("dtype_name", "item_bytes", "level_count"), [("int8", 1, 253), ("int16", 2, 64000)])
+def test_integer_boundaries_round_each_row_relative_to_its_own_magnitude(dtype_name, item_bytes, level_count):
     values_WR = np.random.default_rng(0).standard_normal((7, 5), np.float32) * np.float32([0, 1e-20, 1e-3, 1, 1e18])
-    data = encode_boundary(b"head", values_WR, "int8")
-    errors_WR = np.abs(decode_boundary(memoryview(b"x" + data)[1:], 4, 7, "int8", "test") - values_WR)
-    assert len(data) == 4 + 5 * (4 + 7) and (errors_WR <= np.abs(values_WR).max(axis=0) / 253).all()
+    data = encode_boundary(b"head", values_WR, dtype_name)
+    errors_WR = np.abs(decode_boundary(memoryview(b"x" + data)[1:], 4, 7, dtype_name, "test") - values_WR)
+    assert len(data) == 4 + 5 * (4 + 7 * item_bytes)
+    assert (errors_WR <= np.abs(values_WR).max(axis=0) / level_count).all()
+
+
+def test_default_wire_type_keeps_branch_outputs_that_are_far_smaller_than_the_residual_stream(tmp_path):
+    stage_count, path = 24, tmp_path / "model.safetensors"
+    parameters = train_chain(build_model(stage_count), 0, 0, 100).get_parameters()
+
+    def compute_activations(branch_gain, wire_dtype):
+        save_file({name: value * (branch_gain if "down" in name else 1) for name, value in parameters.items()}, path)
+        model = build_model(stage_count, model={"initial_weights": str(path)}, wire_dtype=wire_dtype)
+        chain, payload = train_chain(model, 0, 0, 100), b""
+        for index in range(stage_count - 1):
+            payload, _ = run_forward(chain, range(1), index, payload)
+        return decode_boundary(payload, 8 + 4 * ROW_COUNT, WIDTH, BOUNDARY_DTYPES[wire_dtype][0], "test").copy()
+
+    change_WR, expected_WR = (
+        compute_activations(0.02, wire_dtype) - compute_activations(0, wire_dtype)
+        for wire_dtype in (TrainingSettings().wire_dtype, "float32")
+    )
+    assert np.linalg.norm(change_WR - expected_WR) < 0.05 * np.linalg.norm(expected_WR)

@@ -37,9 +37,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # because a useful value depends on the model.
     clip_norm: Annotated[float, Meta(gt=0)] | None = None
     # Type of activations, gradients, replicas' weights and remote sums. The optimizer's state is always float32.
+    # With "bfloat16", the built-in model sends activations as int16 and their gradients as int8.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"
-    # With "bfloat16", the built-in model sends activations and their gradients as int8 (journal/step-speed.md).
-    quantize_boundaries: bool = True
 
 
 class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -16,7 +16,12 @@ from kinetic.errors import NonFiniteError
 from kinetic.learning.layout import Array
 from kinetic.learning.workspace import get_scratch
 
-_ITEM_TYPES: dict[str, np.dtype[Any]] = {"float32": np.dtype(np.float32), "bfloat16": np.dtype(np.uint16)}
+_ITEM_TYPES: dict[str, np.dtype[Any]] = {
+    "float32": np.dtype(np.float32),
+    "bfloat16": np.dtype(np.uint16),
+    "int16": np.dtype(np.int16),
+    "int8": np.dtype(np.int8),
+}
 
 
 def allocate_items(size: int, dtype_name: str) -> Array:
@@ -68,7 +73,7 @@ def create_encoded(
 
 
 def view_items(data: bytes, offset: int, dtype_name: str, count: int = -1) -> Array:
-    """Return `count` or all values from byte `offset` on: float32, or the bits of bfloat16 as uint16."""
+    """Return `count` or all values from byte `offset` on. Those of bfloat16 are returned as uint16 bits."""
     items = np.frombuffer(data, _ITEM_TYPES[dtype_name], count, offset)
     return items if items.flags.aligned else items.copy()
 

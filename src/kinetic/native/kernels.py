@@ -28,18 +28,20 @@ Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=Tru
 Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
 Bfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C", readonly=True)]
 Int8Matrix = Annotated[NDArray[Any], types.Array(types.int8, 2, "C", readonly=True)]
+Int16Matrix = Annotated[NDArray[Any], types.Array(types.int16, 2, "C", readonly=True)]
 Indices = Annotated[NDArray[Any], types.Array(types.int64, 1, "C", readonly=True)]
 MutableVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C")]
 MutableMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C")]
 MutableBfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C")]
 MutableInt8Matrix = Annotated[NDArray[Any], types.Array(types.int8, 2, "C")]
+MutableInt16Matrix = Annotated[NDArray[Any], types.Array(types.int16, 2, "C")]
 StridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A", readonly=True)]
 MutableStridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A")]
 MutableStridedVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "A")]
 
 _ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the arithmetic to float64
 _SMALL_VALUE_MAX = np.float32(1e-24)
-_INT8_MAX = np.float32(127)
+_INT8_MAX, _INT16_MAX = np.float32(127), np.float32(32767)
 _PREFETCH_ROW_COUNT = 4
 _TILE_VECTORS = 4 if HAS_AVX512 else 1
 _SKETCH_STRIDE = 1543  # a prime, so that consecutive blocks visit every window
@@ -77,8 +79,9 @@ def decode_bfloat16(values: Bfloat16Vector, out: MutableVector) -> None:
         out[index] = _convert_bfloat16(values[index])
 
 
-def quantize_columns(values: Matrix, out: MutableInt8Matrix, scales: MutableVector) -> None:
-    """Round each column of finite values to multiples of its scale, which is its largest magnitude over 127."""
+@register_jitable(_nrt=False, inline="always")
+def _quantize_columns(values: Any, out: Any, scales: Any, item_max: Any) -> None:
+    """Round each column of finite values to multiples of its scale: its largest magnitude over `item_max`."""
     if values.shape != out.shape or len(scales) != values.shape[1]:
         raise ValueError
     for column in range(len(scales)):
@@ -87,7 +90,7 @@ def quantize_columns(values: Matrix, out: MutableInt8Matrix, scales: MutableVect
         for column in range(len(scales)):
             scales[column] = max(scales[column], abs(values[row, column]))
     for column in range(len(scales)):
-        scales[column] = _INT8_MAX / scales[column]
+        scales[column] = item_max / scales[column]
     for row in range(len(values)):
         for column in range(len(scales)):
             out[row, column] = np.int32(np.rint(values[row, column] * scales[column]))
@@ -95,12 +98,29 @@ def quantize_columns(values: Matrix, out: MutableInt8Matrix, scales: MutableVect
         scales[column] = _ONE / scales[column]
 
 
-def dequantize_columns(items: Int8Matrix, scales: Vector, out: MutableMatrix) -> None:
+@register_jitable(_nrt=False, inline="always")
+def _dequantize_columns(items: Any, scales: Any, out: Any) -> None:
     if items.shape != out.shape or len(scales) != items.shape[1]:
         raise ValueError
     for row in range(len(items)):
         for column in range(len(scales)):
             out[row, column] = np.float32(items[row, column]) * scales[column]
+
+
+def quantize_int8(values: Matrix, out: MutableInt8Matrix, scales: MutableVector) -> None:
+    _quantize_columns(values, out, scales, _INT8_MAX)
+
+
+def dequantize_int8(items: Int8Matrix, scales: Vector, out: MutableMatrix) -> None:
+    _dequantize_columns(items, scales, out)
+
+
+def quantize_int16(values: Matrix, out: MutableInt16Matrix, scales: MutableVector) -> None:
+    _quantize_columns(values, out, scales, _INT16_MAX)
+
+
+def dequantize_int16(items: Int16Matrix, scales: Vector, out: MutableMatrix) -> None:
+    _dequantize_columns(items, scales, out)
 
 
 def add_scaled_bfloat16(total: MutableVector, values: Bfloat16Vector, factor: float) -> None:

@@ -45,10 +45,8 @@ class DenseModel:
 
     def create_stage(self, stage: int) -> DenseStage:
         dataset = self._dataset if stage == 0 else None
-        wire_dtype = self._training.wire_dtype
-        boundary_dtype = "int8" if self._training.quantize_boundaries and wire_dtype == "bfloat16" else wire_dtype
         return DenseStage(
-            self._create_layout(stage), self._create_head_layout(stage), dataset, wire_dtype, boundary_dtype
+            self._create_layout(stage), self._create_head_layout(stage), dataset, self._training.wire_dtype
         )
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from kinetic.backends.dense.boundary import decode_boundary, encode_boundary
+from kinetic.backends.dense.boundary import BOUNDARY_DTYPES, decode_boundary, encode_boundary
 from kinetic.backends.dense.head import predict_gradient
 from kinetic.backends.dense.layers import Branch, OutputLayer, add_scaled, backpropagate_norm
 from kinetic.backends.dense.losses import compute_loss
@@ -101,11 +101,10 @@ class _ParameterViews:
 class DenseStage:
     """A `StageModel`. `dataset` is None except at the first stage."""
 
-    def __init__(
-        self, layout: Layout, head_layout: Layout, dataset: Dataset | None, wire_dtype: str, boundary_dtype: str
-    ) -> None:
+    def __init__(self, layout: Layout, head_layout: Layout, dataset: Dataset | None, wire_dtype: str) -> None:
         self._sums, self._dataset = GradientAccumulator(layout, head_layout, wire_dtype), dataset
-        self._wire_dtype, self._boundary_dtype, self._has_head = wire_dtype, boundary_dtype, bool(head_layout.size)
+        self._wire_dtype, self._has_head = wire_dtype, bool(head_layout.size)
+        self._activation_dtype, self._gradient_dtype = BOUNDARY_DTYPES[wire_dtype]
         self._products = Products(allows_bfloat16=wire_dtype == "bfloat16")
         self._is_last = "output" in layout.shapes
         self._width = list(layout.shapes.values())[1][0]
@@ -179,7 +178,9 @@ class DenseStage:
             return _EMPTY_MESSAGE if self._dataset is None else b""
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
         if self._dataset is None or accumulate:
-            gradient_WR = self._decode_matrix(gradient, _GRADIENT_HEADER.size, "late_gradient")
+            gradient_WR = decode_boundary(
+                gradient, _GRADIENT_HEADER.size, self._width, self._gradient_dtype, "late_gradient"
+            )
             (features, branch), row_count = self._restore_forward_pass(stash), gradient_WR.shape[1]
             gradient_HR = branch.compute_hidden_gradient(gradient_WR)
             if self._dataset is None:
@@ -216,17 +217,15 @@ class DenseStage:
         is_regression = labels.dtype.kind == "f"
         header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if is_regression else 0)
         header += labels.astype(np.float32 if is_regression else np.int32, copy=False).tobytes()
-        return encode_boundary(header, x_WR, self._boundary_dtype)
+        return encode_boundary(header, x_WR, self._activation_dtype)
 
     def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:
         """Return the activations and the labels."""
         row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
         shape, dtype = ((row_count, target_count), np.float32) if target_count else ((row_count,), np.int32)
         labels: Array = np.ndarray(shape, dtype, payload, _PAYLOAD_HEADER.size)
-        return self._decode_matrix(payload, _PAYLOAD_HEADER.size + labels.nbytes, "x"), labels
-
-    def _decode_matrix(self, data: bytes, offset: int, scratch_name: str) -> Array:
-        return decode_boundary(data, offset, self._width, self._boundary_dtype, scratch_name)
+        offset = _PAYLOAD_HEADER.size + labels.nbytes
+        return decode_boundary(payload, offset, self._width, self._activation_dtype, "x"), labels
 
     def _backpropagate_loss(
         self, out_CW: Array, branch: Branch, features: Array | None, output_WR: Array, labels: Array, accumulate: bool
@@ -254,7 +253,7 @@ class DenseStage:
 
     def _encode_gradient(self, gradient_WR: Array, loss: float, trust: float = 0.0) -> bytes:
         check_finite(gradient_WR, "the gradient of the stage's input")
-        return encode_boundary(_GRADIENT_HEADER.pack(loss, trust), gradient_WR, self._boundary_dtype)
+        return encode_boundary(_GRADIENT_HEADER.pack(loss, trust), gradient_WR, self._gradient_dtype)
 
 
 def _compute_input_gradient(branch: Branch, gradient_WR: Array, gradient_HR: Array) -> Array:
