@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
-from tests.simulation.progress import run_for
+from tests.simulation.progress import run_for, run_until
 from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import Scenario, create_cluster
 
@@ -75,6 +75,16 @@ def test_slowed_stage_sheds_only_while_it_lags():
         shed_counts.append(+cluster.checkers.shed_counts)
     assert not shed_counts[0] and not shed_counts[3]
     assert shed_counts[1].keys() == {1} and shed_counts[1][1] > 50
+
+
+def test_last_stage_keeps_its_rate_beyond_max_staleness_steps():
+    """It gets no feedback, so K must not end its overlap of passes with the reduction."""
+    shape = {"stage_count": 2, "replica_count": 3, "batches_per_step": 6, "latency_seconds": 0.01}
+    cluster = start_training(create_cluster(pass_seconds=0.004, **shape, **ENDLESS | {"max_staleness_steps": 300}))
+    early_count = count_saved_steps(cluster, 4, stage=1)
+    assert cluster.commit_records[1].step < 297
+    run_until(cluster, lambda: cluster.commit_records[1].step > 300)
+    assert count_saved_steps(cluster, 4, stage=1) > 0.9 * early_count
 
 
 def fill_buffers_after_failed_spills(seed):

@@ -243,8 +243,8 @@ class Stepper:
     def _queue_publication(self, apply_update: Callable[[], None] | None) -> None:
         plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit
         # Near K, a term that is computed early and arrives late would be refused.
-        allows_overlap = plan.has_overlap and self.staleness_steps + plan.window_steps < plan.max_staleness_steps
-        allows_overlap &= step_limit * plan.batches_per_step not in self.cuts
+        is_near_limit = self._has_predictor and self.staleness_steps + plan.window_steps >= plan.max_staleness_steps
+        allows_overlap = plan.has_overlap and not is_near_limit and step_limit * plan.batches_per_step not in self.cuts
 
         def create_weights() -> tuple[bool, bytes]:
             if apply_update:
