@@ -189,7 +189,7 @@ class Cluster:
             and previous_commit_record
             and commit_record.term > previous_commit_record.term
         ):
-            self.statistics["sums of guests"] += 1
+            self.statistics["terms of guests"] += 1
         self.checkers.check_commit_record(stage, previous_commit_record, commit_record)
         if commit_record.commit and (
             not previous_commit_record or commit_record.commit != previous_commit_record.commit

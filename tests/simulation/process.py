@@ -4,6 +4,7 @@ from collections import deque
 
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.records import Member, ProcessLoad
+from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
 from tests.simulation.transfers import FileService
@@ -21,8 +22,8 @@ class JobQueue:
         self._unit_seconds, self._holds_lock, self._on_work = unit_seconds, holds_lock, on_work
         self._jobs = deque()
         self._work = 0.0
-        self._hang_count = 0
-        self._hung_results = self._started_at = None
+        self._hang_count = self._job_count = 0
+        self._hung_results = self.running_job = None
 
     def add_job(self, function, on_result):
         self._jobs.append((function, on_result))
@@ -32,9 +33,6 @@ class JobQueue:
     def add_work(self, work):
         """Lengthen the running job by `work` times `unit_seconds`."""
         self._work += work
-
-    def get_running_seconds(self):
-        return 0.0 if self._started_at is None else self._scheduler.now - self._started_at
 
     def start_hang(self):
         """The next job that does any work returns only after `end_hang`."""
@@ -50,7 +48,8 @@ class JobQueue:
         if process.is_blocked:
             self._scheduler.call_at(process.blocked_until + 1e-9, self._start_job)
         elif process.is_alive:
-            self._work, self._started_at = 0.0, self._scheduler.now
+            self._job_count += 1
+            self._work, self.running_job = 0.0, self._job_count
             results = [self._jobs[0][0]()]
             seconds = process.draw_seconds(self._work * self._unit_seconds)
             if self._work:
@@ -64,7 +63,7 @@ class JobQueue:
 
     def _finish_job(self, results):
         """The result is in a list, so that the scheduler's reference does not keep it alive."""
-        on_result, self._started_at = self._jobs.popleft()[1], None
+        on_result, self.running_job = self._jobs.popleft()[1], None
         if self._jobs:
             self._scheduler.call_later(_JOB_OVERHEAD_SECONDS, self._start_job)
         self._process.queue_event(on_result, results.pop())
@@ -106,6 +105,10 @@ class Process:
     def load(self):
         machine = self.machine
         return ProcessLoad(slowdown=machine.slowdown if machine.is_contended else 1.0)
+
+    def get_running_job(self, queue):
+        """Stands for the `Activity` that a `Watchdog` reads."""
+        return {PASS_QUEUE: self.passes.running_job, STEP_QUEUE: self.steps.running_job}.get(queue)
 
     def open_link(self, address):
         return self._cluster.network.open_link(self, address)

@@ -3,6 +3,7 @@
 import pytest
 
 from kinetic.protocol.messages import Confirmation, Sync
+from kinetic.runtime.process.watchdog import Watchdog
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
@@ -33,6 +34,28 @@ def test_two_replicas_take_the_batches_of_one_whose_pass_never_returns(stage, is
     issued_count = cluster.checkers.issued_count
     assert measure_longest_gap(cluster, stage, 4) < 0.5
     assert issued_count and not ~cluster.checkers.complete & (1 << issued_count) - 1
+
+
+@pytest.mark.parametrize(("rule", "replica_count"), [("synthetic", 1), ("backprop", 3)])
+@pytest.mark.parametrize("queue_name", ["passes", "steps"])
+@pytest.mark.parametrize("stage", [0, 1])
+def test_watchdog_ends_a_hung_first_job_that_no_other_replica_can_time(stage, queue_name, rule, replica_count):
+    shape = {"stage_count": 2, "replica_count": replica_count, "batches_per_step": 1, "microbatch_count": 20}
+    cluster = create_cluster(rule=rule, **shape)
+    faults, watchdogs = Faults(cluster), {}
+    for machine in cluster.get_machines(stage):
+        cluster.start_process(machine)
+        getattr(machine.process, queue_name).start_hang()
+        watchdogs[machine.process] = Watchdog(cluster.plan, machine.process, 0)
+    while not cluster.is_finished():
+        assert cluster.scheduler.now < 50 * replica_count
+        cluster.scheduler.run_for(1)
+        for process, watchdog in watchdogs.items():
+            watchdog.add_time(1)
+            if process.is_alive and watchdog.describe_hang():
+                faults.restart_machine(process.machine, 0.1, is_power_loss=False)
+    cluster.checkers.check_finished()
+    assert not all(process.is_alive for process in watchdogs)
 
 
 @pytest.mark.parametrize("stage", [0, 1])

@@ -5,7 +5,7 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.runtime.job import Job
-from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity, Watchdog
+from kinetic.runtime.process.watchdog import PASS_QUEUE, SETUP_QUEUE, STEP_QUEUE, Activity, Watchdog
 from kinetic.runtime.process.worker import _assign_gpu
 
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
@@ -16,7 +16,7 @@ def survives_job(watchdog, activity, seconds, queue=PASS_QUEUE):
     for _ in range(seconds):
         watchdog.add_time(1)
     activity.toggle_job(queue)
-    return not watchdog.is_hung
+    return not watchdog.describe_hang()
 
 
 @pytest.mark.parametrize("queue", [PASS_QUEUE, STEP_QUEUE])
@@ -32,6 +32,13 @@ def test_timeout_follows_the_longest_job_and_ignores_idle_time():
         watchdog.add_time(1)
     assert survives_job(watchdog, activity, 50) and survives_job(watchdog, activity, 900)
     assert not survives_job(watchdog, activity, 20_000)
+
+
+def test_setup_has_ten_times_the_timeout_of_a_pass_and_does_not_raise_it():
+    watchdog = Watchdog(PLAN, activity := Activity(), 0)
+    assert survives_job(watchdog, activity, 590, SETUP_QUEUE) and not survives_job(watchdog, activity, 70)
+    assert not survives_job(watchdog := Watchdog(PLAN, activity, 0), activity, 610, SETUP_QUEUE)
+    assert watchdog.describe_hang() == "building the model has not returned for 600 s"
 
 
 @pytest.mark.parametrize(("device", "expected"), [("cuda", [0, 1, 2, 0]), ("cuda:1", [1] * 4)])

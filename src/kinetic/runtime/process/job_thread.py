@@ -10,7 +10,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from kinetic.runtime.process.load_meter import LoadMeter
-from kinetic.runtime.process.watchdog import PASS_QUEUE, Activity
+from kinetic.runtime.process.watchdog import PASS_QUEUE, SETUP_QUEUE, Activity
 
 Job = tuple[Callable[[], Any], Callable[[Any], None]]  # a function, and the callback for its result
 T = TypeVar("T")
@@ -37,14 +37,16 @@ class JobThread:
         self._calls.put(partial(self._run_job, *job))
 
     async def run_setup(self, function: Callable[[], T]) -> T:
-        """Call `function` on this thread, so that its thread-local settings hold for the jobs. It has no timeout."""
+        """Call `function` on this thread, so that its thread-local settings hold for the jobs."""
         future: Future[T] = Future()
 
         def call_function() -> None:
+            self._activity.toggle_job(SETUP_QUEUE)
             try:
                 future.set_result(function())
             except Exception as error:
                 future.set_exception(error)
+            self._activity.toggle_job(SETUP_QUEUE)
 
         future.set_running_or_notify_cancel()
         self._calls.put(call_function)

@@ -124,8 +124,7 @@ def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> No
     for pid, child in workers.items():
         if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
             child.watchdog.add_time(elapsed_seconds)
-        if child.watchdog.is_hung:
-            reason = f"a pass or step has not returned for {child.watchdog.timeout_seconds:g} s"
+        if reason := child.watchdog.describe_hang():
             print(f"Warning: restarting the worker of {child.spec.data_directory}: {reason}", file=sys.stderr)
             os.kill(pid, signal.SIGKILL)
 

@@ -1,14 +1,15 @@
-"""Finds a worker whose pass or step hangs. The supervisor runs it, since the job may hold the interpreter lock."""
+"""Finds a worker whose setup, pass or step hangs. The supervisor runs it, since a job may hold the interpreter lock."""
 
 import mmap
 from dataclasses import dataclass
 
 from kinetic.protocol.plan import Plan
 
-PASS_QUEUE, STEP_QUEUE = range(2)
-_PROGRESS_INDEX, _GUEST_INDEX = 2, 3
+PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE = range(3)
+_PROGRESS_INDEX, _GUEST_INDEX = 3, 4
 _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
+_SETUP_FACTOR = 10  # building a model may download its weights and index the data
 _BACKOFF_FACTOR = 4  # for each restart without progress, so that a job that is merely long finishes in the end
 
 
@@ -53,22 +54,22 @@ class Watchdog:
         self._activity = activity
         self._backoff_factor: int = _BACKOFF_FACTOR**crash_count
         self._timeout_seconds = _FAILURE_TIMEOUT_COUNT * plan.failure_timeout_seconds
-        self._timers = {PASS_QUEUE: _JobTimer(), STEP_QUEUE: _JobTimer()}
+        self._timers = {queue: _JobTimer() for queue in (PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE)}
 
-    @property
-    def timeout_seconds(self) -> float:
-        return self._backoff_factor * self._timeout_seconds
-
-    @property
-    def is_hung(self) -> bool:
-        return any(timer.seconds > self.timeout_seconds for timer in self._timers.values())
+    def describe_hang(self) -> str | None:
+        for queue, timer in self._timers.items():
+            name, factor = ("building the model", _SETUP_FACTOR) if queue == SETUP_QUEUE else ("a pass or step", 1)
+            if timer.seconds > (timeout_seconds := factor * self._backoff_factor * self._timeout_seconds):
+                return f"{name} has not returned for {timeout_seconds:g} s"
+        return None
 
     def add_time(self, seconds: float) -> None:
         """Count `seconds` in which the worker was not stopped by a signal."""
         for queue, timer in self._timers.items():
             job = self._activity.get_running_job(queue)
             if job != timer.job:
-                self._timeout_seconds = max(self._timeout_seconds, _LONGEST_JOB_FACTOR * timer.seconds)
+                if queue != SETUP_QUEUE:
+                    self._timeout_seconds = max(self._timeout_seconds, _LONGEST_JOB_FACTOR * timer.seconds)
                 timer.job, timer.seconds = job, 0.0
             elif job:
                 timer.seconds += seconds
