@@ -17,7 +17,7 @@ from kinetic.protocol.records import FORMAT_VERSION, CommitId, RecordBlock, Stag
 from kinetic.protocol.version_format import encode_block
 
 _BLOCK_BATCHES = 250  # four commits a second at 1,000 batches a second
-_INTERIM_DELAY_STEPS, _CONFIRMATION_DELAY_STEPS, _FEEDBACK_DELAY_STEPS = 5, 10, 30
+_INTERIM_DELAY_STEPS, _FEEDBACK_DELAY_STEPS = 5, 30
 _SHIFT_STEPS_MAX = 3
 _SEGMENT_BYTES = 4 << 20
 
@@ -38,7 +38,7 @@ def iterate_blocks(plan: Plan, forward_steps: np.ndarray, stage: int) -> Iterato
     order = np.random.default_rng(stage).permutation(plan.batch_count)
     order = order[forward_steps[order, stage].argsort(kind="stable")]
     step_batches = np.split(order, np.bincount(forward_steps[:, stage]).cumsum()[:-1])
-    applied, fed_back, interim, provisional = BitMap(), BitMap(), BitMap(), BitMap()
+    applied, fed_back, interim = BitMap(), BitMap(), BitMap()
     state, parent, weights_term = StageState(weights_term=1), None, 1
     step = sequence = feedback_step = 0
     for number, first_index in enumerate(range(0, plan.step_count + _FEEDBACK_DELAY_STEPS, block_steps), 1):
@@ -52,11 +52,6 @@ def iterate_blocks(plan: Plan, forward_steps: np.ndarray, stage: int) -> Iterato
                 records.append(StepRecord(step, sequence, [], 0, batches, [row.tobytes() for row in tags], 0))
                 if index % 1000 < 300 and index < plan.step_count:
                     records[-1].interim = step_batches[index - _INTERIM_DELAY_STEPS].tolist()
-                counted_step = feedback_step + _CONFIRMATION_DELAY_STEPS
-                is_first = not feedback_step or index % term_steps[stage] == 0  # a new leader counts them again
-                for counted in step_batches[feedback_step if is_first else counted_step : counted_step + 1]:
-                    records[-1].provisional += counted.tolist()
-                provisional = (provisional | BitMap(records[-1].provisional)) - BitMap(batches)
                 fed_back.update(batches)
                 interim = (interim | BitMap(records[-1].interim)) - BitMap(batches)
             if index < plan.step_count:
@@ -64,7 +59,7 @@ def iterate_blocks(plan: Plan, forward_steps: np.ndarray, stage: int) -> Iterato
                 records.append(StepRecord(step, sequence, step_batches[index].tolist(), feedback_step, [], [], 1 << 20))
                 applied.update(records[-1].applied)
         block = RecordBlock(stage, commit_id, parent, state, records, plan.max_staleness_steps, plan.buffer_bytes)
-        ledgers = map(encode_ids, (applied, fed_back, interim, provisional))
+        ledgers = map(encode_ids, (applied, fed_back, interim))
         state = StageState(weights_term, step, sequence, feedback_step, *ledgers)
         parent = commit_id
         yield block, state

@@ -94,7 +94,7 @@ class History:
             tags = [TAG.pack(1 if index < 6 else 2, index - 2) * (self.plan.stage_count - stage) for _ in fed_back]
             records = []
             if applied or fed_back:
-                records = [StepRecord(step, index, applied, state.feedback_step, fed_back, tags, 1000, [], fed_back[:])]
+                records = [StepRecord(step, index, applied, state.feedback_step, fed_back, tags, 1000)]
             self.blocks[stage].append(RecordBlock(stage, commit_id, parent, state, records, 4, BUFFER_BYTES))
             state = StageState(
                 weights_term=commit_id.term,

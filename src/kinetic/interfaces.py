@@ -147,7 +147,6 @@ class Arrival(Struct, frozen=True):
     delay_steps: float  # the mean age of the weights of their forward passes
     estimate_age_steps: float  # the mean age of their own steps; it exceeds `delay_steps` if they were replayed
     interim_count: int = 0  # those whose counted estimate is an interim gradient
-    repeated_count: int = 0  # those whose counted estimate is an earlier true gradient
     awaiting_count: int = 0  # all batches whose interim gradient awaited a true one before this arrival
 
 

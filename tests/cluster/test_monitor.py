@@ -78,9 +78,6 @@ def test_audit_exports_records_and_sets_its_exit_code(create_job, tmp_path):
         feedback = [item for record in own_records for item in record["fed_back"]]
         assert sorted(id_ for record in own_records for id_ in record["applied"]) == list(range(101))
         assert sorted(id_ for item in feedback for id_ in item["microbatches"]) == list(range(101 if stage < 2 else 0))
-        assert {
-            id_ for record in own_records for entry in record["provisional"] for id_ in entry["microbatches"]
-        } == set(range(101 if stage < 2 else 0))
         assert all([tag[0] for tag in item["tags"]] == list(range(stage, 3)) for item in feedback)
 
     for path in job.run_directory.glob("workers/*/records/*.log"):

@@ -58,7 +58,7 @@ FALSIFICATIONS = [
     (set_field(events.End, "readable_stages", [0, 1]), "P1", "no valid copy"),
     (edit_field("applied", lambda batches: batches * 2), "P1", "recorded twice"),
     (edit_field("fed_back", lambda batches: batches and [0] * len(batches)), "P2", "recorded twice"),
-    (edit_field("tags", lambda tags: [tag[: -TAG.size] + TAG.pack(99, 1) for tag in tags]), "P2", "rolled-back"),
+    (edit_field("tags", lambda tags: [tag[: -TAG.size] + TAG.pack(99, 1) for tag in tags]), "P2", "never had"),
     (edit_field("interim", lambda _: [0]), "P2", "after its true one"),
     (edit_field("used_feedback_step", lambda step: step - 100), "P3", "steps stale"),
     (edit_field("used_feedback_step", lambda step: step + 100), "P3", "unrecorded"),

@@ -73,4 +73,4 @@ def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job
     added = next(call for call in falsified if isinstance(call, trace.AddSums) and call.kind == Kind.FEEDBACK)
     falsified.remove(added)
     differences = compare_replay(job.run, Replayer(job.run, falsified), saved_versions).differences
-    assert any("differs by" in text for text in differences) and any("`provisional`" in text for text in differences)
+    assert any("differs by" in text for text in differences) and any("`fed_back`" in text for text in differences)

@@ -163,7 +163,7 @@ class Checker:
         yield from check_tags(self._plan, lineages)
         self.figures["replayed_commit_count"] = sum(len(lineage.blocks) for lineage in lineages.values())
         self.figures["interim_batch_count"] = sum(lineage.interim_count for lineage in lineages.values())
-        self.figures["repeated_gradient_count"] = sum(lineage.repeated_count for lineage in lineages.values())
+        self.figures["rolled_back_tag_count"] = sum(lineage.rolled_back_count for lineage in lineages.values())
         self.figures["staleness_steps_max"] = max((item.staleness_steps_max for item in lineages.values()), default=0)
 
     def _check_buffer(self, stage: int, excess_bytes: int) -> Iterator[Violation]:

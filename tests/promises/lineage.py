@@ -27,7 +27,7 @@ class Lineage:
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
-    repeated_count: int = 0  # true gradients of batches that already had one
+    rolled_back_count: int = 0  # true gradients with a tag whose weights were rolled back afterwards
 
     @property
     def is_whole(self) -> bool:
@@ -62,9 +62,8 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
         return
     first = lineage.blocks[0].before
     applied, fed_back = BitMap.deserialize(first.applied), BitMap.deserialize(first.fed_back)
-    interim, provisional = BitMap.deserialize(first.interim), BitMap.deserialize(first.provisional)
+    interim = BitMap.deserialize(first.interim)
     step, sequence, feedback_step = first.step, first.sequence, first.feedback_step
-    trained_step, provisional_tags = feedback_step, {}  # of the true gradients that trained the predictor
     lineage.terms[step] = first.weights_term
     for block in lineage.blocks:
         name = f"stage {stage}, commit {tuple(block.id)}"
@@ -75,19 +74,14 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             if record.applied:
                 lineage.terms[step] = block.id.term
             if record.applied and plan.has_predictor(stage):
-                staleness_steps = step - min(record.used_feedback_step, trained_step)
+                staleness_steps = step - record.used_feedback_step
                 lineage.staleness_steps_max = max(lineage.staleness_steps_max, staleness_steps)
                 if staleness_steps > block.max_staleness_steps:
                     yield "P3", f"{name}: step {step} used a predictor that was {staleness_steps} steps stale"
                 if record.used_feedback_step > feedback_step:
                     yield "P3", f"{name}: step {step} claims feedback of step {record.used_feedback_step}, unrecorded"
-            if any(batch in fed_back or batch in provisional for batch in record.interim):
+            if any(batch in fed_back for batch in record.interim):
                 yield "P2", f"{name}: one of the batches {record.interim} got an interim gradient after its true one"
-            lineage.repeated_count += len(record.provisional) - len(BitMap(record.provisional) - provisional - fed_back)
-            provisional |= BitMap(record.provisional) - fed_back
-            if not BitMap(record.fed_back) <= provisional:
-                yield "P2", f"{name}: one of the batches {record.fed_back} is confirmed without a true gradient"
-            provisional -= BitMap(record.fed_back)
             lineage.interim_count += len(record.interim)
             for promise, ledger, batches in (
                 ("P1", applied, record.applied),
@@ -98,21 +92,14 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
                 ledger.update(batches)
                 if len(ledger) != expected_count:
                     yield promise, f"{name}: one of the batches {batches} is recorded twice"
-            for batches, tags in ((record.fed_back, record.tags), (record.provisional, record.provisional_tags)):
-                if list(map(len, tags)) != [8 * (plan.stage_count - stage)] * len(batches):
-                    yield "P2", f"{name}: the feedback of batches {batches} lacks version tags"
+            if list(map(len, record.tags)) != [8 * (plan.stage_count - stage)] * len(record.fed_back):
+                yield "P2", f"{name}: the feedback of batches {record.fed_back} lacks version tags"
             feedback_step = max([feedback_step, *map(get_forward_step, record.tags)])
-            trained_step = max([trained_step, *map(get_forward_step, record.provisional_tags)])
-            for batch, data in zip(record.provisional, record.provisional_tags, strict=False):
-                provisional_tags.setdefault(batch, []).append(data)
-            for batch, data in zip(record.fed_back, record.tags, strict=False):
-                if data not in provisional_tags.pop(batch, [data]):
-                    yield "P2", f"{name}: batch {batch} is confirmed with other tags than those of its gradients"
             lineage.buffer_excess_bytes = max(lineage.buffer_excess_bytes, record.buffer_bytes - block.buffer_bytes)
         if commit := seen.get(block.id):
             state = commit.state
-            ledgers = map(BitMap.deserialize, (state.applied, state.fed_back, state.interim, state.provisional))
-            expected = step, sequence, applied, fed_back, interim - fed_back, provisional
+            ledgers = map(BitMap.deserialize, (state.applied, state.fed_back, state.interim))
+            expected = step, sequence, applied, fed_back, interim - fed_back
             if (state.step, state.sequence, *ledgers) != expected:
                 yield "P1", f"{name}: the state that a client saw differs from the replayed step records"
     ancestor_ids = {block.id for block in lineage.blocks}
@@ -122,15 +109,23 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
 
 
 def check_tags(plan: Plan, lineages: Mapping[int, Lineage]) -> Iterator[Violation]:
-    """Check that each tag names weights that survived. Call it after `replay_lineage`."""
+    """Check that each tag names saved weights, or unsaved ones of an ended term. Call it after `replay_lineage`."""
     for stage, lineage in lineages.items():
         tag_count = plan.stage_count - stage
         all_tags = (tags for block in lineage.blocks for record in block.records for tags in record.tags)
         data = b"".join(tags for tags in all_tags if len(tags) == 8 * tag_count)
-        for offset, column in enumerate(np.frombuffer(data, "<u8").reshape(-1, tag_count).T):
+        matrix = np.frombuffer(data, "<u8").reshape(-1, tag_count)
+        is_rolled_back = np.zeros(len(matrix), bool)
+        for offset, column in enumerate(matrix.T):
             terms = lineages[stage + offset].terms if stage + offset in lineages else {}
             for tag in np.unique(column).tolist():
                 step, term = divmod(tag, 2**32)
                 # A step outside the replayed range is unknown: commit records are not read at one instant.
-                if terms.get(step, term) != term:
-                    yield "P2", f"stage {stage}: tag {term, step} names rolled-back weights of stage {stage + offset}"
+                if terms.get(step, term) == term:
+                    continue
+                is_rolled_back |= column == tag
+                base_step = step - plan.max_unsaved_steps
+                # A stage's own weights are rolled back together with its predictor.
+                if not offset or term > terms[step] or (base_step and terms.get(base_step, term) > term):
+                    yield "P2", f"stage {stage}: tag {term, step} names weights that stage {stage + offset} never had"
+        lineage.rolled_back_count = int(is_rolled_back.sum())

@@ -83,7 +83,7 @@ def compare_replay(run: Run, replayer: Replayer, saved_versions: SavedVersions) 
 
 def list_feedback_passes(history: History, lineage: Lineage) -> list[tuple[trace.Forward, bytes]]:
     """Return each pass whose true gradient trained the predictor, and its recorded tags."""
-    tags = (data for block in lineage.blocks for record in block.records for data in record.provisional_tags)
+    tags = (data for block in lineage.blocks for record in block.records for data in record.tags)
     return list(zip(history.corrections[Kind.FEEDBACK], tags, strict=False))
 
 
@@ -102,7 +102,7 @@ def _compare_records(replayer: Replayer, history: History, lineage: Lineage) -> 
     steps = [list(map(replayer.get_batch, passes)) for passes in history.steps]
     if steps != [record.applied for record in records if record.applied]:
         yield "the steps summed other batches than their records name"
-    for kind, name in ((Kind.INTERIM, "interim"), (Kind.FEEDBACK, "provisional")):
+    for kind, name in ((Kind.INTERIM, "interim"), (Kind.FEEDBACK, "fed_back")):
         recorded_batches = [batch for record in records for batch in getattr(record, name)]
         if list(map(replayer.get_batch, history.corrections[kind])) != recorded_batches:
             yield f"the predictor was corrected by other batches than `{name}` names"

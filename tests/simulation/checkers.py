@@ -35,7 +35,6 @@ class History:
         self.states = set()
         self.applied = 0
         self.fed_back, self.feedback_step = decode_mask(restored_state.fed_back), restored_state.feedback_step
-        self.provisional = {}  # by unconfirmed batch, the sums of its true gradients
 
 
 class DurabilityChecker:
@@ -98,9 +97,6 @@ class DurabilityChecker:
             if state.updates or not groups or groups[-1][0].updates:
                 groups.append([])
             groups[-1].append(state)
-        for index, record in enumerate(block.records):
-            if not (record.applied or record.interim or record.provisional):  # confirmations change no tensor
-                groups.insert(index, [])
         steps = accumulate((bool(group and group[0].updates) for group in groups), initial=block.before.step)
         batches = [[term.batch for state in group for term in state.updates] for group in groups]
         expected = list(zip(list(steps)[1:], batches, strict=True))
@@ -125,7 +121,6 @@ class DurabilityChecker:
         states.reverse()
         for state in states:
             history.states.add(state)
-            state.is_saved = True
             applied = state.parent.applied if state.parent else 0
             for term in state.updates:
                 if applied >> term.batch & 1:
@@ -138,8 +133,7 @@ class DurabilityChecker:
 
 
 class FeedbackChecker:
-    """P2: each batch is confirmed once, with the tags of a true gradient that was counted, which name saved
-    weights. Every counted gradient has its own tags, and the optimizer is told that each after the first is a repeat.
+    """P2: each batch trains each predictor once, and its recorded tags name the weights that produced that gradient.
 
     An interim gradient is counted at most once, and never after a true one.
     """
@@ -152,29 +146,21 @@ class FeedbackChecker:
         for record, group in records:
             feedback = [term for state in group for term in state.feedback]
             expected = [term.batch for term in feedback], [term.batch for state in group for term in state.interim]
-            if (recorded := (record.provisional, record.interim)) != expected:
+            if (recorded := (record.fed_back, record.interim)) != expected:
                 raise Violation("P2", f"stage {stage} recorded {recorded}, not {expected}")
             for state in group:
-                self._check_corrections(state, history.fed_back)
-            for term, tags in zip(feedback, record.provisional_tags, strict=True):
+                self._check_corrections(state)
+            for term, tags in zip(feedback, record.tags, strict=True):
                 self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
-                if not history.fed_back >> term.batch & 1:
-                    history.provisional.setdefault(term.batch, {})[tags] = term
-            for batch, tags in zip(record.fed_back, record.tags, strict=True):
-                if not (sums := history.provisional.pop(batch, None)):
-                    raise Violation("P2", f"stage {stage} confirmed batch {batch} twice, or without its gradient")
-                term = sums.get(tags) or sums.popitem()[1]
-                self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
-                self._check_saved(term)
-                history.fed_back |= 1 << batch
+                history.fed_back |= 1 << term.batch
                 history.feedback_step = max(history.feedback_step, term.state.step)
             if record.applied:
                 if record.used_feedback_step != history.feedback_step:
                     raise Violation("P3", f"step {record.step} of stage {stage} recorded a wrong used_feedback_step")
                 check_staleness(self._plan, group[0], [(history.feedback_step, history.fed_back.bit_length() - 1)])
         newest, saved = history.newest, commit.state
-        expected = history.fed_back, newest.had_feedback & ~history.fed_back, newest.had_interim & ~history.fed_back
-        ledgers = tuple(map(decode_mask, (saved.fed_back, saved.provisional, saved.interim)))
+        expected = history.fed_back, newest.had_interim & ~history.fed_back
+        ledgers = tuple(map(decode_mask, (saved.fed_back, saved.interim)))
         if ledgers != expected or saved.feedback_step != history.feedback_step:
             raise Violation("P2", f"the ledgers of stage {stage} differ from the corrections in its predictor")
 
@@ -188,7 +174,6 @@ class FeedbackChecker:
             delay_steps=state.step - sum(term.state.step for term in sums) / len(sums),
             estimate_age_steps=find_open_step(plan, state.applied) - own_step,
             interim_count=(batches & awaiting).bit_count(),
-            repeated_count=len(sums) - (batches & ~state.had_feedback & ~state.fed_back).bit_count(),
             awaiting_count=awaiting.bit_count(),
         )
         # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
@@ -203,14 +188,16 @@ class FeedbackChecker:
             if self._plan.rule == "synthetic" and (lost := complete & ~history.fed_back):
                 raise Violation("P2", f"batches {list_batches(lost)} are complete without feedback at stage {stage}")
 
-    def _check_corrections(self, state, fed_back):
-        counted = fed_back | state.parent.had_interim | state.parent.had_feedback if state.interim else 0
+    def _check_corrections(self, state):
+        parent = state.parent
+        counted = parent.fed_back | parent.had_feedback | (parent.had_interim if state.interim else 0)
         for term in state.feedback or state.interim:
             if counted >> term.batch & 1:
-                raise Violation("P2", f"stage {state.stage} counted an interim gradient of batch {term.batch} twice")
+                verb = "counted an interim gradient of" if state.interim else "trained its predictor on"
+                raise Violation("P2", f"stage {state.stage} {verb} batch {term.batch} twice")
             if term.state.get_weights_state() not in self._histories[state.stage].states:
                 raise Violation("P2", f"stage {state.stage} corrected batch {term.batch} with rolled-back weights")
-            counted |= term.is_interim << term.batch
+            counted |= 1 << term.batch
 
     def _check_tags(self, stage, term, tags):
         expected = [(state.weights_term, state.step) for state in term.lineage]
@@ -218,11 +205,6 @@ class FeedbackChecker:
             raise Violation(
                 "P2", f"the gradient of batch {term.batch} at stage {stage} has tags {tags}, not {expected}"
             )
-
-    def _check_saved(self, term):
-        for state in term.lineage:
-            if state.get_weights_state() not in self._histories[state.stage].states:
-                raise Violation("P2", f"a tag of batch {term.batch} names unsaved step {state.step} of {state.stage}")
 
 
 def check_staleness(plan, state, feedback):
@@ -245,12 +227,11 @@ def check_staleness(plan, state, feedback):
     raise Violation("P3", f"stage {state.stage} applied a batch {lead_steps} steps past its newest feedback")
 
 
-def iterate_durable_feedback(state):
-    """Yield the forward step and the batch of each true gradient in `state` that no other stage can roll back."""
+def iterate_feedback(state):
+    """Yield the forward step and the batch of each true gradient in `state`."""
     while state.parent:
         for term in state.feedback:
-            if all(version.get_weights_state().is_saved for version in term.lineage[1:]):
-                yield term.state.step, term.batch
+            yield term.state.step, term.batch
         state = state.parent
     yield state.feedback_step, state.fed_back.bit_length() - 1
 
@@ -474,7 +455,7 @@ class Checkers:
         self.window.check_forward(host.stage, batch)
 
     def check_step(self, state):
-        check_staleness(self._plan, state, iterate_durable_feedback(state))
+        check_staleness(self._plan, state, iterate_feedback(state))
         self.durability.check_step(state)
         self.alignment.check_step(state)
 

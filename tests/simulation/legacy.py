@@ -62,7 +62,7 @@ def install_commit_record(cluster, state, complete):
         cluster.checkers.durability.record_write(disk, request, data, disk.write_version(request, data))
     history = cluster.checkers.histories[stage]
     history.newest, history.states, history.applied, history.fed_back = state, {state}, state.applied, state.fed_back
-    history.feedback_step, state.is_saved = state.feedback_step, True
+    history.feedback_step = state.feedback_step
     leader = Member(machines[0].disk.worker_id, "an earlier address", machines[0].disk.host, 0)
     commit = Commit(commit_id, request.sha256, tuple(disk.worker_id for disk in disks), saved)
     cluster.store.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(CommitRecord(3, leader, commit)))

@@ -79,17 +79,16 @@ class State:
     feedback_step: int = 0  # with `fed_back`, what a run of release 0.2.0 has left
     applied: int = 0
     fed_back: int = 0
-    had_feedback: int = 0  # the batches with a true gradient in the predictor since then, confirmed or not
+    had_feedback: int = 0  # the batches with a true gradient in the predictor since then
     had_interim: int = 0
     awaiting_count: int = 0  # interim gradients that no true one has replaced, by the counts of the arrivals
-    is_saved: bool = False
     # What distinguishes it from its parent.
     updates: tuple = ()
     feedback: tuple = ()
     interim: tuple = ()
 
     def create_child(self, **changes):
-        return replace(self, **{"updates": (), "feedback": (), "interim": (), **changes}, parent=self, is_saved=False)
+        return replace(self, **{"updates": (), "feedback": (), "interim": (), **changes}, parent=self)
 
     def get_weights_state(self):
         """Return the ancestor that made these weights. Corrections leave the stage's weights unchanged."""

@@ -39,6 +39,19 @@ def test_lending_continues_after_the_broker_fails(cluster, is_power_loss):
     assert measure_goodput(cluster, 4) > 0.6 * goodput
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_sender_that_was_idle_when_a_loan_began_gives_the_lent_replica_no_batches(seed):
+    cluster = start_cluster(4, 4, pass_seconds=0.02, seed=seed)
+    scale_slowdown(cluster, 1, 4)
+    cluster.scheduler.run_for(1)
+    cluster.stop_process(cluster.get_machines(3)[-1], is_power_loss=False)
+    cluster.scheduler.run_for(6)
+    lent = [host.node.replica for host in cluster.get_hosts() if not host.node.replica.time_share]
+    forward_counts = [replica.forward_count for replica in lent]
+    cluster.scheduler.run_for(2)
+    assert lent and [replica.forward_count for replica in lent] == forward_counts
+
+
 def test_followers_that_refuse_loans_are_replaced_by_others(cluster):
     for process in cluster.get_processes(3):
         process._group._build_guest = None

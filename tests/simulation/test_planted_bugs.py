@@ -141,15 +141,6 @@ def ignore_the_unsaved_step_limit(monkeypatch):
     monkeypatch.setattr(Leader, "_is_paused", lambda leader, stepper: False)
 
 
-def confirm_gradients_of_unsaved_weights(monkeypatch):
-    def confirm_attempt(original, replica, attempt):
-        saved_step, replica._saved_step = replica._saved_step, attempt.weights_step
-        original(replica, attempt)
-        replica._saved_step = saved_step
-
-    wrap_method(monkeypatch, Replica, "_confirm_attempt", confirm_attempt)
-
-
 def record_the_tags_of_another_batch(monkeypatch):
     def count_arrival(original, stepper, message, batches):
         return original(stepper, replace(message, tags=message.tags[::-1]), batches)
@@ -157,34 +148,11 @@ def record_the_tags_of_another_batch(monkeypatch):
     wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
 
 
-def confirm_twice(monkeypatch):
-    def confirm_feedback(original, stepper, message):
-        tags = stepper._provisional_tags.copy()
-        original(stepper, message)
-        stepper._provisional_tags = tags
-        return original(stepper, message)
-
-    wrap_method(monkeypatch, Stepper, "confirm_feedback", confirm_feedback)
-
-
-def count_provisional_gradients_against_staleness(monkeypatch):
-    def get_staleness_steps(stepper):
-        counted = stepper._provisional | stepper.accepted[Kind.FEEDBACK]
-        return stepper.step - (counted.max() // stepper._plan.batches_per_step if counted else 0)
-
-    monkeypatch.setattr(Stepper, "staleness_steps", property(get_staleness_steps))
-
-
-def falsify_arrivals(monkeypatch, **changes):
-    wrap_method(monkeypatch, Stepper, "_count_arrival", lambda original, *values: replace(original(*values), **changes))
-
-
-def hide_repeated_gradients(monkeypatch):
-    falsify_arrivals(monkeypatch, repeated_count=0)
-
-
 def hide_interim_estimates(monkeypatch):
-    falsify_arrivals(monkeypatch, interim_count=0)
+    def count_arrival(original, *arguments):
+        return replace(original(*arguments), interim_count=0)
+
+    wrap_method(monkeypatch, Stepper, "_count_arrival", count_arrival)
 
 
 def tag_with_the_current_step(monkeypatch):
@@ -392,7 +360,7 @@ def restart_a_late_batch(monkeypatch):
 
 def refuse_sums_while_leaving(monkeypatch):
     def handle_contribution(original, leader, subscription, message):
-        if leader._is_leaving and type(message) is Contribution and message.kind != Kind.UPDATE:
+        if leader._is_leaving:
             subscription.return_credit(count_bytes(message))
             subscription.link.send(Refusal(message.kind, message.batches, leader._encode_ledgers()[message.kind]))
         else:
@@ -533,16 +501,12 @@ def run_long_passes(seed):
         (complete_before_the_ledgers_are_saved, run_faults, "P2: .* complete without feedback"),
         (ignore_the_unsaved_step_limit, run_blocked_restore, "P1: .* with only step .* saved"),
         (ignore_the_unsaved_step_limit, run_faults, "P1: .* with only step .* saved"),
-        (keep_attempts_of_rolled_back_weights, run_faults, "P2: .* (rolled-back weights|names unsaved step)"),
-        (skip_feedback_ledger_check, run_faults, "P2: .* passed Arrival.*repeated_count=0.*expected"),
+        (keep_attempts_of_rolled_back_weights, run_faults, "P2: .* rolled-back weights"),
+        (skip_feedback_ledger_check, run_faults, "P2: .* trained its predictor on batch .* twice"),
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_sums_as_feedback, run_faults, "P2: .* sums of another kind"),
-        (confirm_gradients_of_unsaved_weights, run_faults, "P2: .* names unsaved step"),
         (record_the_tags_of_another_batch, run_faults, "P2: .* has tags"),
-        (confirm_twice, run_faults, "P2: .* confirmed batch .* twice"),
-        (hide_repeated_gradients, run_faults, "P2: .* passed Arrival"),
         (hide_interim_estimates, run_faults, "P2: .* passed Arrival"),
-        (count_provisional_gradients_against_staleness, run_store_outage, "P3: .* has staleness"),
         (tag_with_the_current_step, run_faults, "P2: .* has tags"),
         (age_replays_by_their_weights, run_faults, "P2: .* passed Arrival"),
         (restore_the_completions_of_the_first_stage, run_restore, "P2: .* complete without feedback"),
@@ -631,7 +595,7 @@ def forget_the_open_step(monkeypatch):
     [
         (keep_released_bytes, "byte_count"),
         (forget_to_queue_attempts, "sent tickets"),
-        (forget_claims, "batches with lost sums"),
+        (forget_claims, "batches with lost updates"),
         (forget_the_open_step, "batches of the open step"),
     ],
 )

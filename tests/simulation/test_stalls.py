@@ -2,7 +2,7 @@
 
 import pytest
 
-from kinetic.protocol.messages import Confirmation, Sync
+from kinetic.protocol.messages import Sync
 from kinetic.runtime.process.watchdog import Watchdog
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
@@ -117,7 +117,7 @@ def test_no_interim_gradient_awaits_a_true_one_after_a_kill_behind_a_stopped_sta
     assert [history.newest.awaiting_count for history in cluster.checkers.histories] == [0] * 4
 
 
-def test_replays_that_overtake_their_confirmations_restart_few_further_batches():
+def test_replays_that_overtake_the_ledger_view_restart_few_further_batches():
     """A refused sum of late gradients would restart its other batches, whose replays would cause more refusals."""
     shape = {"stage_count": 5, "replica_count": 5, "batches_per_step": 10, "reduction": "tree", "pass_seconds": 0.01}
     cluster = start_training(create_cluster(interim_backlog_steps=0, microbatch_count=10**5, **shape))
@@ -125,7 +125,7 @@ def test_replays_that_overtake_their_confirmations_restart_few_further_batches()
     def count_restarts():
         return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts(0))
 
-    cluster.network.filters.append(lambda _, __, message: 0.3 * (type(message) in (Confirmation, Sync)))
+    cluster.network.filters.append(lambda _, __, message: 0.3 * (type(message) is Sync))
     for machine in cluster.machines:  # so that the tables change, and replays reach other replicas
         machine.slowdown = cluster.random.uniform(1, 3)
     cluster.scheduler.run_for(1)

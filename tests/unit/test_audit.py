@@ -184,26 +184,6 @@ def test_true_gradient_in_a_missing_range_ends_an_interim_one(history):
     assert history.run_audit().violations == []
 
 
-def test_unconfirmed_gradient_may_be_replaced_but_not_lost(history):
-    history.get_record(0, 4).provisional.append(6)
-    assert_violation(history, "P2", 0, "counted provisionally earlier, but missing from the ledger of step 4")
-    history.blocks[0][5].before = replace(history.blocks[0][5].before, provisional=encode_ids(BitMap([6])))
-    report = history.run_audit()
-    assert report.is_verified and [stage.repeated_gradient_count for stage in report.stages] == [1, 0, 0]
-
-
-def test_gradient_after_its_confirmation_is_reported_as_a_repeat(history):
-    history.get_record(0, 5).provisional.append(1)
-    report = history.run_audit()
-    assert report.is_verified and report.stages[0].repeated_gradient_count == 1
-
-
-def test_confirmation_of_a_gradient_that_an_earlier_leader_counted(history):
-    history.get_record(0, 3).provisional.append(history.get_record(0, 4).provisional.pop())
-    history.blocks[0][4].before = replace(history.blocks[0][4].before, provisional=encode_ids(BitMap([5])))
-    assert_violation(history, "P2", 0, "microbatch 50 to 59: confirmed, but not counted in that term")
-
-
 @pytest.mark.parametrize("steps", [(5, 6, 4), (0, 2000, 7), (2**32 - 1, 0, 2**31), (3,)])
 @pytest.mark.parametrize("second_term", [1, 2**32 - 1])
 def test_packed_tags_are_decoded_exactly(history, steps, second_term):
@@ -235,6 +215,24 @@ def test_gradient_without_the_tag_of_one_stage(history):
 def test_tag_names_a_version_that_was_never_saved(history, term, step):
     history.get_record(0, 6).tags[0] = TAG.pack(2, 4) * 2 + TAG.pack(term, step)
     assert_violation(history, "P2", 0, f"names term {term}, step {step} of stage 2")
+
+
+@pytest.mark.parametrize(("term", "step"), [(1, 4), (2, 7), (1, 5), (2, 8), (2, 0), (2, 3), (3, 7), (0, 0)])
+def test_tag_may_name_only_the_unsaved_steps_that_follow_its_terms_saved_ones(history, term, step):
+    for block in history.blocks[0]:
+        block.max_unsaved_steps = 1
+    history.get_record(0, 6).tags[0] = TAG.pack(2, 4) * 2 + TAG.pack(term, step)
+    if (term, step) in ((1, 4), (2, 7)):
+        assert history.run_audit().is_verified
+    else:
+        assert_violation(history, "P2", 0, f"names term {term}, step {step} of stage 2")
+
+
+def test_tag_names_rolled_back_weights_of_its_own_stage(history):
+    for block in history.blocks[0]:
+        block.max_unsaved_steps = 1
+    history.get_record(0, 6).tags[0] = TAG.pack(1, 4) + TAG.pack(2, 4) * 2
+    assert_violation(history, "P2", 0, "names term 1, step 4 of stage 0")
 
 
 def test_tag_names_a_later_step_of_its_own_stage(history):

@@ -101,12 +101,10 @@ def count_awaiting_rows(state, filter_name):
     ("arrival", "expected_weight", "awaiting_rows"),
     [
         (Arrival(2, 5, 5), 1, 1),
-        (Arrival(2, 5, 5, repeated_count=1), 0.5, 2),
-        (Arrival(2, 5, 5, repeated_count=2), 0, 3),
         (Arrival(2, 5, 2005), 0.01, 1),
     ],
 )
-def test_repeated_gradients_are_not_counted_and_replayed_ones_lose_weight(arrival, expected_weight, awaiting_rows):
+def test_replayed_gradients_lose_weight(arrival, expected_weight, awaiting_rows):
     rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
     rule.mix_gradient(SYNTHETIC.copy(), Statistics(3.0), 0)
     rule.add_feedback(np.ones(3, np.float32), Statistics(2.0), arrival, 1.0)

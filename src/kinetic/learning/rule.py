@@ -121,9 +121,9 @@ class SyntheticRule:
         self._second.estimate_rows += statistics.row_count
 
     def add_feedback(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
-        """Split a sum of true gradients by the estimates that the ledgers counted. Repeated ones correct nothing."""
+        """Split a sum of true gradients by the estimates that the ledgers counted."""
         delay_steps, weight = get_delay_steps(arrival), self._true_weight * _compute_replay_weight(arrival)
-        first_rows = statistics.row_count * (1 - arrival.repeated_count / arrival.batch_count)
+        first_rows = statistics.row_count
         if arrival.interim_count:
             second_rows = self._second.awaiting_rows
             if arrival.interim_count < arrival.awaiting_count:

@@ -16,7 +16,7 @@ class Kind(IntEnum):
 
     UPDATE = 0  # steps the weights
     INTERIM = 1  # the gradient of a later stage's head; its ledger also holds every batch with a true gradient
-    FEEDBACK = 2  # the true gradient; it counts provisionally, and enters its ledger with a `Confirmation`
+    FEEDBACK = 2  # the true gradient
 
 
 class _Message(Struct, array_like=True, tag=True, gc=False):
@@ -57,7 +57,6 @@ class Backward(_Message):
 
 class Acknowledge(_Message):
     accepted: list[Index]  # have left the receiver's inbox, which returns their credit
-    confirmed: list[Index]  # every version in the tags of their true gradients is saved
     complete: list[Index]  # saved in the ledgers of the receiver's stage and of every later one
     lost: list[Index]  # must be sent again
 
@@ -125,13 +124,6 @@ class Contribution(_Message):
     data: bytes
 
 
-class Confirmation(_Message):
-    """Follows the feedback contribution of its batches, once every version in their tags is saved."""
-
-    batches: list[Index]
-    tags: list[bytes]
-
-
 class Weights(_Message):
     weights_term: int
     step: int
@@ -140,6 +132,7 @@ class Weights(_Message):
     is_trusted: bool  # the predictor has some trust
     needs_feedback: bool  # K forbids the next step until more feedback has arrived
     data: bytes
+    accepted: list[bytes] = []  # as in `Sync`, but newer; a stage with one replica needs none
 
 
 class Refusal(_Message):
@@ -199,7 +192,6 @@ Message = (
     | Handover
     | Subscribe
     | Contribution
-    | Confirmation
     | Weights
     | Refusal
     | Receipt

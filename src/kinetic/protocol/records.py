@@ -58,11 +58,10 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     weights_term: int = 0  # the term in which `step` was made
     step: int = 0
     sequence: int = 0  # the predictor version: counts steps and additions of feedback
-    feedback_step: int = 0  # the forward step of the newest confirmed true gradient
+    feedback_step: int = 0  # the forward step of the newest true gradient
     applied: bytes = EMPTY_IDS
     fed_back: bytes = EMPTY_IDS
     interim: bytes = EMPTY_IDS  # the batches that have had an interim gradient and are not fed back
-    provisional: bytes = EMPTY_IDS  # the batches whose true gradient is in the predictor, but not confirmed
     pinned_cut: int = 0  # the newest checkpoint cut that this stage has pinned
     # The allocator's state, at the first stage only.
     complete: bytes = EMPTY_IDS
@@ -153,8 +152,6 @@ class StepRecord(Struct, array_like=True):
     tags: list[bytes]  # for each batch of `fed_back`
     buffer_bytes: int  # the fullest buffer that a contribution reported
     interim: list[int] = []
-    provisional: list[int] = []  # true gradients that were counted; `fed_back` holds their confirmations
-    provisional_tags: list[bytes] = []  # for each of those; after a failure they may name unsaved versions
 
 
 class RecordBlock(Struct):
@@ -168,3 +165,4 @@ class RecordBlock(Struct):
     # The limits in force, which may change when a run is resumed.
     max_staleness_steps: int
     buffer_bytes: int
+    max_unsaved_steps: int = 0  # how far a tag may be past its stage's saved step; formats 1 and 2 lack it

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from kinetic.protocol.host import Link
-from kinetic.protocol.messages import Confirmation, Contribution, Receipt, Weights
+from kinetic.protocol.messages import Contribution, Receipt, Weights
 
 _MESSAGE_OVERHEAD_BYTES = 256
 
@@ -62,9 +62,7 @@ class Subscription:
 class Publisher:
     """The parent's ends. A subscriber that is out of credit skips versions, and then gets the newest."""
 
-    def __init__(
-        self, window_bytes: int, on_contribution: Callable[[Subscription, Contribution | Confirmation], None]
-    ) -> None:
+    def __init__(self, window_bytes: int, on_contribution: Callable[[Subscription, Contribution], None]) -> None:
         self._window_bytes = window_bytes
         self._on_contribution = on_contribution
         self._weights: Weights | None = None

@@ -15,7 +15,6 @@ from kinetic.protocol.tag_format import PackedTags, pack_tags, parse_tags, seria
 from kinetic.protocol.tensor_format import decode_tensors, encode_tensors
 
 _STATE_TENSOR = "state"
-_TAGGED_FIELDS = {"tags": "fed_back", "provisional_tags": "provisional"}  # of a step record: tags, and their batches
 
 
 def iterate_version_parts(state: StageState, tensors: Tensors) -> Iterator[memoryview]:
@@ -42,21 +41,16 @@ def compute_checksum(data: bytes | memoryview) -> str:
 class StoredBlock(RecordBlock):
     # If it is present, it has the tags of every fed-back batch, and the records have none.
     packed_tags: PackedTags | None = None
-    packed_provisional_tags: PackedTags | None = None  # likewise
 
 
 def encode_block(block: RecordBlock) -> bytes:
     stored = StoredBlock(**asdict(block))
-    stripped: dict[str, list[bytes]] = {}
-    for name, batches_name in _TAGGED_FIELDS.items():
-        tags = [data for record in block.records for data in getattr(record, name)]
-        has_equal_sizes = len(set(map(len, tags))) == 1 and tags[0] and len(tags[0]) % TAG.size == 0
-        has_all = all(len(getattr(record, name)) == len(getattr(record, batches_name)) for record in block.records)
-        # Tags that do not form a matrix are stored as they are, and the audit reports them.
-        if has_equal_sizes and has_all:
-            setattr(stored, f"packed_{name}", pack_tags(parse_tags(tags)))
-            stripped[name] = []
-    stored.records = [replace(record, **stripped) for record in block.records]
+    tags = [data for record in block.records for data in record.tags]
+    has_equal_sizes = len(set(map(len, tags))) == 1 and tags[0] and len(tags[0]) % TAG.size == 0
+    # Tags that do not form a matrix are stored as they are, and the audit reports them.
+    if has_equal_sizes and all(len(record.tags) == len(record.fed_back) for record in block.records):
+        stored.packed_tags = pack_tags(parse_tags(tags))
+        stored.records = [replace(record, tags=[]) for record in block.records]
     return zlib.compress(msgspec.msgpack.encode(stored), 1)
 
 
@@ -66,13 +60,9 @@ def decode_stored_block(data: bytes) -> StoredBlock:
 
 def unpack_block(block: StoredBlock) -> RecordBlock:
     fields = asdict(block)
-    for name, batches_name in _TAGGED_FIELDS.items():
-        if packed_tags := fields.pop(f"packed_{name}"):
-            tags = iter(serialize_tags(unpack_tags(packed_tags)))
-            fields["records"] = [
-                replace(record, **{name: list(islice(tags, len(getattr(record, batches_name))))})
-                for record in fields["records"]
-            ]
+    if packed_tags := fields.pop("packed_tags"):
+        tags = iter(serialize_tags(unpack_tags(packed_tags)))
+        fields["records"] = [replace(record, tags=list(islice(tags, len(record.fed_back)))) for record in block.records]
     return RecordBlock(**fields)
 
 

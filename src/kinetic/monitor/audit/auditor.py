@@ -1,7 +1,6 @@
 """Checks P1 to P5 against a run's saved step records. It shares no decision logic with the protocol."""
 
 import tempfile
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -15,7 +14,7 @@ from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.audit.record_export import RecordWriter
 from kinetic.monitor.audit.report import AuditReport, Finding, Findings, StageAudit
 from kinetic.monitor.audit.stage import BufferExcess, StageReplay, describe_batches, replay_stage
-from kinetic.monitor.audit.tags import SavedVersions, report_unsaved_tags
+from kinetic.monitor.audit.tags import SavedVersions, report_invalid_tags
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitRecord, RecordBlock
@@ -71,12 +70,14 @@ def audit_records(
             stage: [*commit_records[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
             for stage in chains
         }
-        replays = _replay_stages(plan, chains, commits, pins, 1 + index.byte_count // _PROCESS_BYTES_MIN)
-        versions = defaultdict(SavedVersions, {stage: replay.versions for stage, replay in replays.items()})
+        terms = {stage: commit_record.term for stage, commit_record in commit_records.items()}
+        replays = _replay_stages(plan, chains, commits, terms, pins, 1 + index.byte_count // _PROCESS_BYTES_MIN)
+        versions = {stage: SavedVersions(-1, terms.get(stage, 0)) for stage in range(plan.stage_count)}
+        versions |= {stage: replay.versions for stage, replay in replays.items()}
         for stage, chain in reversed(chains.items()):
             findings.add_findings(replays[stage].findings)
-            if not replays[stage].tag_ranges.are_all_saved(stage, versions):
-                report_unsaved_tags(plan, (block for block, _ in chain.read_blocks()), versions, findings)
+            if not replays[stage].tag_ranges.are_all_valid(stage, versions):
+                report_invalid_tags(plan, (block for block, _ in chain.read_blocks()), versions, findings)
             if on_block:
                 for block, _ in chain.read_blocks():
                     on_block(unpack_block(block))
@@ -85,9 +86,9 @@ def audit_records(
     ]
     buffer_excesses = [excess for replay in replays.values() for excess in replay.buffer_excesses]
     complete = decode_ids(commits[0].state.complete) if 0 in commits else BitMap()
-    # Upstream stages may train before this one has a version, but none can receive feedback.
+    # Upstream stages may train before this one has a leader, but none can receive feedback.
     for stage in set(range(plan.stage_count)) - set(commits):
-        if any(result.fed_back_microbatches for result in results):
+        if complete or (stage not in terms and any(result.fed_back_microbatches for result in results)):
             findings.add_violation("P1", stage, "the store names no saved version, although gradients have returned")
     _check_commit_records(plan, commits, complete, findings)
     _check_buffers(plan, buffer_excesses, get_footprints, findings)
@@ -110,12 +111,16 @@ def _replay_stages(
     plan: Plan,
     chains: Mapping[int, Chain],
     commits: Mapping[int, Commit],
+    terms: Mapping[int, int],
     pins: Mapping[int, list[Commit]],
     process_count_max: int,
 ) -> dict[int, StageReplay]:
     import joblib  # no other command needs it; unlike `multiprocessing`, it does not run the caller's script again
 
-    calls = (joblib.delayed(replay_stage)(plan, stage, chains[stage], commits[stage], pins[stage]) for stage in chains)
+    calls = (
+        joblib.delayed(replay_stage)(plan, stage, chains[stage], commits[stage], terms[stage], pins[stage])
+        for stage in chains
+    )
     return dict(zip(chains, joblib.Parallel(min(process_count_max, joblib.cpu_count()))(calls), strict=True))
 
 

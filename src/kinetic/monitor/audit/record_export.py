@@ -38,7 +38,6 @@ class RecordWriter:
                 used_feedback_step=record.used_feedback_step if uses_predictor else None,
                 fed_back=self._describe_gradients(block.stage, record.fed_back, record.tags),
                 interim=[microbatch for batch in record.interim for microbatch in plan.get_microbatch_ids(batch)],
-                provisional=self._describe_gradients(block.stage, record.provisional, record.provisional_tags),
                 buffer_bytes=record.buffer_bytes,
                 buffer_bytes_max=block.buffer_bytes,
                 max_staleness_steps=block.max_staleness_steps,

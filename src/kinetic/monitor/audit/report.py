@@ -30,7 +30,6 @@ class StageAudit(Struct, kw_only=True):
     applied_microbatches: int = 0  # in the records that were read
     fed_back_microbatches: int = 0
     interim_microbatches: int = 0
-    repeated_gradient_count: int = 0  # true gradients of batches that already had one
     peak_staleness_steps: int = 0
     peak_buffer_bytes: int = 0
 

@@ -19,7 +19,6 @@ from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import StoredBlock
 
 _NAMED_BATCHES_MAX = 3
-_PROVISIONAL_FORMAT_VERSION = 3  # earlier releases counted a true gradient only once its versions were saved
 
 
 def describe_batches(plan: Plan, batches: BitMap) -> str:
@@ -28,10 +27,6 @@ def describe_batches(plan: Plan, batches: BitMap) -> str:
     if not named:
         return f"batch {batches.min()}"
     return plan.describe_batches(named) + (f" ({len(batches):,} batches in all)" if len(batches) > len(named) else "")
-
-
-def _create_bitmap(batches: list[int]) -> BitMap:
-    return BitMap(array("I", batches))
 
 
 @dataclass(slots=True)
@@ -56,7 +51,7 @@ class _Ledger:
     def add_batches(self, batches: list[int], commit_id: CommitId) -> BitMap:
         if not batches:
             return BitMap()
-        added = _create_bitmap(batches)
+        added = BitMap(array("I", batches))
         if len(added) != len(batches) or added.intersect(self._batches):
             repeated = (added & self._batches) | BitMap(batch for batch, n in Counter(batches).items() if n > 1)
             self.report_batches(repeated, f"{self._verb} twice, in commit {commit_id.term}-{commit_id.number}")
@@ -77,10 +72,6 @@ class _Ledger:
     def select_batches(self, batches: BitMap) -> BitMap:
         return self._batches & batches
 
-    def update_batches(self, added: BitMap, removed: BitMap) -> None:
-        """Unlike `add_batches`, allow repeats."""
-        self._batches = (self._batches | added) - removed
-
     def remove_batches(self, batches: BitMap) -> None:
         self._batches -= batches
 
@@ -97,9 +88,12 @@ class StageReplay(NamedTuple):
     damaged_block_count: int
 
 
-def replay_stage(plan: Plan, stage: int, chain: Chain, newest: Commit, pins: Iterable[Commit]) -> StageReplay:
+def replay_stage(
+    plan: Plan, stage: int, chain: Chain, newest: Commit, newest_term: int, pins: Iterable[Commit]
+) -> StageReplay:
     """`pins` are the commits that checkpoints name."""
-    auditor, damaged_count = _StageAuditor(plan, stage, newest.state.step, pins), len(chain.locations)
+    auditor = _StageAuditor(plan, stage, SavedVersions(newest.state.step, newest_term), pins)
+    damaged_count = len(chain.locations)
     for block, format_version in chain.read_blocks():
         auditor.add_block(block, format_version)
         damaged_count -= 1
@@ -107,8 +101,8 @@ def replay_stage(plan: Plan, stage: int, chain: Chain, newest: Commit, pins: Ite
 
 
 class _StageAuditor:
-    def __init__(self, plan: Plan, stage: int, saved_step: int, pins: Iterable[Commit]) -> None:
-        self._plan, self._stage, self._versions, self._tag_ranges = plan, stage, SavedVersions(saved_step), TagRanges()
+    def __init__(self, plan: Plan, stage: int, versions: SavedVersions, pins: Iterable[Commit]) -> None:
+        self._plan, self._stage, self._versions, self._tag_ranges = plan, stage, versions, TagRanges()
         self._findings = findings = Findings()
         self._unchecked_pins: dict[CommitId, set[StageState]] = {}
         for pin in pins:
@@ -116,8 +110,6 @@ class _StageAuditor:
         self._applied = _Ledger(plan, stage, findings, "P1", "applied")
         self._fed_back = _Ledger(plan, stage, findings, "P2", "fed back")
         self._interim = _Ledger(plan, stage, findings, "P2", "given an interim gradient")  # until it is fed back
-        self._provisional = _Ledger(plan, stage, findings, "P2", "counted provisionally")  # likewise
-        self._confirmable = BitMap()  # those provisional gradients that the current leader has counted
         self._feedback: FeedbackAuditor | None = None
         self._last_id: CommitId | None = None
         self._step = self._sequence = self._weights_term = 0
@@ -136,12 +128,12 @@ class _StageAuditor:
                 self._weights_term = block.id.term
                 self._versions.set_term(record.step, block.id.term)
         self._measure_buffers(block, format_version)
-        self._update_ledgers(block, format_version)
+        self._update_ledgers(block)
         self._last_id = block.id
         self._result.record_count += len(block.records)
         if feedback := self._feedback:
             if tags := read_tags(self._plan, block, self._findings):
-                self._tag_ranges.add_tags(tags)
+                self._tag_ranges.add_tags(tags, block.max_unsaved_steps)
             feedback.check_block(block, tags)
             self._result.peak_staleness_steps = max(self._result.peak_staleness_steps, feedback.peak_staleness_steps)
 
@@ -174,43 +166,24 @@ class _StageAuditor:
                 if (applied := BitMap(record.applied)).intersect(fed_back) or self._fed_back.select_batches(applied):
                     self._buffer_excesses[key].has_awaited_batches = True
 
-    def _update_ledgers(self, block: StoredBlock, format_version: int) -> None:
+    def _update_ledgers(self, block: StoredBlock) -> None:
         """A record does not order its own changes, so a batch may have every kind of gradient in one."""
         applied: list[int] = []
         interim: list[int] = []
-        provisional: list[int] = []
         fed_back: list[int] = []
-        confirmed: set[int] = set()
+        earlier_fed_back: set[int] = set()
         late_interim = BitMap()
         for record in block.records:
             applied += record.applied
-            if record.interim or record.provisional or record.fed_back:
-                late_interim.update(confirmed.intersection(record.interim))
-                confirmed.update(record.fed_back)
+            if record.interim or record.fed_back:
+                late_interim.update(earlier_fed_back.intersection(record.interim))
+                earlier_fed_back.update(record.fed_back)
                 interim += record.interim
-                provisional += record.provisional
                 fed_back += record.fed_back
         self._applied.add_batches(applied, block.id)
-        counted = _create_bitmap(provisional)
-        counted -= self._fed_back.select_batches(counted)
-        first_count = len(counted) - len(self._provisional.select_batches(counted))
-        self._result.repeated_gradient_count += len(provisional) - first_count
         if late := late_interim | self._fed_back.select_batches(self._interim.add_batches(interim, block.id)):
             self._fed_back.report_batches(late, "given an interim gradient after the true one")
-        added = self._fed_back.add_batches(fed_back, block.id)
-        self._interim.remove_batches(added)
-        if self._last_id and self._last_id.term != block.id.term:
-            self._confirmable.clear()
-        if format_version >= _PROVISIONAL_FORMAT_VERSION:
-            self._check_confirmations(counted, added)
-
-    def _check_confirmations(self, counted: BitMap, confirmed: BitMap) -> None:
-        """A replay's gradient replaces an unconfirmed one, and a leader confirms only what it has counted itself."""
-        self._provisional.update_batches(counted, confirmed)
-        self._confirmable |= counted
-        if uncounted := confirmed - self._confirmable:
-            self._fed_back.report_batches(uncounted, "confirmed, but not counted in that term")
-        self._confirmable -= confirmed
+        self._interim.remove_batches(self._fed_back.add_batches(fed_back, block.id))
 
     def _check_state(self, commit_id: CommitId | None, state: StageState) -> None:
         """Check the saved state of `commit_id`, which is None for the state from which the run started."""
@@ -219,9 +192,6 @@ class _StageAuditor:
         self._fed_back.check_saved(state.fed_back, state.step, is_exact=is_contiguous)
         if not is_contiguous:
             self._interim.remove_batches(decode_ids(state.fed_back))
-            self._provisional.remove_batches(decode_ids(state.fed_back))
-            self._confirmable = decode_ids(state.provisional)
-        self._provisional.check_saved(state.provisional, state.step, is_exact=is_contiguous)
         self._interim.check_saved(state.interim, state.step, is_exact=is_contiguous)
         if commit_id in self._unchecked_pins and self._unchecked_pins.pop(commit_id) != {state}:
             message = f"a checkpoint's state differs from the saved state of step {state.step}"

@@ -1,7 +1,10 @@
-"""Checks that every version tag names saved weights (P2).
+"""Checks that every version tag names weights that its stage can have published (P2).
+
+Those are the saved versions, and the `max_unsaved_steps` after each term's last saved step, which a failure rolls back.
+A stage's own tags name only saved ones, because its predictor is rolled back together with its weights.
 
 Stages are replayed independently, so a replay only collects the ranges of steps that its tags name. If some step of a
-range proves not to be saved, that stage's tags are read again and checked one by one.
+range proves invalid, that stage's tags are read again and checked one by one.
 """
 
 from collections.abc import Iterable, Mapping
@@ -22,7 +25,8 @@ _UINT32_MAX = np.iinfo(np.uint32).max
 class SavedVersions:
     """The term of one stage's saved weights at each step."""
 
-    def __init__(self, saved_step: int = -1) -> None:
+    def __init__(self, saved_step: int, newest_term: int) -> None:
+        self._newest_term = newest_term
         self._terms = np.full(saved_step + 2, -1)  # the last element stands for every step beyond `saved_step`
 
     def set_term(self, step: int, term: int) -> None:
@@ -32,13 +36,23 @@ class SavedVersions:
     def mark_unknown(self, first_step: int, last_step: int) -> None:
         self._terms[:-1][first_step : last_step + 1] = _UNKNOWN_TERM
 
-    def find_unsaved(self, terms: NDArray[np.uint32], steps: NDArray[np.uint32]) -> NDArray[np.intp]:
+    def find_invalid(self, terms: NDArray[np.uint32], steps: NDArray[np.uint32], unsaved_count: int) -> list[int]:
         saved_terms = self._terms.take(steps, mode="clip")
-        return np.flatnonzero((saved_terms != terms) & (saved_terms != _UNKNOWN_TERM))
+        indices = np.flatnonzero((saved_terms != terms) & (saved_terms != _UNKNOWN_TERM))
+        ranges = {term: self._get_unsaved_steps(term, unsaved_count) for term in set(terms[indices].tolist())}
+        return [index for index in indices.tolist() if int(steps[index]) not in ranges[int(terms[index])]]
 
-    def contains_range(self, term: int, first_step: int, last_step: int) -> bool:
+    def contains_range(self, term: int, first_step: int, last_step: int, *, unsaved_count: int) -> bool:
+        if last_step in (unsaved_steps := self._get_unsaved_steps(term, unsaved_count)):
+            last_step = unsaved_steps.start - 1
         saved_terms = self._terms[first_step : last_step + 1]
         return last_step < len(self._terms) and bool(((saved_terms == term) | (saved_terms == _UNKNOWN_TERM)).all())
+
+    def _get_unsaved_steps(self, term: int, unsaved_count: int) -> range:
+        if not (unsaved_count and 1 <= term <= self._newest_term):
+            return range(0)
+        start = int(np.append(self._terms[:-1] > term, True).argmax())
+        return range(start, max(1, start) + unsaved_count)  # the initial weights, of step 0, count as no step
 
 
 class TagRanges:
@@ -47,8 +61,10 @@ class TagRanges:
     def __init__(self) -> None:
         # A key holds one term for each stage.
         self._ranges: dict[bytes, tuple[NDArray[np.uint32], NDArray[np.uint32]]] = {}
+        self._unsaved_count = _UINT32_MAX  # the lowest `max_unsaved_steps` of any block
 
-    def add_tags(self, tags: TagMatrix) -> None:
+    def add_tags(self, tags: TagMatrix, unsaved_count: int) -> None:
+        self._unsaved_count = min(self._unsaved_count, unsaved_count)
         terms, steps = tags
         if terms.shape[1] == 1:
             self._extend_ranges(terms, steps.min(axis=1), steps.max(axis=1))
@@ -57,9 +73,9 @@ class TagRanges:
             lowest = steps.min(axis=1, where=terms == term, initial=_UINT32_MAX)
             self._extend_ranges(np.full_like(lowest, term), lowest, steps.max(axis=1, where=terms == term, initial=0))
 
-    def are_all_saved(self, first_stage: int, versions: Mapping[int, SavedVersions]) -> bool:
+    def are_all_valid(self, first_stage: int, versions: Mapping[int, SavedVersions]) -> bool:
         return all(
-            versions[stage].contains_range(*values)
+            versions[stage].contains_range(*values, unsaved_count=self._unsaved_count * (stage > first_stage))
             for terms, bounds in self._ranges.items()
             for stage, values in enumerate(np.stack([np.frombuffer(terms, "<u4"), *bounds], 1).tolist(), first_stage)
         )
@@ -90,7 +106,7 @@ def read_tags(plan: Plan, block: StoredBlock, findings: Findings) -> TagMatrix |
     return parse_tags(tags) if tags else None
 
 
-def report_unsaved_tags(
+def report_invalid_tags(
     plan: Plan, blocks: Iterable[StoredBlock], versions: Mapping[int, SavedVersions], findings: Findings
 ) -> None:
     for block in blocks:
@@ -98,8 +114,8 @@ def report_unsaved_tags(
             continue
         batches = [batch for record in block.records for batch in record.fed_back]
         for stage, (terms, steps) in enumerate(zip(*np.broadcast_arrays(*tags), strict=True), block.stage):
-            for index in versions[stage].find_unsaved(terms, steps):
-                text = f"names term {terms[index]}, step {steps[index]} of stage {stage}, which is not a saved version"
+            for index in versions[stage].find_invalid(terms, steps, block.max_unsaved_steps * (stage > block.stage)):
+                text = f"names term {terms[index]}, step {steps[index]} of stage {stage}, which is not a valid version"
                 _report_batch(plan, block.stage, findings, batches[index], text)
 
 

@@ -43,9 +43,6 @@ class Attempt:
     gradient: bytes | None = None
     tags: bytes = b""
     is_returned: bool = False  # the backward pass is done, and the bytes are released
-    feedback_subscription: Any = None  # that carried its feedback, which its confirmation must not overtake
-    is_confirmed_downstream: bool = False
-    is_confirmed: bool = False
     is_complete_downstream: bool = False
 
 

@@ -1,6 +1,6 @@
 """A replica's view of its stage's ledgers, the sums that it sends to them, and the weights that it gets back.
 
-The view may lag behind the leader's. That costs a refusal and a restart, never a second update.
+The view may lag behind the leader's. That costs a refusal and a restart, but no batch is counted twice.
 """
 
 import math
@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Confirmation, Contribution, Kind, Refusal, Subscribe, Sync, Weights
+from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.subscription import Subscription, count_bytes
 
@@ -30,9 +30,8 @@ class Contributor:
         self._accepted = [BitMap() for _ in Kind]
         self._claimed: list[set[int]] = [set() for _ in Kind]  # open or sent, and not known to be accepted
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
-        self._confirmed: list[Attempt] = []  # whose confirmation is not sent yet
         self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
-        self._is_taking = self._is_update_due = self._is_stalled = self._has_synced = False
+        self._is_taking = self._is_update_due = self._is_stalled = False
         self._synced_step, self._has_new_update = -1, False
         # Late sums feed filters that are slower than their delay, so they cross the network only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
@@ -72,19 +71,12 @@ class Contributor:
         attempt.kinds.append(kind)
         if kind == Kind.UPDATE:
             self._count_pass(attempt)
-        # An earlier attempt's true gradient is confirmed only by that attempt, so it does not stand for this one's.
-        if attempt.batch in self._accepted[kind] or not (
-            kind == Kind.FEEDBACK or self.needs_batch(kind, attempt.batch)
-        ):
+        if not self.needs_batch(kind, attempt.batch):
             return False
         self._claimed[kind].add(attempt.batch)
         self._open[kind].append(attempt)
         self._is_update_due |= self.is_update_full
         return True
-
-    def confirm_feedback(self, attempt: Attempt) -> None:
-        if attempt.batch not in self._accepted[Kind.FEEDBACK]:
-            self._confirmed.append(attempt)
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         is_new_term = message.term != self._term
@@ -99,7 +91,7 @@ class Contributor:
             self._claimed[kind] = {batch for batch in self._claimed[kind] if batch not in accepted}
         step = self.version.message.step if self.version else -1
         self._is_stalled = step == self._synced_step or not self._has_new_update
-        self._synced_step, self._has_synced, self._has_new_update = step, True, False
+        self._synced_step, self._has_new_update = step, False
         if is_new_term:
             self._term, self._leader_address = message.term, leader_address
             self.end_subscription()
@@ -122,9 +114,9 @@ class Contributor:
             self._is_update_due = self.has_open_update
 
     def send_corrections(self, buffer_bytes: int, *, is_idle: bool) -> None:
-        """Send open interim or feedback sums and confirmations if they are many, or if no more are coming."""
+        """Send open interim or feedback sums if they are many, or if no more are coming."""
         interim, feedback = self._open[Kind.INTERIM], self._open[Kind.FEEDBACK]
-        if not (interim or feedback or self._confirmed):
+        if not (interim or feedback):
             return
         weights = self.version.message if self.version else None
         is_urgent = is_idle and (self._is_stalled or bool(weights and weights.needs_feedback))
@@ -136,8 +128,6 @@ class Contributor:
             self._send_sums(Kind.INTERIM, buffer_bytes)
         elif is_feedback_due:
             self._send_sums(Kind.FEEDBACK, buffer_bytes)
-        if self._confirmed and (is_urgent or self._has_synced):
-            self._send_confirmations()
 
     def _count_pass(self, attempt: Attempt) -> None:
         counts, self._share, self._has_new_update = self._pass_counts, attempt.share, True
@@ -145,22 +135,6 @@ class Contributor:
         if counts[attempt.step] >= attempt.share:
             self._is_update_due = True
             self._pass_counts = Counter({step: count for step, count in counts.items() if step > attempt.step})
-
-    def _send_confirmations(self) -> None:
-        attempts, self._confirmed = self._confirmed, []
-        messages: dict[Subscription, Confirmation] = {}
-        for attempt in attempts:
-            if attempt.is_dropped or attempt.batch in self._accepted[Kind.FEEDBACK]:
-                continue
-            if attempt.feedback_subscription:
-                message = messages.setdefault(attempt.feedback_subscription, Confirmation([], []))
-                message.batches.append(attempt.batch)
-                message.tags.append(attempt.tags)
-            else:
-                self._confirmed.append(attempt)
-        for subscription, message in messages.items():
-            subscription.link.send(message)
-            self._has_synced = False
 
     def _list_open_batches(self, kind: Kind) -> set[int]:
         return {attempt.batch for attempt in self._open[kind]}
@@ -184,8 +158,6 @@ class Contributor:
                 tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
                 cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
                 subscription.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
-                for attempt in attempts if kind == Kind.FEEDBACK else ():
-                    attempt.feedback_subscription = subscription
 
         self._host.run_pass(partial(self._take_sums[kind], is_remote=self._is_remote()), send_contribution)
 
@@ -214,6 +186,8 @@ class Contributor:
             if subscription is self._subscription:  # a former parent gets no credit for further weights
                 subscription.return_credit(count_bytes(message))
                 self._failing_since = None
+            for kind, data in enumerate(message.accepted):
+                self._accepted[kind] |= decode_ids(data)
             if not self.version or message.step > self.version.message.step:
                 self.version = Version(message)
 

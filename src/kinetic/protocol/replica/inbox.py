@@ -118,7 +118,7 @@ class SourceInbox(Inbox):
 class _Sender:
     link: Link
     attempts: dict[int, Attempt] = field(default_factory=dict)  # by ticket
-    unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], [], []))
+    unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], []))
 
 
 class HopInbox(Inbox):
@@ -155,11 +155,6 @@ class HopInbox(Inbox):
 
     def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes | None) -> None:
         attempt.sender.link.send(Backward(attempt.sender_ticket, gradient, tags))
-        if attempt.sender.unsent.confirmed:
-            self._send_acknowledgement(attempt.sender)
-
-    def report_confirmed(self, attempt: Attempt) -> None:
-        attempt.sender.unsent.confirmed.append(attempt.sender_ticket)
 
     def report_lost(self, attempt: Attempt) -> None:
         del attempt.sender.attempts[attempt.sender_ticket]
@@ -169,11 +164,6 @@ class HopInbox(Inbox):
     def report_complete(self, attempt: Attempt) -> None:
         del attempt.sender.attempts[attempt.sender_ticket]
         attempt.sender.unsent.complete.append(attempt.sender_ticket)
-
-    def send_confirmations(self) -> None:
-        for sender in self._senders:
-            if sender.unsent.confirmed:
-                self._send_acknowledgement(sender)
 
     def send_acknowledgements(self) -> None:
         for sender in self._senders:
@@ -209,6 +199,6 @@ class HopInbox(Inbox):
 
     def _send_acknowledgement(self, sender: _Sender) -> None:
         unsent = sender.unsent
-        if unsent.accepted or unsent.confirmed or unsent.complete or unsent.lost:
+        if unsent.accepted or unsent.complete or unsent.lost:
             sender.link.send(unsent)
-            sender.unsent = Acknowledge([], [], [], [])
+            sender.unsent = Acknowledge([], [], [])

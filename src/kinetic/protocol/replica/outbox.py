@@ -40,13 +40,12 @@ class Outbox:
         context: Context,
         *,
         on_gradient: Callable[[Attempt, Backward], None],
-        on_confirmed: Callable[[Attempt], None],
         on_complete: Callable[[Attempt], None],
         on_lost: Callable[[Attempt], None],
         on_lag_change: Callable[[], None],
     ) -> None:
         self._context, self._plan = context, context.plan
-        self._on_gradient, self._on_confirmed, self._on_complete = on_gradient, on_confirmed, on_complete
+        self._on_gradient, self._on_complete = on_gradient, on_complete
         self._on_lost, self._on_lag_change = on_lost, on_lag_change
         self._share_max = 2 * self._plan.get_share(self._plan.replica_count)  # on any one link
         self._tickets = itertools.count()
@@ -170,9 +169,6 @@ class Outbox:
                 self._accepted_step = step
         for ticket in message.lost:
             receiver.unaccepted.pop(ticket, None)
-        for ticket in message.confirmed:
-            if attempt := receiver.attempts.get(ticket):
-                self._on_confirmed(attempt)
         for tickets, callback in ((message.complete, self._on_complete), (message.lost, self._on_lost)):
             for ticket in tickets:
                 if attempt := self._detach_attempt(receiver, ticket):

@@ -5,8 +5,9 @@ its sender is told. A sender that still has its output sends that again, and any
 back to the data. Ledgers make the repeated passes harmless. An attempt is reported complete once its batch is saved in
 this stage's ledgers and complete downstream, so one that ends at the first stage is complete at every stage.
 
-A true gradient is passed on at once. It is *confirmed* when the weights of its forward pass are saved here and the
-receiver has confirmed it too, and only then does it count as feedback.
+The leader refuses a whole feedback sum if it repeats one batch. A replay therefore must not overtake the earlier
+attempt's feedback at other stages, or each refusal would cause several more. So an attempt that has lost only its
+feedback restarts once it is complete downstream, or once its stage cannot step without feedback.
 """
 
 import math
@@ -46,18 +47,16 @@ class Replica:
         self._outbox = Outbox(
             context,
             on_gradient=self._handle_gradient,
-            on_confirmed=self._handle_confirmed,
             on_complete=self._handle_complete,
             on_lost=self._handle_lost,
             on_lag_change=self._relay_lag_change,
         )
         self._buffer = Buffer(plan, spill)
         self._passes = Passes(context, model, self._buffer)
-        self._contributor = Contributor(context, model, self._restart_lost_attempts)
+        self._contributor = Contributor(context, model, partial(self._restart_lost_attempts, Kind.UPDATE))
         self._meter = SpeedMeter(context)
         self._sync: Sync | None = None
         self._attempts: dict[Attempt, None] = {}  # from the start of the forward pass until completion
-        self._unsaved: list[Attempt] = []  # confirmed downstream; its forward version is not saved yet
         self._returnable: deque[Attempt] = deque()
         self._interim: deque[tuple[Attempt, bytes]] = deque()
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
@@ -118,9 +117,9 @@ class Replica:
         self._announce_route()
         if has_new_table:
             self._return_surplus(message.routing)
-        unsaved, finishing, self._unsaved, self._finishing = self._unsaved, self._finishing, [], []
-        for attempt in unsaved:
-            self._confirm_attempt(attempt)
+        if (version := self._contributor.version) and version.message.needs_feedback:
+            self._restart_lost_attempts(Kind.FEEDBACK)
+        finishing, self._finishing = self._finishing, []
         for attempt in finishing:
             self._finish_attempt(attempt)
         if isinstance(self.inbox, SourceInbox):
@@ -158,8 +157,6 @@ class Replica:
         if is_adding and self._updates_on_forward and contributor.is_update_full:  # it awaits credit
             attempt = None
         contributor.send_corrections(self._buffer.byte_count, is_idle=not (attempt or has_backward))
-        if not self._buffer.attempts and isinstance(self.inbox, HopInbox):  # no gradient will carry them
-            self.inbox.send_confirmations()
         is_mid_step = self._updates_on_forward and is_adding and contributor.has_open_update
         is_backward_due = (bool(self._interim) or self._backward_quota >= 1) and not is_mid_step
         if attempt and version and not (has_backward and (is_backward_due or _is_early(attempt, version))):
@@ -197,7 +194,8 @@ class Replica:
         self._buffer.check_invariants()
         require_empty("dropped batches", [attempt.batch for attempt in self._attempts if attempt.is_dropped])
         require_empty("buffered batches", [item.batch for item in self._buffer.attempts if item not in self._attempts])
-        require_empty("batches with lost sums", [item.batch for item in self._attempts if self._has_lost_sums(item)])
+        lost_batches = [attempt.batch for attempt in self._attempts if self._has_lost_sum(attempt, Kind.UPDATE)]
+        require_empty("batches with lost updates", lost_batches)
         sent = [attempt for attempt in self._attempts if attempt.ticket >= 0 and not attempt.is_complete_downstream]
         self._outbox.check_invariants(sent)
 
@@ -328,7 +326,7 @@ class Replica:
         if attempt not in self._attempts:
             return
         if self._is_last:
-            attempt.is_confirmed_downstream = attempt.is_complete_downstream = True
+            attempt.is_complete_downstream = True
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step)
             self._release_gradient(attempt, attempt.output)
             return
@@ -388,27 +386,6 @@ class Replica:
         self._return_gradient(attempt, gradient, attempt.tags)
         self._buffer.release_attempt(attempt)
         attempt.is_returned = True
-        self._confirm_attempt(attempt)
-
-    def _handle_confirmed(self, attempt: Attempt) -> None:
-        attempt.is_confirmed_downstream = True
-        self._confirm_attempt(attempt)
-
-    def _confirm_attempt(self, attempt: Attempt) -> None:
-        """The first stage need not wait for its own commit: its predictor is rolled back together with its weights."""
-        if attempt.is_dropped or not attempt.is_returned:
-            return
-        if self._plan.rule == "synthetic":
-            if not attempt.is_confirmed_downstream:
-                return
-            if isinstance(self.inbox, HopInbox):
-                if attempt.weights_step > self._saved_step:
-                    self._unsaved.append(attempt)
-                    return
-                self.inbox.report_confirmed(attempt)
-            if self._has_predictor:
-                self._contributor.confirm_feedback(attempt)
-        attempt.is_confirmed = True
         self._finish_attempt(attempt)
 
     def _handle_complete(self, attempt: Attempt) -> None:
@@ -416,12 +393,14 @@ class Replica:
         self._finish_attempt(attempt)
 
     def _finish_attempt(self, attempt: Attempt) -> None:
-        if attempt.is_dropped or not (attempt.is_confirmed and attempt.is_complete_downstream):
+        if attempt.is_dropped or not (attempt.is_returned and attempt.is_complete_downstream):
             return
         if attempt.batch in self._saved_updates and (not self._has_predictor or attempt.batch in self._saved_feedback):
             del self._attempts[attempt]
             self.has_completed_batch = True
             self.inbox.report_complete(attempt)
+        elif self._has_lost_sum(attempt, Kind.FEEDBACK):
+            self._restart_attempt(attempt)
         else:
             self._finishing.append(attempt)
 
@@ -431,12 +410,12 @@ class Replica:
         else:
             self._restart_attempt(attempt)
 
-    def _has_lost_sums(self, attempt: Attempt) -> bool:
-        """A lost interim gradient needs no replay: the true gradient then corrects the synthetic one."""
-        return any(self._contributor.needs_batch(kind, attempt.batch) for kind in attempt.kinds if kind != Kind.INTERIM)
+    def _has_lost_sum(self, attempt: Attempt, kind: Kind) -> bool:
+        return kind in attempt.kinds and self._contributor.needs_batch(kind, attempt.batch)
 
-    def _restart_lost_attempts(self) -> None:
-        for attempt in [attempt for attempt in self._attempts if self._has_lost_sums(attempt)]:
+    def _restart_lost_attempts(self, kind: Kind) -> None:
+        """A lost interim gradient needs no replay: the true gradient then corrects the synthetic one."""
+        for attempt in [attempt for attempt in self._attempts if self._has_lost_sum(attempt, kind)]:
             self._restart_attempt(attempt)
 
     def _restart_attempt(self, attempt: Attempt) -> None:

@@ -85,7 +85,7 @@ class Committer:
             CommitId(commit_record.term, self._commit_number),
             commit_record.commit.id if commit_record.commit else None,
         )
-        limits = self._plan.max_staleness_steps, self._plan.buffer_bytes
+        limits = self._plan.max_staleness_steps, self._plan.buffer_bytes, self._plan.max_unsaved_steps
         block = encode_block(RecordBlock(stage, commit_id, parent, before, records, *limits))
         self._replication = replication = _Replication(state)
         self._started_at = self._host.now

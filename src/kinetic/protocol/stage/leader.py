@@ -13,7 +13,7 @@ from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.messages import Confirmation, Contribution, Handover, Join, Kind, Refusal, Report, Sync
+from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
 from kinetic.protocol.records import CONTROL_KEY, CommitRecord, Control, StageState, get_commit_record_key
 from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.routing import Routing
@@ -57,7 +57,7 @@ class Leader:
         self.followers = Followers(context)
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
-        self._contributions: deque[tuple[Subscription, Contribution | Confirmation]] = deque()
+        self._contributions: deque[tuple[Subscription, Contribution]] = deque()
         self._stepper: Stepper | None = None
         self._allocator: Allocator | None = None
         self._base = commit_record.commit.state if commit_record.commit else StageState(step=-1)
@@ -258,16 +258,10 @@ class Leader:
         if has_changed:
             self._request_syncs()
 
-    def _handle_contribution(self, subscription: Subscription, message: Contribution | Confirmation) -> None:
+    def _handle_contribution(self, subscription: Subscription, message: Contribution) -> None:
         self._contributions.append((subscription, message))
 
-    def _accept_contribution(
-        self, stepper: Stepper, subscription: Subscription, message: Contribution | Confirmation
-    ) -> None:
-        if isinstance(message, Confirmation):
-            if refused := stepper.confirm_feedback(message):
-                subscription.link.send(Refusal(Kind.FEEDBACK, refused, self._encode_ledgers()[Kind.FEEDBACK]))
-            return
+    def _accept_contribution(self, stepper: Stepper, subscription: Subscription, message: Contribution) -> None:
         byte_count = count_bytes(message)
         if not stepper.accept_contribution(message, lambda _: subscription.return_credit(byte_count)):
             subscription.return_credit(byte_count)
@@ -279,8 +273,7 @@ class Leader:
     def _is_commit_due(self, stepper: Stepper) -> bool:
         plan, snapshot, periods = self._plan, self._snapshot, self._committer.count_elapsed_periods()
         if unsaved_count := stepper.step - snapshot.step:
-            horizon_steps = min(plan.max_unsaved_steps, plan.max_staleness_steps if plan.has_predictor(0) else math.inf)
-            is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= horizon_steps or stepper.is_finished
+            is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= plan.max_unsaved_steps or stepper.is_finished
             return is_awaited or periods >= 1 or self._is_leaving
         if stepper.sequence != snapshot.sequence:
             is_awaited = len(stepper.accepted[Kind.FEEDBACK]) == plan.batch_count

@@ -5,7 +5,7 @@ from functools import partial
 
 from kinetic.interfaces import SumReducer
 from kinetic.protocol.context import Context
-from kinetic.protocol.messages import Confirmation, Contribution, Kind, Refusal, Subscribe, Sync, Weights
+from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
 
@@ -24,7 +24,6 @@ class Relay:
         )
         self._parent.link.send(Subscribe(context.stage, sync.term, False))
         self._pending: list[list[tuple[Subscription, Contribution]]] = [[] for _ in Kind]
-        self._confirmations: list[Confirmation] = []
         self._is_due = [False for _ in Kind]
         self._needs_feedback = False
         self._received_at = self._published_at = self._host.now
@@ -50,25 +49,15 @@ class Relay:
             self._merge_sums(Kind.UPDATE)
         elif (interim or feedback) and is_late_due and self._parent.has_credit:
             self._merge_sums(Kind.INTERIM if interim else Kind.FEEDBACK)
-        elif self._confirmations and not feedback:
-            self._send_confirmations(len(self._confirmations))
 
-    def _handle_contribution(self, child: Subscription, message: Contribution | Confirmation) -> None:
+    def _handle_contribution(self, child: Subscription, message: Contribution) -> None:
         """A sum is due once every child with batches in the step has contributed, or one has contributed twice."""
-        if isinstance(message, Confirmation):
-            self._confirmations.append(message)
-            return
         pending, step = self._pending[message.kind], message.batches[0] // self._plan.batches_per_step
         is_repeated = any(other is child for other, _ in pending)
         pending.append((child, message))
         self._received_at = self._host.now
         child_count = sum(self.sync.routing.count_batches(index, step) > 0 for index in self.sync.children)
         self._is_due[message.kind] |= is_repeated or len(pending) >= min(child_count, len(self.publisher.sent_steps))
-
-    def _send_confirmations(self, count: int) -> None:
-        messages, self._confirmations = self._confirmations[:count], self._confirmations[count:]
-        if batches := [batch for message in messages for batch in message.batches]:
-            self._parent.link.send(Confirmation(batches, [tags for message in messages for tags in message.tags]))
 
     def _handle_message(self, message: Weights | Refusal) -> None:
         if isinstance(message, Weights):
@@ -86,14 +75,13 @@ class Relay:
         pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
-            can_join = kind == Kind.FEEDBACK or set(batches).isdisjoint(message.batches)
+            can_join = set(batches).isdisjoint(message.batches)
             if parts and kind == Kind.UPDATE:  # more batches than a step has would merge two steps
                 can_join &= len(batches) + len(message.batches) <= self._plan.batches_per_step
             (parts if can_join else self._pending[kind]).append((child, message))
             batches += message.batches if can_join else ()
         messages = [message for _, message in parts]
         self._is_due[kind] = bool(self._pending[kind])
-        confirmation_count = len(self._confirmations) if kind == Kind.FEEDBACK else 0  # they follow their feedback
 
         def send_sum(data: bytes) -> None:
             self._is_summing = False
@@ -104,7 +92,6 @@ class Relay:
             cut_batches = [batch for message in messages for batch in message.cut_batches]
             buffer_bytes = max(message.buffer_bytes for message in messages)
             self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
-            self._send_confirmations(confirmation_count)
 
         sums = [message.data for message in messages]
         self._host.run_step(partial(self._reducer.merge_sums, sums, is_feedback=kind != Kind.UPDATE), send_sum)

@@ -1,12 +1,8 @@
 """The leader's ledgers and optimizer steps.
 
-P1 rests on `accept_contribution`: an update is taken whole or not at all, and never if one of its batches is
+P1 and P2 rest on `accept_contribution`: a sum is taken whole or not at all, and never if one of its batches is
 in its ledger. The ledgers change at once and the optimizer later, in the same order, so a snapshot that is queued
 behind it matches them. P3 rests on `is_stale`, since the predictor's feedback is kept here, with the optimizer.
-
-A true gradient corrects the predictor when it arrives, but is *provisional* until `confirm_feedback` gets the same tags
-again, now of saved versions. One that is never confirmed is replaced by a replay's, which the optimizer is told.
-A repeat is never refused: that would restart every batch of its sum, and those replays would cause further repeats.
 
 The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Sums
 that miss their step join the next one, and those that overtake it join the open one.
@@ -25,8 +21,8 @@ from kinetic.interfaces import Arrival, StageOptimizer
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
-from kinetic.protocol.messages import Confirmation, Contribution, Kind, Weights
-from kinetic.protocol.records import TAG, StageState, StepRecord
+from kinetic.protocol.messages import Contribution, Kind, Weights
+from kinetic.protocol.records import StageState, StepRecord
 
 _TRUST_MIN = 0.1
 _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
@@ -35,7 +31,7 @@ _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many 
 def decode_ledgers(state: StageState) -> list[BitMap]:
     """Return the ledger of each `Kind`."""
     fed_back = decode_ids(state.fed_back)
-    return [decode_ids(state.applied), decode_ids(state.interim) | decode_ids(state.provisional) | fed_back, fed_back]
+    return [decode_ids(state.applied), decode_ids(state.interim) | fed_back, fed_back]
 
 
 class Stepper:
@@ -58,8 +54,7 @@ class Stepper:
         self.cuts: set[int] = set()  # announced and not yet reached
         # A late replay announces no cut. A cut is pinned only if no batch of its step is known to be one.
         self._cut_batches = self.applied.copy()
-        self._interim, self._provisional = decode_ids(state.interim), decode_ids(state.provisional)
-        self._provisional_tags: dict[int, list[bytes]] = {}  # by batch; those of earlier terms cannot be confirmed
+        self._interim = decode_ids(state.interim)
         self.metrics: dict[str, float] = {}
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
@@ -108,7 +103,7 @@ class Stepper:
 
     def accept_contribution(self, message: Contribution, on_added: Callable[[None], None]) -> bool:
         kind, batches, optimizer = message.kind, BitMap(message.batches), self.optimizer
-        if kind != Kind.FEEDBACK and (len(batches) != len(message.batches) or self.accepted[kind].intersect(batches)):
+        if len(batches) != len(message.batches) or self.accepted[kind].intersect(batches):
             return False
         if kind == Kind.UPDATE:
             if self._has_predictor and self.step + 1 - min(message.steps) > self._plan.max_staleness_steps:
@@ -125,24 +120,6 @@ class Stepper:
         self._buffer_bytes = max(self._buffer_bytes, message.buffer_bytes)
         self._host.run_step(partial(self._call_optimizer, add_sums, message.batches), on_added)
         return True
-
-    def confirm_feedback(self, message: Confirmation) -> list[int]:
-        """Return the batches that are refused, because the predictor does not hold the gradient with their tags."""
-        confirmed, refused = BitMap(), []
-        for batch, tags in zip(message.batches, message.tags, strict=True):
-            if tags not in self._provisional_tags.get(batch, ()):
-                refused.append(batch)
-                continue
-            del self._provisional_tags[batch]
-            confirmed.add(batch)
-            record = self._open_correction_record()
-            record.fed_back.append(batch)
-            record.tags.append(tags)
-            self.feedback_step = max(self.feedback_step, TAG.unpack_from(tags)[1])
-        self.accepted[Kind.FEEDBACK] |= confirmed
-        self._interim -= confirmed
-        self._provisional -= confirmed
-        return refused
 
     def close_due_step(self, *, can_pin: bool) -> bool:
         """Make the open step if it is due, and return whether it was. After a cut's step, take a snapshot at once."""
@@ -176,7 +153,6 @@ class Stepper:
             applied=encode_ids(self.applied),
             fed_back=encode_ids(self.accepted[Kind.FEEDBACK]),
             interim=encode_ids(self._interim),
-            provisional=encode_ids(self._provisional),
             pinned_cut=self.pinned_cut,
         ), records
 
@@ -188,37 +164,33 @@ class Stepper:
         updates = self.accepted[Kind.UPDATE]
         require_equal("batches of the open step", sorted(self._open_batches), list(updates - self.applied))
         require_empty("batches that are applied but not accepted", self.applied - updates)
-        require_empty("batches with tags that are not provisional", BitMap(self._provisional_tags) - self._provisional)
 
     def _open_correction_record(self) -> StepRecord:
         if not self._corrections:
             self.sequence += 1
-            self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0, [], [])
+            self._corrections = StepRecord(self.step, self.sequence, [], 0, [], [], 0)
             self._records.append(self._corrections)
         return self._corrections
 
     def _count_arrival(self, message: Contribution, batches: BitMap) -> Arrival:
         """Enter late sums in the ledgers, and return what those held for their batches."""
-        count, awaiting = len(message.batches), self._interim - self._provisional
+        count = len(message.batches)
         own_steps = sum(batch // self._plan.batches_per_step for batch in message.batches)
-        unconfirmed = batches - self.accepted[Kind.FEEDBACK]
         arrival = Arrival(
             batch_count=count,
             delay_steps=self.step - sum(message.steps) / count,
             estimate_age_steps=self._open_step - own_steps / count,
-            interim_count=awaiting.intersection_cardinality(batches),
-            repeated_count=count - unconfirmed.difference_cardinality(self._provisional),
-            awaiting_count=len(awaiting),
+            interim_count=self._interim.intersection_cardinality(batches),
+            awaiting_count=len(self._interim),
         )
         record = self._open_correction_record()
         self.accepted[Kind.INTERIM] |= batches
         if message.kind == Kind.FEEDBACK:
-            record.provisional += message.batches
-            record.provisional_tags += message.tags
-            self._provisional |= unconfirmed
-            for batch, tags in zip(message.batches, message.tags, strict=True):
-                if batch in unconfirmed:
-                    self._provisional_tags.setdefault(batch, []).append(tags)
+            record.fed_back += message.batches
+            record.tags += message.tags
+            self.accepted[Kind.FEEDBACK] |= batches
+            self._interim -= batches
+            self.feedback_step = max(self.feedback_step, *message.steps)
         else:
             record.interim += message.batches
             self._interim |= batches
@@ -255,7 +227,10 @@ class Stepper:
             seconds = self._host.now - self._queued_at.popleft()
             if apply_update:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
-            self._publish(Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1]))
+            weights = Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1])
+            if plan.replica_count > 1:
+                weights.accepted = [encode_ids(ids) for ids in self.accepted]
+            self._publish(weights)
 
         self._queued_at.append(self._host.now)
         self._host.run_step(create_weights, publish_weights)
