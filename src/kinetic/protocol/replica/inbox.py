@@ -119,6 +119,7 @@ class _Sender:
     link: Link
     attempts: dict[int, Attempt] = field(default_factory=dict)  # by ticket
     unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], []))
+    has_old_route: bool = False  # it was idle when the shares changed, and gets them with its next batch
 
 
 class HopInbox(Inbox):
@@ -144,7 +145,8 @@ class HopInbox(Inbox):
         is_urgent = not previous or previous.routing.overdue != route.routing.overdue
         is_urgent = is_urgent or (previous is not None and replace(previous, routing=route.routing) != route)
         for sender in self._senders:
-            if is_urgent or sender.attempts:  # any other gets new shares from the receivers that it uses
+            sender.has_old_route = not (is_urgent or sender.attempts)
+            if not sender.has_old_route:
                 sender.link.send(route)
 
     def pop_attempt(self, attempt: Attempt) -> None:
@@ -177,6 +179,9 @@ class HopInbox(Inbox):
     def _handle_message(self, sender: _Sender, message: Forward | Cancel) -> None:
         match message:
             case Forward():
+                if sender.has_old_route and self._route:
+                    sender.has_old_route = False
+                    sender.link.send(self._route)
                 step = message.batch // self._plan.batches_per_step
                 attempt = Attempt(message.batch, step, message.cuts, message.share, message.payload)
                 attempt.sender, attempt.sender_ticket, attempt.needs_credit = (
