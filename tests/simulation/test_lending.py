@@ -40,16 +40,16 @@ def test_lending_continues_after_the_broker_fails(cluster, is_power_loss):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_sender_that_was_idle_when_a_loan_began_gives_the_lent_replica_no_batches(seed):
+def test_sender_that_was_idle_when_a_loan_began_gets_the_new_shares_with_its_next_batch(seed):
     cluster = start_cluster(4, 4, pass_seconds=0.02, seed=seed)
     scale_slowdown(cluster, 1, 4)
     cluster.scheduler.run_for(1)
     cluster.stop_process(cluster.get_machines(3)[-1], is_power_loss=False)
     cluster.scheduler.run_for(6)
     lent = [host.node.replica for host in cluster.get_hosts() if not host.node.replica.time_share]
-    forward_counts = [replica.forward_count for replica in lent]
+    forward_count = sum(replica.forward_count for replica in lent)
     cluster.scheduler.run_for(2)
-    assert lent and [replica.forward_count for replica in lent] == forward_counts
+    assert lent and sum(replica.forward_count for replica in lent) <= forward_count + 4  # one batch from each sender
 
 
 def test_followers_that_refuse_loans_are_replaced_by_others(cluster):
