@@ -13,7 +13,7 @@ from kinetic.data.factory.collation import join_batches
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL, Batch
 from kinetic.pytorch import Pipeline
-from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, convert_to_tensors, create_model
 
 CLASS_WEIGHTS, WIDTH = torch.tensor([20.0, 1, 0.01, 3]), 7
 
@@ -100,6 +100,49 @@ def compute_positive_error(outputs, labels):
     return (outputs - labels)[labels > 0].square().mean()
 
 
+def mask_later_labels(batch):
+    """Labels of 9 are masked. The batches of the dry run have none, and microbatch 4 has no other."""
+    index = [SampleDataset("regression").read_microbatches(range(i, i + 1)).features[0, 0] for i in range(6)]
+    index = [*index, batch.features[0, 0]].index(batch.features[0, 0])
+    return replace(
+        batch, labels=np.where(np.arange(len(batch.labels))[:, None] < [0, 0, 9, 3, 16, 1, 2][index], 9, batch.labels)
+    )
+
+
+def compute_masked_error(outputs, labels):
+    return ((outputs - labels).square() * (labels != 9)).sum() / (labels != 9).sum().clamp(min=1)
+
+
+def select_first_clip(batch):
+    """The frames of the class 9 are masked, and only clips that the dry run does not see have them."""
+    seen = [SampleDataset("clips").read_microbatches(range(index, index + 1)).features[0, 0, 0] for index in (0, 1)]
+    features, labels = batch.features[:1], batch.labels[:1].copy()
+    labels[:, :3] = labels[:, :3] if features[0, 0, 0] in seen else 9
+    return Batch(features, labels, batch.lengths[:1])
+
+
+def compute_padded_entropy(outputs, labels, lengths):
+    return functional.cross_entropy(outputs.mT, labels.where(create_mask(lengths, labels), 9), ignore_index=9)
+
+
+def amplify_later_features(batch):
+    return replace(
+        batch, features=batch.features * np.where(mask_later_labels(batch).labels[:, :1] == 9, 9, 0.1).astype("f")
+    )
+
+
+def compute_trimmed_error(outputs, labels):
+    """Leaves out the rows with large errors, of which the dry run has none."""
+    errors = (outputs - labels).square().mean(1)
+    return errors[errors < 4].sum() / (errors < 4).sum().clamp(min=1)
+
+
+def clamp_gradient(values):
+    if values.requires_grad:
+        values.register_hook(lambda gradient: gradient.clamp(-1e-3, 1e-3))
+    return (values,)
+
+
 class MarginLoss(nn.Linear):
     def __init__(self):
         super().__init__(CLASS_COUNT, CLASS_COUNT, bias=False)
@@ -129,6 +172,15 @@ RECIPES = {
     "ctc_by_frames": ("transcripts", None, {"loss": create_ctc_loss(lambda lengths, _: lengths)}, None),
     "ctc_with_end_token": ("transcripts", None, {"loss": create_ctc_loss(lambda _, counts: counts + 1)}, None),
     "clip_loss": ("clips", assign_float_labels, {"loss": compute_clip_log_error}, None),
+    "mask_in_later_batches": ("regression", mask_later_labels, {"loss": compute_masked_error}, None),
+    "mask_in_later_single_clips": ("clips", select_first_clip, {"loss": compute_padded_entropy}, None),
+    "mask_from_outputs": ("regression", amplify_later_features, {"loss": compute_trimmed_error}, None),
+    "clamping_hooks": (
+        "classes",
+        None,
+        {"boundary": clamp_gradient, "after": clamp_gradient},
+        functional.cross_entropy,
+    ),
     "declared_denominator": (
         "regression",
         None,
@@ -183,7 +235,7 @@ RECIPES = {
 def test_a_step_and_its_held_out_loss_equal_those_of_pytorch_on_the_whole_step(name):
     kind, transform, options, compute_loss = RECIPES[name]
     factory = create_factory(**options, create_optimizer=create_sgd)
-    chain, pipeline = Chain(factory, kind, transform=transform, rule="backprop"), factory()
+    chain, pipeline = Chain(factory, kind, transform=transform, rule="backprop", microbatches_per_step=6), factory()
     modules = {"0": pipeline.stages[0], "1": pipeline.stages[1]}
     model = nn.ModuleDict(modules | ({"loss": pipeline.loss} if isinstance(pipeline.loss, MarginLoss) else {}))
     model.load_state_dict(convert_to_tensors(chain.get_parameters()))

@@ -56,7 +56,7 @@ class _Payload(msgspec.Struct, array_like=True):
 
 
 _payload_decoder = msgspec.msgpack.Decoder(_Payload)
-_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor]])
+_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor], float])
 
 
 def encode_tensor(tensor: Tensor, wire_dtype: torch.dtype | None = None, requires_grad: bool = False) -> EncodedTensor:
@@ -113,14 +113,20 @@ def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Tar
     return [decode_tensor(item, device) for item in payload.tensors], targets
 
 
-def encode_gradients(loss_or_trust: float, gradients: Sequence[Tensor], wire_dtype: torch.dtype) -> bytes:
-    """A true gradient carries the last stage's mean loss, and an interim gradient the trust of its sender."""
-    return msgspec.msgpack.encode((loss_or_trust, [encode_tensor(gradient, wire_dtype) for gradient in gradients]))
+def encode_gradients(
+    loss_or_trust: float, gradients: Sequence[Tensor], wire_dtype: torch.dtype, count_ratio: float = 1.0
+) -> bytes:
+    """A true gradient carries the last stage's mean loss, and an interim gradient the trust of its sender.
+
+    `count_ratio` is the denominator that the last stage measured, over the batch's `label_count`.
+    """
+    encoded = [encode_tensor(gradient, wire_dtype) for gradient in gradients]
+    return msgspec.msgpack.encode((loss_or_trust, encoded, count_ratio))
 
 
-def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor]]:
-    loss_or_trust, gradients = _gradient_decoder.decode(data)
-    return loss_or_trust, [decode_tensor(item, device) for item in gradients]
+def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor], float]:
+    loss_or_trust, gradients, count_ratio = _gradient_decoder.decode(data)
+    return loss_or_trust, [decode_tensor(item, device) for item in gradients], count_ratio
 
 
 def get_input_time(batch: Batch) -> int:

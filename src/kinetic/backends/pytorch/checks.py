@@ -28,7 +28,6 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 
 _SEARCHED_MICROBATCH_COUNT_MAX = 8
-_REPEAT_TOLERANCE = 0.01  # relative; above the rounding errors of nondeterministic kernels in bfloat16
 
 
 class DryRun(NamedTuple):
@@ -37,6 +36,8 @@ class DryRun(NamedTuple):
     outputs: list[list[Tensor]]  # of each stage, on the CPU
     targets: Targets
     input_names: list[list[str]]  # the named inputs that each stage requested
+    gradient_dtypes: set[torch.dtype]  # of all tensors in the backward passes
+    gradient_norms: list[Tensor]  # of each stage's inputs and parameters, for a fixed gradient of its outputs
 
 
 @contextmanager
@@ -50,23 +51,24 @@ def limit_threads() -> Iterator[None]:
         torch.set_num_threads(thread_count)
 
 
-def read_sample_batches(dataset: Dataset, *, needs_two_clips: bool) -> list[Batch]:
+def read_sample_batches(dataset: Dataset, *, needs_two_clips: bool) -> dict[range, Batch]:
     """Return two microbatches. If possible their clips differ in time, which identifies each stage's time axis."""
-    batches = [dataset.read_microbatches(range(1))]
-    has_clips = batches[0].lengths is not None or "lengths" in batches[0].extras
+    first = dataset.read_microbatches(range(1))
+    batches, has_clips = {range(1): first}, first.lengths is not None or "lengths" in first.extras
     for index in range(1, min(_SEARCHED_MICROBATCH_COUNT_MAX if has_clips else 2, dataset.microbatch_count)):
-        batches[1:] = [dataset.read_microbatches(range(index, index + 1))]
-        if get_input_time(batches[0]) != get_input_time(batches[1]):
-            if needs_two_clips and all(len(batch.labels) == 1 for batch in batches):
-                batches.append(dataset.read_microbatches(range(index - 1, index + 1)))
+        ids, joined_ids = range(index, index + 1), range(index - 1, index + 1)
+        batches = {range(1): first, ids: dataset.read_microbatches(ids)}
+        if get_input_time(first) != get_input_time(batches[ids]):
+            if needs_two_clips and all(len(batch.labels) == 1 for batch in batches.values()):
+                batches[joined_ids] = dataset.read_microbatches(joined_ids)
             break
     return batches
 
 
 def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device]) -> DryRun:
-    """Run each stage forward and backward, leaving the modules unchanged."""
+    """Run each stage forward and backward, leaving its saved tensors unchanged."""
     tensors, targets = convert_batch(batch, devices[0], pass_lengths=pipeline.pass_lengths)
-    run = DryRun([], targets, [])
+    run = DryRun([], targets, [], set(), [])
     allow_retained_graphs()
     for stage, (module, device) in enumerate(zip(pipeline.stages, devices, strict=True)):
         description = f"stage {stage}, called with {describe_tensors(tensors)},"
@@ -84,20 +86,13 @@ def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device])
             sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
-            compute_gradients(outputs, [torch.ones_like(output) for output in outputs], sources)
+            run.gradient_dtypes.update(item.dtype for node in _iterate_graph(outputs) for item in node._input_metadata)
+            with seed_generators(stage, device):
+                gradients = compute_gradients(outputs, [torch.randn_like(output) for output in outputs], sources)
+            norms = [0.0 if item is None else item.to_dense().float().norm().item() for item in gradients]
+            run.gradient_norms.append(torch.tensor(norms))
         run.outputs.append([tensor.detach().cpu().requires_grad_(tensor.requires_grad) for tensor in tensors])
     return run
-
-
-def require_equal_outputs(first: DryRun, repeated: DryRun) -> None:
-    """A late gradient is backpropagated through a repeated forward pass, which must equal the first one."""
-    for stage, outputs in enumerate(zip(first.outputs, repeated.outputs, strict=True)):
-        expected, actual = (tensors[0].detach().float() for tensors in outputs)
-        if expected.shape != actual.shape or (expected - actual).norm() > _REPEAT_TOLERANCE * expected.norm():
-            raise ConfigError(
-                f"stage {stage} returns other values when a forward pass is repeated: keep its state in buffers "
-                "instead of plain attributes, and create its random generators in __init__"
-            )
 
 
 def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
@@ -120,6 +115,7 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
         label_kind=kind,
         uses_ctc=kind == "ctc" and not callable(pipeline.loss),
         denominator="clips" if has_clips and axes[-1] is None and kind != "ctc" else "labels",
+        uses_float16=any(torch.float16 in run.gradient_dtypes for run in runs),
     )
     return profile, list(runs)
 
@@ -127,6 +123,13 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
 def require_own_parameters(outputs: Sequence[Tensor], module: nn.Module, remedy: str) -> None:
     """Refuse `outputs` that depend on a trainable parameter outside `module`."""
     own_ids = set(map(id, module.parameters()))
+    for node in _iterate_graph(outputs):
+        leaf = getattr(node, "variable", None)
+        if isinstance(leaf, nn.Parameter) and id(leaf) not in own_ids:
+            raise ConfigError(f"it uses a parameter of shape {tuple(leaf.shape)} that it would not train: {remedy}")
+
+
+def _iterate_graph(outputs: Sequence[Tensor]) -> Iterator[Any]:
     pending: list[Any] = [output.grad_fn for output in outputs]
     visited = {None}
     while pending:
@@ -134,9 +137,7 @@ def require_own_parameters(outputs: Sequence[Tensor], module: nn.Module, remedy:
             continue
         visited.add(node)
         pending.extend(successor for successor, _ in node.next_functions)
-        leaf = getattr(node, "variable", None)
-        if isinstance(leaf, nn.Parameter) and id(leaf) not in own_ids:
-            raise ConfigError(f"it uses a parameter of shape {tuple(leaf.shape)} that it would not train: {remedy}")
+        yield node
 
 
 def measure_layers(
@@ -171,11 +172,12 @@ def _get_boundary_shape(value: Any, targets: Targets, needs_head: bool) -> tuple
 
 @contextmanager
 def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
-    """Move `module` to `device`. Afterwards check its parameters, restore its buffers and move it back to the CPU."""
+    """Move `module` to `device`. Afterwards check its parameters, restore its saved buffers and move it back."""
     buffers = [
         (owner, name, buffer, buffer.clone())
         for owner in module.modules()
         for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
+        if name not in owner._non_persistent_buffers_set
     ]
     module.to(device)
     parameters = {name: (parameter, parameter.detach().clone()) for name, parameter in module.named_parameters()}

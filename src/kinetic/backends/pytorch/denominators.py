@@ -21,6 +21,10 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
 EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
+UNKNOWN_DENOMINATOR_REMEDY = (
+    "so the losses of a step's microbatches cannot be combined into the step's loss. Set Pipeline.count_labels to its "
+    "denominator, or to `lambda *_: 1` to average the microbatches' losses as gradient accumulation does"
+)
 _WEIGHT_MIN = 1e-6  # a measured class weight below it is a rounding error
 
 
@@ -51,6 +55,11 @@ class Arguments:
 
 
 MeanFunction = Callable[[Arguments], Tensor]
+
+
+def draw_values(shape: Sequence[int], device: torch.device) -> Tensor:
+    """Return fixed values between 0 and 1, which are valid as logits and as probabilities."""
+    return torch.rand(tuple(shape), generator=torch.Generator().manual_seed(0)).to(device)
 
 
 def list_labels(targets: Targets) -> Tensor:
@@ -106,26 +115,39 @@ class ClassWeights:
 
     def _measure_weight(self, label: int, device: torch.device) -> float:
         profile = self._profile
-        outputs = torch.rand(profile.output_shape, generator=torch.Generator().manual_seed(0)).to(device)
+        outputs = draw_values(profile.output_shape, device)
         labels = torch.tensor([profile.reference_class, label], device=device)
         arguments = Arguments(outputs.expand(2, *outputs.shape), labels)
         rows = torch.tensor([0, 0]), torch.tensor([1])  # a loss might squeeze a single reference row
-        with disable_training(self._module):
+        with prepare_measurement(self._module):
             weight = 2 * measure_ratio(self._compute_mean, arguments, *rows, profile.loss_tolerance)
         return 0.0 if weight < _WEIGHT_MIN else float(f"{weight:.6g}")
 
 
 @contextmanager
-def disable_training(module: nn.Module) -> Iterator[None]:
-    """Turn off dropout and batch statistics, without the side effects that an override of `train` may have."""
+def prepare_measurement(module: nn.Module) -> Iterator[None]:
+    """Turn off dropout and updates of buffers, without the side effects that an override of `train` may have.
+
+    Also fill the matrices that are zero, through which the outputs would get no gradient.
+    """
+    matrices = [parameter.data for parameter in module.parameters() if parameter.ndim > 1 and not parameter.any()]
+    for matrix in matrices:
+        matrix.copy_(draw_values(matrix.shape, matrix.device) / matrix.shape[-1])
+    buffers = [(layer, *item) for layer in module.modules() for item in layer.named_buffers(recurse=False)]
+    for layer, name, buffer in buffers:
+        setattr(layer, name, buffer.clone())
     layers = [layer for layer in module.modules() if layer.training]
     for layer in layers:
         layer.training = False
     try:
         yield
     finally:
+        for matrix in matrices:
+            matrix.zero_()
         for layer in layers:
             layer.training = True
+        for layer, name, buffer in buffers:
+            setattr(layer, name, buffer)
 
 
 def measure_ratio(
@@ -134,17 +156,30 @@ def measure_ratio(
     """Return N of `appended_rows` over N of `rows`, or NaN if the loss is no weighted mean over rows."""
     alone = compute_row_gradients(compute_mean, arguments.select_rows(rows))
     joined = compute_row_gradients(compute_mean, arguments.select_rows(torch.cat([rows, appended_rows])))[: len(rows)]
+    return compare_gradients(alone, joined, tolerance)
+
+
+def compare_gradients(alone: Tensor, joined: Tensor, tolerance: float) -> float:
+    """Return the ratio of `measure_ratio` from the gradients of the same rows without and with the appended ones."""
     factor = float((alone * joined).sum(dtype=torch.float64) / joined.square().sum(dtype=torch.float64))
     return factor - 1 if (alone - factor * joined).norm() <= min(10 * tolerance, 0.05) * alone.norm() else math.nan
 
 
 def compute_row_gradients(compute_mean: MeanFunction, arguments: Arguments) -> Tensor:
     """Return the gradient of the outputs as (rows, values)."""
+    return compute_output_gradient(compute_mean, arguments).reshape(len(arguments.labels), -1)
+
+
+def compute_output_gradient(compute_mean: MeanFunction, arguments: Arguments) -> Tensor:
+    """Return the gradient of the outputs with the rows first. The loss gets copies, which it may modify."""
     outputs = arguments.outputs.detach().requires_grad_()
     with torch.enable_grad():
-        copy = Arguments(outputs.clone(), arguments.labels, arguments.named, arguments.lengths)
-        (gradient,) = torch.autograd.grad(compute_mean(copy), outputs)
-    return gradient.movedim(arguments.clip_axis or 0, 0).reshape(len(arguments.labels), -1)
+        named = {name: values.clone() for name, values in arguments.named.items()}
+        lengths = tuple(None if values is None else values.clone() for values in arguments.lengths)
+        mean = compute_mean(Arguments(outputs.clone(), arguments.labels.clone(), named, lengths))
+        # A loss may return a constant if it masks every row.
+        gradients = torch.autograd.grad(mean, outputs, materialize_grads=True) if mean.requires_grad else None
+    return (gradients[0] if gradients else torch.zeros_like(outputs)).movedim(arguments.clip_axis or 0, 0)
 
 
 def list_candidates(arguments: Arguments, targets: Targets, *, is_pooled: bool) -> dict[Denominator, Tensor]:

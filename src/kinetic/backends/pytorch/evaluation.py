@@ -12,6 +12,7 @@ from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.metrics import MetricTotals
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
+from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.errors import DataError
 from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.layout import Array
@@ -22,6 +23,7 @@ class PipelineEvaluator:
 
     def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset, devices: Sequence[torch.device]) -> None:
         self._pipeline, self._loss, self._dataset, self._devices = pipeline, loss, dataset, devices
+        self._meter = DenominatorMeter(loss, dataset, devices[-1])
         for module, device in zip(pipeline.stages, devices, strict=True):
             module.to(device)
 
@@ -43,7 +45,7 @@ class PipelineEvaluator:
             named_inputs = copy_named_inputs(self._loss.profile.input_names[stage], targets, device)
             with report_user_errors(f"stage {stage}, during evaluation,"):
                 values = convert_outputs(module(*(tensor.to(device) for tensor in values), **named_inputs))
-        totals.add_batch(values, targets)
+        totals.add_batch(values, self._meter.correct_targets(values, targets) or targets)
 
 
 @contextmanager

@@ -164,13 +164,21 @@ def _check_tensor(name: str, tensor: Any) -> None:
         raise ConfigError(f"{name!r} belongs to a lazy module: call the model once in the factory to initialize it")
     if tensor._post_accumulate_grad_hooks:
         raise ConfigError(f"{name!r} has a post-accumulate-grad hook, which would never run: use register_hook")
-    for hook in (tensor._backward_hooks or {}).values():  # it gets the sum over a microbatch, not a step's mean
-        small, large = (hook(torch.full_like(tensor, value)) for value in (2.0**-20, 2.0**20))
-        if small is not None and large is not None and not torch.allclose(2.0**40 * small, large):
-            raise ConfigError(f"{name!r} has a gradient hook that is not linear: to clip, set training.clip_norm")
     is_wrong_parameter = isinstance(tensor, nn.Parameter) and tensor.dtype != torch.float32
     if is_wrong_parameter or tensor.dtype == torch.bfloat16 or tensor.is_complex():
         raise ConfigError(f"{name!r} has dtype {tensor.dtype}: use float32, with torch.autocast inside the stage")
+
+
+def require_linear_hooks(model: nn.Module) -> None:
+    """A parameter's hook gets each microbatch's part of the gradient, and never their sum."""
+    for name, parameter in model.named_parameters():
+        for hook in (parameter._backward_hooks or {}).values():
+            small, large = (hook(torch.full_like(parameter, value)) for value in (2.0**-20, 2.0**20))
+            if small is not None and large is not None and not torch.allclose(2.0**40 * small, large):
+                raise ConfigError(
+                    f"{name!r} has a gradient hook that is not linear, and would get only a part of a step's gradient: "
+                    "use a step pre-hook of the optimizer, or set training.microbatches_per_step to 1"
+                )
 
 
 def load_initial_weights(pipeline: Pipeline, path: str, *, is_partial: bool) -> None:

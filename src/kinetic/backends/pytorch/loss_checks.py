@@ -1,6 +1,6 @@
 """The part of the dry run that checks the loss, and measures how it must be weighted."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -10,23 +10,29 @@ from torch.overrides import TorchFunctionMode
 from kinetic.backends.pytorch import denominators
 from kinetic.backends.pytorch.checks import describe_tensors, require_own_parameters
 from kinetic.backends.pytorch.ctc import CtcRecorder, list_unalignable_clips
-from kinetic.backends.pytorch.denominators import Arguments
+from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY, Arguments
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frames import Sample
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.profile import ChainProfile, Denominator
+from kinetic.backends.pytorch.reference_rows import select_reference_rows
 from kinetic.errors import ConfigError
 
 
 def check_loss(
-    pipeline: Pipeline, profile: ChainProfile, samples: Sequence[Sample], class_count: int, *, is_accumulated: bool
+    pipeline: Pipeline,
+    profile: ChainProfile,
+    samples: Mapping[range, Sample],
+    class_count: int,
+    *,
+    is_accumulated: bool,
 ) -> ChainProfile:
     """Return `profile` with the fields that describe the loss. `is_accumulated`: a step has several microbatches."""
     loss, recorder, precision = Loss(pipeline, profile), CtcRecorder(), _PrecisionRecorder()
-    description = f"the loss, given the last stage's {describe_tensors(samples[0][0])},"
+    description = f"the loss, given the last stage's {describe_tensors(samples[range(1)][0])},"
     with report_user_errors(description):
-        batches = [loss.create_arguments(loss.signature, *sample) for sample in samples]
+        batches = [loss.create_arguments(loss.signature, *sample) for sample in samples.values()]
     has_lengths = loss.kind == "ctc" and all(arguments.lengths[0] is not None for arguments in batches)
     if loss.kind == "ctc" and not has_lengths:
         description += " and lengths=None (return the new lengths after the activations to get them),"
@@ -45,8 +51,17 @@ def check_loss(
         if pipeline.count_labels is not None:
             return profile
     description = "the loss, called on repeated rows to measure its denominator (Pipeline.count_labels omits that),"
-    with report_user_errors(description), denominators.disable_training(loss.module):
-        return _measure_denominator(loss, profile, samples, is_accumulated)
+    with report_user_errors(description), denominators.prepare_measurement(loss.module):
+        measured = _measure_denominator(loss, profile, samples.values(), is_accumulated)
+        if measured is None or _is_pytorch_loss(pipeline.loss):
+            return measured or profile
+        references = (select_reference_rows(Loss(pipeline, measured), *item) for item in samples.items())
+        return replace(measured, reference_rows=next(filter(None, references), None))
+
+
+def _is_pytorch_loss(function: object) -> bool:
+    """The denominators of these depend on the labels alone."""
+    return getattr(function, "__module__", None) in ("torch.nn.modules.loss", "torch.nn.functional")
 
 
 class _PrecisionRecorder(TorchFunctionMode):
@@ -98,14 +113,19 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> Non
 
 
 def _measure_denominator(
-    loss: Loss, profile: ChainProfile, samples: Sequence[Sample], is_accumulated: bool
-) -> ChainProfile:
+    loss: Loss, profile: ChainProfile, samples: Iterable[Sample], is_accumulated: bool
+) -> ChainProfile | None:
+    """Return None if the loss has no known denominator, and needs none."""
     fitting: Sequence[Denominator] | None = None
     for tensors, targets in samples:
         arguments = loss.create_arguments(loss.signature, tensors, targets)
         if not len(rows := torch.arange(len(arguments.labels))):
             continue
         norms = denominators.compute_row_gradients(loss.call_function, arguments).norm(dim=1)
+        if not 0 < norms.sum() < torch.inf:  # a pretrained model may satisfy every margin
+            outputs = [denominators.draw_values(tensors[0].shape, tensors[0].device), *tensors[1:]]
+            arguments = loss.create_arguments(loss.signature, outputs, targets)
+            norms = denominators.compute_row_gradients(loss.call_function, arguments).norm(dim=1)
         if not 0 < norms.sum() < torch.inf:
             continue
         ratio = denominators.measure_ratio(loss.call_function, arguments, rows, rows[::3], profile.loss_tolerance)
@@ -120,10 +140,8 @@ def _measure_denominator(
             loss.call_function, arguments, candidates, profile.loss_tolerance
         )
         fitting = [name for name in names if fitting is None or name in fitting]
-    if fitting is not None and not fitting and is_accumulated:
-        raise ConfigError(
-            "it is not a mean over labels, clips or weighted classes, so the losses of a step's microbatches cannot "
-            "be combined into the step's loss. Set Pipeline.count_labels to its denominator, or to `lambda *_: 1` to "
-            "average the microbatches' losses as gradient accumulation does"
-        )
-    return replace(profile, denominator=fitting[0]) if fitting else profile
+    if fitting is None and is_accumulated:
+        raise ConfigError(f"it has no gradient on the first microbatches, {UNKNOWN_DENOMINATOR_REMEDY}")
+    if not fitting and is_accumulated:
+        raise ConfigError(f"it is not a mean over labels, clips or weighted classes, {UNKNOWN_DENOMINATOR_REMEDY}")
+    return replace(profile, denominator=fitting[0]) if fitting else None

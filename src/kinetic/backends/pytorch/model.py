@@ -25,6 +25,7 @@ from kinetic.backends.pytorch.factory import (
     load_initial_weights,
     name_stage_tensors,
     report_user_errors,
+    require_linear_hooks,
 )
 from kinetic.backends.pytorch.frame_head import FrameHead, compute_parameter_budget, find_head_inputs
 from kinetic.backends.pytorch.heads import Head
@@ -41,6 +42,7 @@ from kinetic.backends.pytorch.provenance import has_random_weights, sample_matri
 from kinetic.backends.pytorch.seeding import CPU, derive_seed, seed_generators
 from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
+from kinetic.backends.pytorch.state_checks import StateChecker
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
@@ -84,9 +86,15 @@ class PytorchModel:
         if is_validated:
             return
         batches = checks.read_sample_batches(dataset, needs_two_clips=callable(pipeline.loss))
+        self._state_checker = StateChecker(self._devices, dataset.microbatch_count)
+        with seed_generators(training.seed, CPU):
+            runs = self._state_checker.check_stages(
+                self._unused, list(batches.values()), partial(self._build_pipeline, training.seed)
+            )
         if profile is None and isinstance(pipeline.stages, nn.Sequential) and pipeline.create_head is None:
-            self._unused = self._measure_split(self._unused, pipeline.stages, batches)
-        self._validate_pipeline(self._unused, batches)
+            self._unused = self._measure_split(self._unused, pipeline.stages, list(batches.values()))
+            runs = [run_chain(self._unused, batch, self._devices) for batch in batches.values()]
+        self._validate_pipeline(self._unused, batches, runs)
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)
         self.profile = replace(self.profile, has_random_weights=is_random)
@@ -164,8 +172,6 @@ class PytorchModel:
             return pipeline
         needs_head = self._training.rule == "synthetic"
         with seed_generators(self._training.seed, CPU):
-            # This reports a fault of the model with its stage, before the layers are run one by one.
-            run_chain(pipeline, batches[0], self._devices)
             seconds, valid = measure_layers(
                 model, batches, self._devices[0], pass_lengths=self._pass_lengths, needs_head=needs_head
             )
@@ -215,17 +221,17 @@ class PytorchModel:
             microbatch_count=self._dataset.microbatch_count,
         )
 
-    def _validate_pipeline(self, pipeline: Pipeline, batches: list[Batch]) -> None:
-        """Run the chain, the heads and the optimizer factory once, and complete the profile."""
+    def _validate_pipeline(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> None:
+        """Run the loss, the heads and the optimizer factory once, and complete the profile."""
         if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
             raise ConfigError(f"{self._model.factory} returned a model without trainable parameters")
         names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+        if self._training.microbatches_per_step > 1:
+            require_linear_hooks(get_unsplit_model(pipeline))
         with seed_generators(self._training.seed, CPU):
-            runs = [run_chain(pipeline, batch, self._devices) for batch in batches]
-            checks.require_equal_outputs(runs[-1], run_chain(pipeline, batches[-1], self._devices))
             loss_module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
             with checks.borrow_module(loss_module, self._devices[-1]):
-                runs = self._check_loss(pipeline, runs)
+                runs = self._check_loss(pipeline, list(batches), runs)
                 head_sizes = [self._check_head(pipeline, stage, runs) for stage in range(self.stage_count)]
                 loss_module.to(self._devices[-1])
         state_bytes, counts = 0, []
@@ -238,25 +244,32 @@ class PytorchModel:
                     # The zero pages of these buffers are never touched, so they take no memory.
                     updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
                     check_updater(updater, trainable, get_unsplit_model(pipeline))
+                    self._state_checker.check_step_hooks(pipeline, updater.optimizers, batches[range(1)], runs[0])
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
         self.profile = replace(self.profile, parameter_counts=counts, state_bytes=state_bytes)
 
-    def _check_loss(self, pipeline: Pipeline, runs: list[DryRun]) -> list[DryRun]:
+    def _check_loss(self, pipeline: Pipeline, batch_ids: list[range], runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
         device, is_accumulated = self._devices[-1], self._training.microbatches_per_step > 1
         chain, runs = checks.create_chain_profile(pipeline, runs)
-        samples = [([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets) for run in runs]
+        samples = {
+            ids: ([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets)
+            for ids, run in zip(batch_ids, runs, strict=True)
+        }
         chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]
         chain = replace(chain, head_inputs=list(map(find_head_inputs, stage_samples)))
         self.profile, loss = replace(self.profile, chain=msgspec.to_builtins(chain)), Loss(pipeline, chain)
         runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
         targets = runs[0].targets
+        if callable(pipeline.loss):
+            _, sample = max(zip(runs, samples.values(), strict=True), key=lambda pair: pair[0].targets.label_count)
+            self._state_checker.check_loss(loss, sample)
         with torch.no_grad():
-            MetricTotals(pipeline, loss, self._dataset).add_batch(samples[0][0], targets)
+            MetricTotals(pipeline, loss, self._dataset).add_batch(samples[batch_ids[0]][0], targets)
         # These two reach the model as its lengths.
         if unused := sorted(set(targets.extras).difference(["lengths", "attention_mask"], *chain.input_names)):
             logger.warning(
@@ -269,7 +282,7 @@ class PytorchModel:
         with report_user_errors(f"the predictor of stage {stage}"):
             if (head := self._create_head(pipeline, stage)) is None:
                 return 0
-            for outputs, targets, _ in runs:
+            for outputs, targets, *_ in runs:
                 head.predict_gradients([tensor.to(self._devices[stage]) for tensor in outputs[stage]], targets, 0)
             return head.layout.size
 

@@ -19,7 +19,7 @@ def check_updater(updater: TorchUpdater, model_parameters: Mapping[str, nn.Param
         raise ConfigError(
             "its parameter groups depend on the identity of the model's parameters, but it gets copies: select by name"
         )
-    _check_step_hooks(updater.optimizers, model)
+    run_step_hooks(updater.optimizers, model)
     updater.dump_state()
 
 
@@ -29,10 +29,14 @@ def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mappin
     return [{names[id(parameter)] for parameter in group} for group in groups]
 
 
-def _check_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
+def list_step_hooks(optimizer: torch.optim.Optimizer) -> list[Any]:
+    return [*optimizer._optimizer_step_pre_hooks.values(), *optimizer._optimizer_step_post_hooks.values()]
+
+
+def run_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
     """Make a trial step of each optimizer that has hooks, and refuse one that uses a tensor of `model`."""
     for optimizer in optimizers:
-        if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+        if list_step_hooks(optimizer):
             for parameter in (item for group in optimizer.param_groups for item in group["params"]):
                 parameter.grad = torch.ones_like(parameter)
             with _ModelAccessGuard(model):

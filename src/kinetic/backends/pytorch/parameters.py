@@ -1,6 +1,7 @@
 """A module's trainable parameters as one flat float32 buffer, which is how the learning rule sees them."""
 
 import sys
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -40,9 +41,20 @@ def compute_gradients(
     return [next(results) if source.requires_grad else None for source in sources]
 
 
-def flatten_gradients(gradients: Sequence[Tensor | None]) -> list[Tensor | None]:
-    """A sparse gradient becomes dense."""
-    return [None if item is None else item.to_dense().contiguous().view(-1) for item in gradients]
+def flatten_gradients(gradients: Sequence[Tensor | None], factor: float = 1.0) -> list[Tensor | None]:
+    """Return dense vectors times `factor`. This may overwrite `gradients`."""
+    vectors = [None if item is None else item.to_dense().contiguous().view(-1) for item in gradients]
+    if factor == 1:
+        return vectors
+    # Autograd returns one tensor for both terms of a sum.
+    use_counts = Counter(item.untyped_storage().data_ptr() for item in vectors if item is not None)
+    vectors = [
+        item.clone() if item is not None and use_counts[item.untyped_storage().data_ptr()] > 1 else item
+        for item in vectors
+    ]
+    if use_counts:
+        torch._foreach_mul_([item for item in vectors if item is not None], factor)
+    return vectors
 
 
 class FlatParameters:

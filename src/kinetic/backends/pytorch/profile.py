@@ -18,6 +18,17 @@ class HeadInput(Struct, frozen=True):
     frame_shape: tuple[int, ...]
 
 
+class ReferenceRows(Struct, frozen=True):
+    """Rows of a batch of the dry run, with drawn outputs. Each batch's denominator is measured against theirs."""
+
+    microbatches: tuple[int, int]  # the start and the stop of the batch's ids
+    rows: list[int]
+    output_shape: tuple[int, ...]  # of the whole batch
+    output_lengths: list[int] | None
+    label_padding: int
+    label_count: float
+
+
 class ChainProfile(Struct, frozen=True, kw_only=True):
     input_names: list[list[str]]  # the named inputs of each stage, and then those of the loss
     has_clips: bool
@@ -29,4 +40,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     denominator: Denominator  # what the loss divides its sum by
     reference_class: int = 0  # the class whose weight counts as 1
     loss_tolerance: float = 1e-4  # of a measured denominator; well above the rounding errors of the loss's dtype
+    reference_rows: ReferenceRows | None = None  # None if the denominator is declared, or that of a PyTorch loss
+    uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage

@@ -2,6 +2,9 @@
 
 There is one instance of the module. Each pass first loads its weight version into it, so that many passes with
 different versions can be outstanding. A stash keeps the autograd graph, or only what recomputing the graph needs.
+
+Autograd gets the gradient of a batch's mean loss over the batches of a step, as in gradient accumulation, because hooks
+and custom backward functions need not be linear. The weight gradients are then scaled to sums over the labels.
 """
 
 from collections.abc import Sequence
@@ -17,6 +20,7 @@ from kinetic.backends.pytorch.boundary import Targets, check_finite, get_differe
 from kinetic.backends.pytorch.buffers import BufferSums, ReplicaBuffers, allow_single_frame_batches
 from kinetic.backends.pytorch.ctc import list_unalignable_clips
 from kinetic.backends.pytorch.definition import StageDefinition
+from kinetic.backends.pytorch.denominators import EMPTY_COUNT, UNKNOWN_DENOMINATOR_REMEDY
 from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
 from kinetic.backends.pytorch.heads import Head
@@ -29,9 +33,11 @@ from kinetic.backends.pytorch.parameters import (
     compute_gradients,
     flatten_gradients,
 )
+from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
 from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
+from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Gradients, Weights
 from kinetic.learning.settings import TrainingSettings
@@ -49,6 +55,7 @@ class ForwardPass:
     seed: int
     buffer_sums: BufferSums
     loss_sum: Tensor | None  # at the last stage
+    count_ratio: float  # the measured denominator of `loss_sum`, over `targets.label_count`
 
 
 @dataclass(slots=True)
@@ -106,6 +113,7 @@ class PytorchStage:
         self._active_weights: Weights | None = None
         self._head_weights: Weights | None = None
         self._named_clip_count = 0
+        self._meter = DenominatorMeter(loss, dataset, self._device)
 
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
@@ -160,7 +168,7 @@ class PytorchStage:
 
     @convert_memory_errors()
     def backward(self, stash: PytorchStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
-        loss_or_trust, gradients = boundary.decode_gradients(gradient, self._device)
+        loss_or_trust, gradients, count_ratio = boundary.decode_gradients(gradient, self._device)
         forward_pass = stash.forward_pass
         if not is_interim:
             stash.forward_pass = None
@@ -169,13 +177,16 @@ class PytorchStage:
         self._activate_weights(stash.weights)
         forward_pass = forward_pass or self._run_module(stash.ids, stash.payload, None)
         outputs, row_count = get_differentiable(forward_pass.outputs), forward_pass.targets.label_count
-        result, arrays = self._backpropagate(forward_pass.inputs, outputs, gradients, loss_or_trust, accumulate)
+        factor = self._get_sum_factor(stash.ids, count_ratio * row_count) if accumulate else None
+        result, arrays = self._backpropagate(
+            forward_pass.inputs, outputs, gradients, loss_or_trust, count_ratio, factor
+        )
         if accumulate and is_interim:
             self._sums.add_interim(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate and self._head is not None:
             self._sums.add_feedback(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate:
-            self._sums.add_update(arrays, row_count, loss_or_trust)
+            self._sums.add_update(arrays, count_ratio * row_count, loss_or_trust)
             self._side_sums.add_buffers(forward_pass.buffer_sums)
         return result
 
@@ -203,18 +214,38 @@ class PytorchStage:
         seed = derive_seed(self._seed, self._index, ids.start)
         with seed_generators(seed, self._device, self._generators), _measure_graph(saved_sizes):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
-            loss_sum = self._loss.compute_sum(outputs, targets) if self._is_last else None
+            loss_sum, count_ratio = self._compute_loss(ids, outputs, targets) if self._is_last else (None, 1.0)
         if loss_sum is None:
             check_finite(get_differentiable(outputs), "stage's output")
         else:
             check_finite([loss_sum], "loss")
-        return ForwardPass(inputs, outputs, targets, seed, self._buffers.collect_sums(), loss_sum)
+        return ForwardPass(inputs, outputs, targets, seed, self._buffers.collect_sums(), loss_sum, count_ratio)
+
+    def _compute_loss(self, ids: range, outputs: list[Tensor], targets: Targets) -> tuple[Tensor, float]:
+        """Return `ForwardPass.loss_sum` and `count_ratio`. The denominator of a step's only batch cancels."""
+        if len(ids) == self._step_microbatches or self._loss.profile.reference_rows is None:
+            return self._loss.compute_sum(outputs, targets), 1.0
+        # This call is first, because a loss may consume the auxiliary terms that the stage has stored for it.
+        loss_sum = self._loss.compute_sum([outputs[0].clone(), *outputs[1:]], targets)
+        if (measured := self._meter.correct_targets(outputs, targets)) is None:
+            raise ConfigError(f"Pipeline.loss is not a weighted mean on this batch, {UNKNOWN_DENOMINATOR_REMEDY}")
+        count_ratio = measured.label_count / targets.label_count
+        is_empty = measured.label_count == EMPTY_COUNT  # the mean may be NaN
+        return self._loss.compute_sum(outputs, measured) if is_empty else count_ratio * loss_sum, count_ratio
+
+    def _get_sum_factor(self, ids: range, label_count: float) -> float:
+        """Return the gradient of a batch's summed loss over the gradient that autograd gets."""
+        if self._loss.profile.uses_float16:  # the sum does the work of a GradScaler: a mean's gradient would underflow
+            return 1.0
+        return label_count * self._step_microbatches / len(ids)
 
     def _backpropagate_loss(self, forward_pass: ForwardPass, loss_sum: Tensor, ids: range, accumulate: bool) -> bytes:
-        row_count = forward_pass.targets.label_count
-        loss = loss_sum.item() / row_count
-        gradients = [torch.ones_like(loss_sum)]
-        result, arrays = self._backpropagate(forward_pass.inputs, [loss_sum], gradients, loss, accumulate)
+        row_count = forward_pass.count_ratio * forward_pass.targets.label_count
+        loss, factor = loss_sum.item() / row_count, self._get_sum_factor(ids, row_count)
+        gradients = [torch.full_like(loss_sum, 1 / factor)]
+        result, arrays = self._backpropagate(
+            forward_pass.inputs, [loss_sum], gradients, loss, forward_pass.count_ratio, factor if accumulate else None
+        )
         if accumulate:
             self._sums.add_update(arrays, row_count, loss)
             self._side_sums.add_buffers(forward_pass.buffer_sums)
@@ -232,7 +263,11 @@ class PytorchStage:
             self._head_weights = weights
         loss, synthetic, head_gradients = head.predict_gradients(forward_pass.outputs, targets, forward_pass.seed)
         inputs, outputs = forward_pass.inputs if needs_interim else [], get_differentiable(forward_pass.outputs)
-        stash.interim, arrays = self._backpropagate(inputs, outputs, synthetic, weights.interim_trust, accumulate)
+        factor = self._get_sum_factor(stash.ids, targets.label_count)
+        synthetic = [None if gradient is None else gradient / factor for gradient in synthetic]
+        stash.interim, arrays = self._backpropagate(
+            inputs, outputs, synthetic, weights.interim_trust, 1.0, factor if accumulate else None
+        )
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
             stash.estimate = self._sums.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
@@ -244,21 +279,25 @@ class PytorchStage:
         outputs: list[Tensor],
         gradients: Sequence[Tensor | None],
         loss_or_trust: float,
-        needs_weights: bool,
+        count_ratio: float,
+        sum_factor: float | None,
     ) -> tuple[bytes, Gradients]:
-        """Return the encoded gradients of `inputs`, and the weight gradients if they are needed."""
-        results = compute_gradients(outputs, gradients, [*inputs, *(self._weights.parameters if needs_weights else [])])
+        """Return the encoded gradients of `inputs`, and the weight gradients times `sum_factor` unless that is None."""
+        results = compute_gradients(outputs, gradients, [*inputs, *(self._weights.parameters if sum_factor else [])])
         input_gradients = [
             torch.zeros_like(tensor) if result is None else result.to_dense()
             for tensor, result in zip(inputs, results, strict=False)
         ]
         check_finite(input_gradients, "gradient of the stage's input")
-        encoded = boundary.encode_gradients(loss_or_trust, input_gradients, self._wire_dtype) if inputs else b""
-        return encoded, self._convert_gradients(results[len(inputs) :])
+        encoded = (
+            boundary.encode_gradients(loss_or_trust, input_gradients, self._wire_dtype, count_ratio) if inputs else b""
+        )
+        return encoded, self._convert_gradients(results[len(inputs) :], sum_factor or 1.0)
 
-    def _convert_gradients(self, gradients: Sequence[Tensor | None]) -> Gradients:
+    def _convert_gradients(self, gradients: Sequence[Tensor | None], factor: float = 1.0) -> Gradients:
         return [
-            item.numpy() if item is not None and self._is_on_host else item for item in flatten_gradients(gradients)
+            item.numpy() if item is not None and self._is_on_host else item
+            for item in flatten_gradients(gradients, factor)
         ]
 
     def _record_skipped_clips(self, ids: range, forward_pass: ForwardPass) -> None:

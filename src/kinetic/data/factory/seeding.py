@@ -16,7 +16,7 @@ from kinetic.data.shuffle import generate_integers
 
 # These bound the search, which would otherwise visit every example and every library.
 _OBJECT_COUNT_MAX = 5000
-_CONTAINER_ITEMS_MAX = 256
+CONTAINER_ITEMS_MAX = 256
 _DATA_METHODS = ("__call__", "__getitem__", "__getitems__", "forward")
 _LIBRARY_NAMES = {
     "kinetic",
@@ -41,11 +41,11 @@ def find_generators(roots: Mapping[str, Any]) -> dict[str, Any]:
     return {path: value for path, value in iterate_objects(roots) if _is_generator(value)}
 
 
-def iterate_objects(roots: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+def iterate_objects(roots: Mapping[str, Any], count_max: int = _OBJECT_COUNT_MAX) -> Iterator[tuple[str, Any]]:
     """Yield the objects that `roots` refer to, with their paths. Classes and modules are searched last."""
     queue, namespaces = deque(roots.items()), deque[tuple[str, Any]]()
     visited: dict[int, Any] = {}  # holds the objects, so that their ids stay unique
-    while (queue or namespaces) and len(visited) < _OBJECT_COUNT_MAX:
+    while (queue or namespaces) and len(visited) < count_max:
         path, value = (queue or namespaces).popleft()
         if id(value) in visited or isinstance(value, str | bytes | int | float):
             continue
@@ -66,7 +66,7 @@ def _list_references(value: Any) -> list[tuple[Any, Any]]:
         return [*attributes, *enumerate(value.__bases__)]
     if isinstance(value, dict | list | tuple):
         items = value.items() if isinstance(value, dict) else enumerate(value)
-        is_small = len(value) <= _CONTAINER_ITEMS_MAX
+        is_small = len(value) <= CONTAINER_ITEMS_MAX
         return [(key, item) for key, item in items if isinstance(key, str | int)] if is_small else []
     if isinstance(value, functools.partial):
         return list(enumerate([value.func, value.args, value.keywords]))
@@ -74,16 +74,16 @@ def _list_references(value: Any) -> list[tuple[Any, Any]]:
         return list(enumerate([value.__self__, value.__func__]))
     if inspect.isfunction(value):
         cells = [cell.cell_contents for cell in value.__closure__ or () if cell != type(cell)()]
-        names = [name for name in _list_global_names(value.__code__) if name in value.__globals__]
+        names = [name for name in list_global_names(value.__code__) if name in value.__globals__]
         return [*enumerate([*cells, value.__defaults__]), *((name, value.__globals__[name]) for name in names)]
     methods = [(name, getattr(type(value), name)) for name in _DATA_METHODS if hasattr(type(value), name)]
     return [*getattr(value, "__dict__", {}).items(), *methods, ("__class__", type(value))]
 
 
-def _list_global_names(code: Any) -> Iterator[str]:
+def list_global_names(code: Any) -> Iterator[str]:
     yield from code.co_names
     for constant in filter(inspect.iscode, code.co_consts):  # comprehensions and inner functions
-        yield from _list_global_names(constant)
+        yield from list_global_names(constant)
 
 
 @contextmanager

@@ -1,0 +1,140 @@
+"""Measures the denominator of each batch's loss.
+
+The dry run sees two batches of an untrained model. It misses a mask that applies to later examples only, and one that
+depends on the outputs, as in hard example mining. So the last stage and the evaluation append each batch to a few fixed
+rows, whose gradient then shrinks by the ratio of the two denominators.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import cached_property
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from kinetic.backends.pytorch.boundary import Targets, convert_batch
+from kinetic.backends.pytorch.denominators import (
+    EMPTY_COUNT,
+    Arguments,
+    compare_gradients,
+    compute_output_gradient,
+    compute_row_gradients,
+    draw_values,
+    measure_ratio,
+    prepare_measurement,
+)
+from kinetic.backends.pytorch.frames import Sample, get_returned_lengths
+from kinetic.backends.pytorch.losses import Loss
+from kinetic.backends.pytorch.profile import ReferenceRows
+from kinetic.backends.pytorch.seeding import CPU
+from kinetic.data.factory.collation import DECODER_INPUT_KEY
+from kinetic.interfaces import IGNORED_LABEL, Dataset
+
+
+def select_reference_rows(loss: Loss, ids: range, sample: Sample) -> ReferenceRows | None:
+    """Return None if no row of `sample`, which holds the microbatches `ids`, has a gradient."""
+    (first, *others), targets = sample
+    arguments = loss.create_arguments(loss.signature, [draw_values(first.shape, first.device), *others], targets)
+    if not len(arguments.labels):
+        return None
+    norms = compute_row_gradients(loss.call_function, arguments).norm(dim=1)
+    # A loss may squeeze a single row, or require that the longest clip fills the padded tensors.
+    maxima = [norms, *(values for values in (*arguments.lengths, arguments.named.get("lengths")) if values is not None)]
+    rows = sorted({int(values.argmax()) for values in maxima})
+    rows *= 2 if len(rows) == 1 else 1
+    selected = arguments.select_rows(torch.tensor(rows))
+    joined = arguments.select_rows(torch.tensor([*rows, *range(len(norms))]))
+    ratio = _measure_growth(loss, selected, _compute_gradient(loss, joined))
+    if not 0 < ratio < math.inf:
+        return None
+    lengths = get_returned_lengths(*sample)
+    return ReferenceRows(
+        microbatches=(ids.start, ids.stop),
+        rows=rows,
+        output_shape=tuple(first.shape),
+        output_lengths=None if lengths is None else lengths.tolist(),
+        label_padding=IGNORED_LABEL if DECODER_INPUT_KEY in targets.extras else 0,
+        label_count=loss.prepare_targets(targets, first.device).label_count / ratio,
+    )
+
+
+class DenominatorMeter:
+    def __init__(self, loss: Loss, dataset: Dataset, device: torch.device) -> None:
+        self._loss, self._dataset, self._device = loss, dataset, device
+        self._reference, self._tolerance = loss.profile.reference_rows, loss.profile.loss_tolerance
+
+    def correct_targets(self, outputs: Sequence[Tensor], targets: Targets) -> Targets | None:
+        """Return `targets` with the measured `label_count`, or None if this batch's loss has no denominator."""
+        if self._reference is None or targets.label_count == EMPTY_COUNT or outputs[0].isnan().any():
+            return targets
+        loss = self._loss
+        arguments = loss.create_arguments(loss.signature, [tensor.detach() for tensor in outputs], targets)
+        with prepare_measurement(loss.module):
+            count = self._measure_count(self._reference, arguments, targets.label_count)
+        return None if math.isnan(count) else replace(targets, label_count=count)
+
+    def _measure_count(self, reference: ReferenceRows, arguments: Arguments, expected_count: float) -> float:
+        loss, fixed = self._loss, self._reference_arguments
+        gradient = _compute_gradient(loss, _join_arguments(fixed, arguments, reference.label_padding))
+        ratio = _measure_growth(loss, fixed, gradient)
+        if math.isclose(ratio * reference.label_count, expected_count, rel_tol=self._tolerance):
+            return expected_count
+        own_gradient = gradient[len(fixed.labels) :]
+        if not own_gradient.any():
+            is_padded = fixed.labels.shape[1:] != arguments.labels.shape[1:]
+            if abs(ratio) < self._tolerance:
+                return EMPTY_COUNT
+            return expected_count if is_padded or not ratio > 0 else ratio * reference.label_count
+        # The two ratios are reciprocal, unless the loss depends on the padding that joining has added.
+        inverse = _measure_growth(loss, arguments, own_gradient)
+        if ratio > 0 and math.isclose(1 + inverse, 1 + 1 / ratio, rel_tol=self._tolerance):
+            return ratio * reference.label_count
+        rows = torch.arange(len(arguments.labels))
+        is_mean = not math.isnan(measure_ratio(loss.call_function, arguments, rows, rows[::3], self._tolerance))
+        return expected_count if is_mean or not gradient.isfinite().all() else math.nan
+
+    @cached_property
+    def _reference_arguments(self) -> Arguments:
+        loss, reference = self._loss, self._reference
+        assert reference is not None
+        _, targets = convert_batch(
+            self._dataset.read_microbatches(range(*reference.microbatches)), CPU, pass_lengths=False
+        )
+        outputs = [draw_values(reference.output_shape, self._device)]
+        outputs += [] if reference.output_lengths is None else [torch.tensor(reference.output_lengths)]
+        arguments = loss.create_arguments(loss.signature, outputs, loss.prepare_targets(targets, self._device))
+        return arguments.select_rows(torch.tensor(reference.rows))
+
+
+def _compute_gradient(loss: Loss, arguments: Arguments) -> Tensor:
+    return compute_output_gradient(loss.call_function, arguments)
+
+
+def _measure_growth(loss: Loss, part: Arguments, joined_gradient: Tensor) -> float:
+    """Return the denominator of the other rows over that of `part`, with whose rows `joined_gradient` starts."""
+    alone = _compute_gradient(loss, part)
+    return compare_gradients(alone, joined_gradient[tuple(map(slice, alone.shape))], loss.profile.loss_tolerance)
+
+
+def _join_arguments(first: Arguments, second: Arguments, label_padding: int) -> Arguments:
+    return Arguments(
+        _join_tensors(first.outputs, second.outputs, 0.5, first.clip_axis or 0),
+        _join_tensors(first.labels, second.labels, label_padding),
+        {name: _join_tensors(values, second.named[name]) for name, values in first.named.items()},
+        tuple(
+            None if values is None or other is None else _join_tensors(values, other)
+            for values, other in zip(first.lengths, second.lengths, strict=True)
+        ),
+        first.clip_axis,
+    )
+
+
+def _join_tensors(first: Tensor, second: Tensor, padding: float = 0, axis: int = 0) -> Tensor:
+    def pad_tensor(values: Tensor, other: Tensor) -> Tensor:
+        sizes = [max(0, other.shape[index] - values.shape[index]) * (index != axis) for index in range(values.ndim)]
+        widths = [width for size in reversed(sizes) for width in (0, size)]
+        return functional.pad(values, widths, value=padding) if any(sizes) else values
+
+    return torch.cat([pad_tensor(first, second), pad_tensor(second, first)], axis)

@@ -1,0 +1,118 @@
+"""The part of the dry run that refuses a stage, a loss or an optimizer hook whose results depend on unsaved state."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
+from kinetic.backends.pytorch.denominators import compute_output_gradient
+from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
+from kinetic.backends.pytorch.frames import Sample
+from kinetic.backends.pytorch.losses import Loss
+from kinetic.backends.pytorch.optimizer_checks import list_step_hooks, run_step_hooks
+from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
+from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
+from kinetic.backends.pytorch.unsaved_state import (
+    STATE_REMEDY,
+    describe_variables,
+    list_changes,
+    list_variables,
+    require_no_counters,
+)
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Batch
+
+_CPU_TOLERANCE = 1e-5  # relative
+_DEVICE_TOLERANCE = 0.01  # above the rounding errors of nondeterministic kernels in bfloat16
+
+
+class StateChecker:
+    def __init__(self, devices: Sequence[torch.device], microbatch_count: int) -> None:
+        self._devices, self._microbatch_count = devices, microbatch_count
+        self._tolerance = _CPU_TOLERANCE if devices[0].type == "cpu" else _DEVICE_TOLERANCE
+
+    def check_stages(
+        self, pipeline: Pipeline, batches: Sequence[Batch], rebuild_pipeline: Callable[[], Pipeline]
+    ) -> list[DryRun]:
+        """Return the dry run of each batch. No pass may have run on `pipeline` yet."""
+        roots = _get_roots(pipeline)
+        initial = list_variables(roots)
+        runs = [run_chain(pipeline, batch, self._devices) for batch in batches]
+        current = list_variables(roots)
+        names = describe_variables([current[key] for key in list_changes(initial, current)])
+        repeat_pass = partial(run_chain, pipeline, batches[0], self._devices)
+        stages = self._list_changed_stages(runs[0], repeat_pass())
+        if names and not stages:  # a cache, unless it keeps something of the first batch
+            unused = rebuild_pipeline()
+            load_tensors(unused, get_unsplit_model(pipeline).state_dict(), "the factory's first result")
+            stages = self._list_changed_stages(runs[-1], run_chain(unused, batches[-1], self._devices))
+        if stages:
+            raise ConfigError(
+                f"stage {stages[0]} returns other values when a forward pass is repeated, so it depends on state "
+                f"({names or 'such as a random generator that is not created in __init__'}). {STATE_REMEDY}"
+            )
+        if names:
+            with report_user_errors("the model"):
+                require_no_counters(
+                    roots,
+                    repeat_pass,
+                    lambda: bool(self._list_changed_stages(runs[0], repeat_pass())),
+                    self._microbatch_count,
+                )
+        return runs
+
+    def check_loss(self, loss: Loss, sample: Sample) -> None:
+        device, generators = self._devices[-1], find_module_generators(loss.module)
+
+        def compute_results() -> list[Tensor]:
+            means: list[Tensor] = []
+
+            def record_mean(arguments: Any) -> Tensor:
+                means.append(loss.call_function(arguments))
+                return means[0]
+
+            with borrow_module(loss.module, device), seed_generators(0, device, generators):
+                gradient = compute_output_gradient(record_mean, loss.create_arguments(loss.signature, *sample))
+            loss.module.to(device)
+            return [means[0], gradient]
+
+        with report_user_errors("the loss"):
+            expected = compute_results()
+            require_no_counters(
+                {"loss": loss.function},
+                compute_results,
+                lambda: any(map(self._is_different, expected, compute_results())),
+                self._microbatch_count,
+            )
+
+    def check_step_hooks(
+        self, pipeline: Pipeline, optimizers: Sequence[torch.optim.Optimizer], batch: Batch, expected: DryRun
+    ) -> None:
+        """A hook runs only in the process of its stage's leader, so it must not change what a pass computes."""
+        if not (hooks := [hook for optimizer in optimizers for hook in list_step_hooks(optimizer)]):
+            return
+        run_hooks = partial(run_step_hooks, optimizers, get_unsplit_model(pipeline))
+
+        def has_changed() -> bool:
+            run_hooks()
+            return bool(self._list_changed_stages(expected, run_chain(pipeline, batch, self._devices)))
+
+        require_no_counters(_get_roots(pipeline) | {"hooks": hooks}, run_hooks, has_changed, self._microbatch_count)
+
+    def _list_changed_stages(self, first: DryRun, second: DryRun) -> list[int]:
+        results = (
+            [[*outputs, norms] for outputs, norms in zip(run.outputs, run.gradient_norms, strict=True)]
+            for run in (first, second)
+        )
+        return [stage for stage, pair in enumerate(zip(*results, strict=True)) if any(map(self._is_different, *pair))]
+
+    def _is_different(self, first: Tensor, second: Tensor) -> bool:
+        first, second = first.detach().float(), second.detach().float()
+        return first.shape != second.shape or bool((first - second).norm() > self._tolerance * first.norm())
+
+
+def _get_roots(pipeline: Pipeline) -> dict[str, Any]:
+    return {f"stages[{index}]": stage for index, stage in enumerate(pipeline.stages)}

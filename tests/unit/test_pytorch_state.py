@@ -1,0 +1,229 @@
+"""Backward hooks, and state outside parameters, against plain PyTorch."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from kinetic.errors import ConfigError
+from kinetic.pytorch import Pipeline
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
+
+global_step = 0
+
+
+class StatefulLayer(nn.Linear):
+    class_step = 0
+
+    def __init__(self, transform):
+        super().__init__(FEATURE_COUNT, 8)
+        self.transform, self.step, self.temperature, self.cache = transform, 0, 2.0, None
+        self.schedule, self.counter = SimpleNamespace(steps={"train": 0}), itertools.count()
+        self.register_buffer("unsaved_step", torch.tensor(0), persistent=False)
+        self.register_buffer("saved_step", torch.tensor(0))
+
+    def forward(self, features):
+        return self.transform(self, super().forward(features))
+
+
+def create_sgd(parameters, learning_rate):
+    return torch.optim.SGD(parameters.values(), 0.1)
+
+
+def create_factory(transform, **options):
+    options = {"create_optimizer": create_sgd} | options
+    return lambda: Pipeline([StatefulLayer(transform), nn.Linear(8, CLASS_COUNT)], **options)
+
+
+def anneal_temperature(layer, values):
+    layer.temperature = max(0.5, 0.999999 * layer.temperature)
+    return values / layer.temperature
+
+
+def unfreeze_after_warmup(layer, values):
+    layer.step += 1
+    return values if layer.step > 400 else values.detach()
+
+
+def decay_periodically(layer, values):
+    layer.step, values = layer.step + 1, values / layer.temperature
+    layer.temperature *= 0.9 if layer.step % 300 == 0 else 1
+    return values
+
+
+def reverse_gradient_later(layer, values):
+    layer.schedule.steps["train"] += 1
+    values.register_hook(lambda gradient: -gradient * min(1, layer.schedule.steps["train"] // 100 / 5 + 0.1))
+    return values
+
+
+def count_in_class(layer, values):
+    type(layer).class_step += 1
+    return values * (1 + (type(layer).class_step > 400))
+
+
+def count_in_global(layer, values):
+    global global_step
+    global_step += 1
+    return values * (1 + (global_step > 400))
+
+
+def count_in_unsaved_buffer(layer, values):
+    layer.unsaved_step += 1
+    return values * (1 + (layer.unsaved_step > 400))
+
+
+def count_with_iterator(layer, values):
+    return values * (1 + (next(layer.counter) > 400))
+
+
+def keep_first_mean(layer, values):
+    layer.cache = values.detach().mean() if layer.cache is None else layer.cache
+    return values - layer.cache
+
+
+@pytest.mark.parametrize(
+    ("transform", "name"),
+    [
+        (anneal_temperature, r"stages\[0\].temperature"),
+        (unfreeze_after_warmup, r"stages\[0\].step"),
+        (decay_periodically, r"stages\[0\].step"),
+        (reverse_gradient_later, "schedule.steps.train"),
+        (count_in_class, "class_step"),
+        (count_in_global, "global_step"),
+        (count_in_unsaved_buffer, r"stages\[0\].unsaved_step"),
+        (count_with_iterator, "counter"),
+        (keep_first_mean, "cache"),
+    ],
+)
+def test_unsaved_state_that_changes_a_result_is_refused_by_name(transform, name):
+    with pytest.raises(ConfigError, match=f"{name}.*register_buffer"):
+        create_model(create_factory(transform))
+
+
+def test_a_loss_with_an_annealed_weight_is_refused():
+    step = 0
+
+    def compute_loss(outputs, labels):
+        nonlocal step
+        step += 1
+        return functional.cross_entropy(outputs, labels) + (step > 500) * outputs.square().mean()
+
+    with pytest.raises(ConfigError, match=r"the loss.*loss\.step"):
+        create_model(create_factory(lambda _, values: values, loss=compute_loss))
+
+
+def test_an_optimizer_hook_that_sets_an_attribute_of_the_model_is_refused():
+    def build_pipeline():
+        layer, steps = StatefulLayer(lambda layer, values: values / layer.temperature), itertools.count()
+
+        def create_optimizer(parameters, learning_rate):
+            optimizer = create_sgd(parameters, learning_rate)
+            optimizer.register_step_post_hook(lambda *_: setattr(layer, "temperature", 2 - (next(steps) > 100)))
+            return optimizer
+
+        return Pipeline([layer], create_optimizer=create_optimizer)
+
+    with pytest.raises(ConfigError, match=r"create_optimizer.*steps"):
+        create_model(build_pipeline)
+
+
+def count_for_log(layer, values):
+    layer.step, layer.cache = layer.step + 1, values
+    layer.temperature = 0.99 * layer.temperature + values.mean().item()
+    return values
+
+
+def cache_positions(layer, values):
+    if layer.step < len(values):
+        layer.step, layer.unsaved_step = len(values), torch.arange(len(values))
+    return values + layer.unsaved_step[: len(values), None].sin()
+
+
+def anneal_with_buffer(layer, values):
+    layer.saved_step += 1
+    return values * 0.9 ** layer.saved_step.item()
+
+
+def clip_gradient_norm(layer, values):
+    values.register_hook(lambda gradient: gradient * (0.02 / gradient.norm()).clamp(max=1))
+    return values
+
+
+class AuxiliaryLoss(torch.autograd.Function):
+    """Adds a term to the loss from inside a layer, as mixtures of experts do."""
+
+    @staticmethod
+    def forward(context, values, loss):
+        return values.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        return gradient, torch.ones(())
+
+
+def add_auxiliary_loss(layer, values):
+    return AuxiliaryLoss.apply(values, values.square().mean())
+
+
+def build_with_parameter_hook():
+    pipeline = create_factory(lambda _, values: values)()
+    pipeline.stages[0].weight.register_hook(lambda gradient: gradient.clamp(-0.05, 0.05))
+    return pipeline
+
+
+class SummedWeights(nn.Linear):
+    """Autograd returns one gradient tensor for both of its matrices."""
+
+    def __init__(self):
+        super().__init__(FEATURE_COUNT, CLASS_COUNT)
+        self.update = nn.Parameter(torch.zeros_like(self.weight))
+
+    def forward(self, features):
+        return functional.linear(features, self.weight + self.update, self.bias)
+
+
+@pytest.mark.parametrize(
+    ("factory", "microbatch_count"),
+    [
+        (create_factory(count_for_log), 3),
+        (create_factory(cache_positions), 3),
+        (create_factory(anneal_with_buffer), 1),
+        (create_factory(clip_gradient_norm), 1),
+        (create_factory(clip_gradient_norm), 3),
+        (create_factory(add_auxiliary_loss), 3),
+        (build_with_parameter_hook, 1),
+        (lambda: Pipeline([SummedWeights()], create_optimizer=create_sgd), 3),
+    ],
+)
+def test_training_equals_gradient_accumulation_in_pytorch(factory, microbatch_count):
+    chain, model = (
+        Chain(factory, rule="backprop", microbatches_per_step=microbatch_count),
+        nn.Sequential(*factory().stages),
+    )
+    model.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    optimizer = create_sgd(dict(model.named_parameters()), None)
+    for step in range(5):
+        optimizer.zero_grad()
+        for index in range(step * microbatch_count, (step + 1) * microbatch_count):
+            chain.run_backward(*chain.run_forward(index, is_backlogged=index % 2))
+            batch = chain.dataset.read_microbatches(range(index, index + 1))
+            loss = functional.cross_entropy(model(torch.tensor(batch.features)), torch.tensor(batch.labels).long())
+            (loss / microbatch_count).backward()
+        chain.apply_update(step)
+        optimizer.step()
+    for name, expected in model.state_dict().items():
+        np.testing.assert_allclose(chain.get_parameters()[name], expected, atol=1e-5)
+
+
+def test_float16_gradients_do_not_underflow_in_a_large_step():
+    def measure_change(transform):
+        chain = Chain(create_factory(transform), rule="backprop", microbatches_per_step=2**22)
+        return chain.get_parameters()["0.weight"] - chain.train_steps([0]).get_parameters()["0.weight"]
+
+    expected = measure_change(lambda _, values: values)
+    np.testing.assert_allclose(measure_change(lambda _, values: values.half().float()), expected, atol=1e-4)
