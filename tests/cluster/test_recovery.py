@@ -189,7 +189,9 @@ from torch import nn
 
 class GrowingNoise(nn.Module):
     # The noise grows with pass_count, so the loss rises at any learning rate.
-    pass_count = 0
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("pass_count", torch.tensor(0))
 
     def forward(self, logits):
         self.pass_count += 1
@@ -209,8 +211,6 @@ def test_run_whose_loss_rises_at_any_rate_exits_with_the_reason_and_can_be_resum
     assert "training diverged" in result.stderr and "There is no healthy checkpoint" in result.stderr
     failed_step = job.run.read_commit_records()[1].commit.state.step
 
-    (job.directory / "faulty_model.py").write_text(
-        MODEL_SOURCE.replace("nn.Linear(12, c", "nn.ReLU(), nn.Linear(12, c")
-    )
+    (job.directory / "faulty_model.py").write_text(GROWING_NOISE_SOURCE.replace("/ 500", "* 0"))
     job.start_training()
     job.wait_for_commit_records(lambda commit_records: commit_records[1].commit.state.step > failed_step + 1200)

@@ -95,5 +95,22 @@ def test_run_fails_only_if_the_held_out_loss_does_not_refute_a_risen_training_lo
     loss_excess, final_loss, expected_failure
 ):
     comparisons = [Comparison(create_score(final_loss), create_score(1.0))] if final_loss else []
-    verdict = judge_run(SimpleNamespace(best_loss=1.0, loss_excess=loss_excess), comparisons)
+    verdict = judge_run(SimpleNamespace(best_loss=1.0, loss_excess=loss_excess), comparisons, create_score(1.0), 1.0)
     assert (verdict and verdict.is_failure) == expected_failure
+
+
+@pytest.mark.parametrize(
+    ("best_loss", "loss_excess", "recent_loss", "lowest_loss", "expected_failure"),
+    [
+        (0.3, 0.5, 0.8, 1.0, True),
+        (0.3, 0, 0.3, 0.3, True),
+        (0.3, 0, 0.4, None, True),
+        (None, 0, 0.5, 0.3, True),
+        (0.3, 0, 0.3, 1.0, False),
+    ],
+    ids=["after-an-early-evaluation", "in-the-last-step", "recent-and-unevaluated", "short-run", "evaluation-mode"],
+)
+def test_a_collapse_after_the_last_evaluation_fails(best_loss, loss_excess, recent_loss, lowest_loss, expected_failure):
+    status = SimpleNamespace(best_loss=best_loss, loss_excess=loss_excess, loss=recent_loss)
+    comparisons = [Comparison(create_score(0.8), create_score(lowest_loss))] if lowest_loss else []
+    assert judge_run(status, comparisons, create_score(0.8), lowest_loss).is_failure == expected_failure

@@ -13,6 +13,8 @@ from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
 from kinetic.runtime.job import create_job_model, open_job_dataset
 from kinetic.runtime.run import select_parameters
 
+_TRAINING_SAMPLE_MICROBATCHES = 32
+
 
 class Evaluation(NamedTuple):
     metrics: dict[str, float]
@@ -36,13 +38,16 @@ class Evaluator:
         *,
         thread_count: int | None = 1,  # the workers may be using every core; None leaves the libraries' settings
         on_batch: Callable[[], None] = lambda: None,
+        is_held_out: bool = True,  # False selects the job's last training microbatches
     ) -> Evaluation:
         """`parameters` are the unsplit model's. `on_batch` may raise to cancel."""
         example_count = 0
 
         def iterate_batches() -> Iterator[Batch]:
             nonlocal example_count
-            for batch in self._dataset.iterate_validation(frame_limit):
+            ids = range(self._dataset.microbatch_count)[-_TRAINING_SAMPLE_MICROBATCHES:] if not is_held_out else ()
+            training_batches = (self._dataset.read_microbatches(range(index, index + 1)) for index in ids)
+            for batch in self._dataset.iterate_validation(frame_limit) if is_held_out else training_batches:
                 on_batch()
                 example_count += len(batch.labels)
                 yield batch

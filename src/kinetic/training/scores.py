@@ -53,6 +53,7 @@ class _ScoreFile(Struct):
     run_id: str
     scores: list[Score]
     lowest_sample: Score | None = None
+    evaluated_training_loss: float | None = None  # the lowest training loss at the time of an evaluation
 
 
 def read_metrics(checkpoint_directory: Path) -> Mapping[str, float]:
@@ -82,6 +83,7 @@ class ScoreTable:
         stored = _read_file(directory / SCORES_NAME) if (directory / SCORES_NAME).exists() else None
         self.scores = stored.scores if stored and stored.run_id == run_id else []  # in the order of training
         self.lowest_sample = stored.lowest_sample if stored and stored.run_id == run_id else None
+        self.evaluated_training_loss = stored.evaluated_training_loss if stored and stored.run_id == run_id else None
 
     def get_score(self, name: str) -> Score | None:
         return next((score for score in self.scores if score.name == name), None)
@@ -104,7 +106,9 @@ class ScoreTable:
 
     def write_scores(self) -> None:
         create_directory(self._directory)
-        fields = msgspec.to_builtins(_ScoreFile(_FORMAT_VERSION, self._run_id, self.scores, self.lowest_sample))
+        fields = msgspec.to_builtins(
+            _ScoreFile(_FORMAT_VERSION, self._run_id, self.scores, self.lowest_sample, self.evaluated_training_loss)
+        )
         write_file(self._directory / SCORES_NAME, json.dumps(fields, indent=2).encode())
 
     def find_best(self) -> Score | None:

@@ -87,6 +87,19 @@ class CheckpointSelector:
             self.table.write_scores()
         return score
 
+    def record_training_loss(self, loss: float | None) -> None:
+        """Record the training loss of weights that have a held-out score."""
+        with self._lock:
+            lowest = self.table.evaluated_training_loss
+            if loss is not None and (lowest is None or loss < lowest):
+                self.table.evaluated_training_loss = loss
+                self.table.write_scores()
+
+    def score_training_sample(self, name: str) -> Score:
+        microbatch_count, parameters = _read_parameters(self.directory / name)
+        result = self.evaluator.evaluate_parameters(parameters, thread_count=None, is_held_out=False)
+        return Score(name, microbatch_count, result.example_count, result.metrics)
+
     def list_comparisons(self, final: Score) -> list[Comparison]:
         earlier = [score for score in self.table.scores if score.name not in (START_NAME, final.name)]
         comparisons = [Comparison(final, min(earlier, key=lambda score: score.loss))] if earlier else []

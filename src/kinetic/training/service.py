@@ -54,6 +54,7 @@ class MonitorService:
         self._has_new_checkpoint = threading.Event()
         self._has_new_checkpoint.set()  # an earlier monitor may have left one
         self._newest_metrics: Mapping[str, float] | None = None
+        self._checkpoint_losses: dict[Path, float | None] = {}  # the training loss at the newest periodic checkpoint
         self.status = self._observer.read_status()
         self._add_entry("transition", describe_disk_use(run.job, config, output_directory))
         if self.status.resume_count and self.status.state == "starting":
@@ -116,7 +117,8 @@ class MonitorService:
             self._selector.require_metric(score.metrics)
         self._link_best()
         self._require_no_regression(score)
-        if verdict := judge_run(self.status, self._selector.list_comparisons(score)):
+        comparisons, trained = self._selector.list_comparisons(score), self._selector.score_training_sample(FINAL_NAME)
+        if verdict := judge_run(self.status, comparisons, trained, self._selector.table.evaluated_training_loss):
             if verdict.is_failure and not self._is_rise_expected:
                 raise self._create_error(f"the run ended worse than it had been, in {path}. {verdict.text}", FINAL_NAME)
             self._add_entry("transition", f"Warning: {verdict.text}")
@@ -183,6 +185,7 @@ class MonitorService:
                 self._is_taking_checkpoint = True
                 with self._report_errors("periodic checkpoint"):
                     path = self._selector.take_checkpoint(lambda _: self._sleep_while_open())
+                    self._checkpoint_losses = {path: self.status.loss}
                     self._add_entry("checkpoint", f"Checkpoint {path}")
                     self._has_new_checkpoint.set()
                 self._is_taking_checkpoint = False
@@ -217,7 +220,9 @@ class MonitorService:
 
         with self._report_errors("held-out evaluation"), Run(self._run.location) as run:
             microbatch_count, parameters = fetch_aligned_parameters(run, sleep)
+            training_loss = self.status.loss
             score = self._selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
+            self._selector.record_training_loss(training_loss)
             self._log_metrics(f"After {microbatch_count:,} microbatches", microbatch_count, score.metrics)
         return time.monotonic() - started_at - waited_seconds
 
@@ -253,8 +258,10 @@ class MonitorService:
                 self._log_score("Start", self._selector.score_start(on_batch, thread_count))
 
     def _score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> None:
+        training_loss = self._checkpoint_losses.get(path)
         with self._report_errors(f"evaluation of {path}"):
             self._log_score(f"Checkpoint {path.name}", self._selector.score_checkpoint(path, on_batch, thread_count))
+            self._selector.record_training_loss(training_loss)
             self._link_best()
 
     def _link_best(self) -> None:
