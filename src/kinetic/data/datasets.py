@@ -2,12 +2,13 @@
 
 import sys
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from kinetic.data.digest import DataDigest, digest_arrays, digest_microbatches
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
 from kinetic.data.metadata import METADATA_NAME, read_metadata
@@ -21,7 +22,7 @@ from kinetic.data.schedules import (
     select_validation_sample,
 )
 from kinetic.data.settings import CLASS_COUNT_MAX, DataSettings
-from kinetic.data.shards import SPLIT_NAMES, Shard, Split
+from kinetic.data.shards import SPLIT_NAMES, Shard, Split, list_array_files
 from kinetic.data.shuffle import Indices, compute_fingerprint
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset
@@ -110,6 +111,14 @@ def sample_dataset(dataset: Dataset) -> DataSample | None:
     return sample_microbatches(dataset, dataset.epoch_microbatches)
 
 
+def digest_dataset(dataset: Dataset, settings: DataSettings, seed: int) -> DataDigest | None:
+    if isinstance(dataset, ShardDataset):
+        return digest_arrays(dataset.list_training_files())
+    if not isinstance(dataset, FactoryDataset):
+        return None
+    return digest_microbatches(partial(FactoryDataset, settings, seed, None, 1), dataset, dataset.epoch_microbatches)
+
+
 class ShardDataset:
     """The examples are frames or clips."""
 
@@ -195,6 +204,9 @@ class ShardDataset:
         lengths = np.diff(split.clip_offsets) if isinstance(self._schedule, BucketedSchedule) else None
         for indices in batch_validation(sample, lengths, self._convert_frames(split, VALIDATION_BATCH_FRAMES)):
             yield self._read_examples(split, indices)
+
+    def list_training_files(self) -> list[Path]:
+        return list_array_files(self._train.directory)
 
     def validate_shards(self) -> None:
         class_count = self.class_count

@@ -1,7 +1,7 @@
-"""A summary of the values in a job's first microbatches, which detects other training data when the job resumes.
+"""A summary of the values in a job's first microbatches, with which every machine quickly detects other data.
 
 Unlike a fingerprint it is compared with a tolerance: features round differently on different processors, and a user
-may repair the example on which a job has failed.
+may repair the example on which a job has failed. One process also compares all values; see `digest`.
 """
 
 import zlib

@@ -31,6 +31,10 @@ def get_array_path(split_directory: Path, shard_name: str, array_name: str) -> P
     return split_directory / f"{shard_name}.{array_name}.npy"
 
 
+def list_array_files(split_directory: Path) -> list[Path]:
+    return sorted(path for name in ARRAY_NAMES for path in split_directory.glob(f"[!.]*.{name}.npy"))
+
+
 def map_array(path: Path) -> np.memmap[Any, Any]:
     try:
         array: np.memmap[Any, Any] = np.lib.format.open_memmap(str(path), mode="r")  # NumPy would resolve a Path
@@ -178,7 +182,7 @@ class Split:
     def __init__(self, directory: Path, context_frames: int) -> None:
         if not directory.is_dir():
             raise DataError(f"{directory} is not a directory; a data set has train/ and validation/ directories")
-        names = {path.name.rsplit(".", 2)[0] for name in ARRAY_NAMES for path in directory.glob(f"[!.]*.{name}.npy")}
+        names = {path.name.rsplit(".", 2)[0] for path in list_array_files(directory)}
         if not names:
             raise DataError(f"{directory} has no shards; expected files such as 0000.features.npy and 0000.labels.npy")
         self.directory = directory

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from kinetic.backends.models import create_model
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
-from kinetic.data.datasets import open_dataset, pin_dataset, sample_dataset, validate_dataset
+from kinetic.data.datasets import digest_dataset, open_dataset, pin_dataset, sample_dataset, validate_dataset
+from kinetic.data.digest import DataDigest, count_changed_blocks
 from kinetic.data.sample import DataSample
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer
@@ -50,6 +51,7 @@ class Job(Struct, frozen=True, kw_only=True):
     plan: Plan
     data_fingerprint: str
     data_sample: DataSample | None = None
+    data_digest: DataDigest | None = None
     import_paths: list[str]  # where `model.factory` and `data.factory` are looked up
     checkpoint_path: str | None = None  # the checkpoint from which the run started
     checkpoint_digest: str | None = None
@@ -153,11 +155,27 @@ def create_job(
         plan=plan,
         data_fingerprint=dataset.fingerprint,
         data_sample=sample_dataset(dataset),
+        data_digest=previous.data_digest if previous and data.verify_values else None,
         import_paths=import_paths,
         authority_digest=_identify_credentials(config),
         model_profile=model.profile,
         spill_threshold_bytes=spill_threshold_bytes,
     )
+
+
+def verify_data(job: Job) -> Job:
+    """Read all training data, compare it with `job.data_digest`, and return the job with the present digest."""
+    if not job.config.data.verify_values:
+        return job
+    dataset = open_job_dataset(job.config)
+    _ = dataset.fingerprint  # calls the factory, which must not count as reading time
+    digest = digest_dataset(dataset, job.config.data, job.config.training.seed)
+    if job.data_digest and digest and (block_count := count_changed_blocks(job.data_digest, digest)):
+        raise ConfigError(
+            f"the data at {job.config.data.path or job.config.data.factory} differs from the data that was trained on, "
+            f"in {block_count} of {len(digest)} blocks. To continue with these edits, set data.verify_values = false."
+        )
+    return replace(job, data_digest=digest)
 
 
 def _identify_credentials(config: JobConfig) -> str | None:
@@ -178,7 +196,9 @@ def require_same_credentials(stored: Job, config: JobConfig) -> None:
 def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
     fixed = (*_MODEL_SETTINGS, *_DATA_SETTINGS, *(() if is_restore else _RUN_SETTINGS))
     differences = [
-        text for name, text in list_differences(previous.config, job.config).items() if name.startswith(fixed)
+        text
+        for name, text in list_differences(previous.config, job.config).items()
+        if name.startswith(fixed) and name != "data.verify_values"
     ]
     has_other_values = previous.data_sample and job.data_sample and not previous.data_sample.is_close(job.data_sample)
     if not differences and (previous.data_fingerprint != job.data_fingerprint or has_other_values):

@@ -11,7 +11,8 @@ from kinetic.errors import ConfigError
 from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
-from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials
+from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials, verify_data
+from kinetic.runtime.process.slots import Slot, SlotFinder
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.store import Store
@@ -24,6 +25,12 @@ logger = logging.getLogger(__name__)
 
 def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
     """Return the job that continues `stored`, or else restores `checkpoint`, or else is new. Nothing is written."""
+    return verify_data(_resolve_settings(config, import_paths, stored, checkpoint))
+
+
+def _resolve_settings(
+    config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None
+) -> Job:
     if stored:
         if checkpoint and checkpoint.digest != stored.checkpoint_digest:
             raise ConfigError(f"this run was not started from {checkpoint.directory}; restore it into a new run")
@@ -108,11 +115,11 @@ def join_job(
         stored, _ = read_job(store)
         if not stored:
             require_empty_disks(data_directories)
-        job = resolve_job(config, import_paths, stored, checkpoint)
+        job = _resolve_settings(config, import_paths, stored, checkpoint)
         if stored:
             break
         if store.swap_record(JOB_KEY, 0, msgspec.json.encode(job)):
-            return job
+            return _verify_cluster_data(store, job)
     require_same_credentials(stored, config)
     differences = list_differences(stored.config, job.config)
     if texts := [text for name, text in differences.items() if not name.startswith(_MACHINE_SETTINGS)]:
@@ -120,4 +127,24 @@ def join_job(
             f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "
             "`kinetic stop`, then `kinetic resume` with the new job file."
         )
-    return replace(job, plan=stored.plan)
+    job = replace(job, plan=stored.plan)
+    return _verify_cluster_data(store, job) if _holds_first_slot(store, job, data_directories) else job
+
+
+def _holds_first_slot(store: Store, job: Job, data_directories: list[Path]) -> bool:
+    identities = filter(None, map(read_identity, data_directories))
+    return any(SlotFinder(store, job.plan, identity.worker_id, None).is_holder(Slot(0, 0)) for identity in identities)
+
+
+def _verify_cluster_data(store: Store, job: Job) -> Job:
+    """Only one machine reads all the data, so it fails the whole job if that has changed."""
+    try:
+        job = verify_data(job)
+    except ConfigError as error:
+        failure = f"its start: {error}"
+        update_control(store, lambda control: replace(control, failure=control.failure or failure))
+        raise
+    stored, revision = read_job(store)
+    if stored and stored.data_digest != job.data_digest:
+        store.swap_record(JOB_KEY, revision, msgspec.json.encode(replace(stored, data_digest=job.data_digest)))
+    return job
