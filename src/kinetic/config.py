@@ -1,8 +1,11 @@
 """The job file: its tables, `--set` overrides and validation."""
 
+import difflib
+import math
 import re
 import tomllib
 from collections.abc import Iterable
+from datetime import date, time
 from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Any, Literal, get_args, get_type_hints
@@ -124,9 +127,23 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
         _apply_override(tables, override)
     _resolve_paths(tables, Path.cwd())
     try:
-        return msgspec.convert(tables, JobConfig)
+        config = msgspec.convert(tables, JobConfig)
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid setting in {path or 'the job'}: {_describe_error(error, tables)}") from error
+    for name, table in tables.items():
+        _require_json_value(name, table)
+    return config
+
+
+def _require_json_value(name: str, value: object) -> None:
+    """Workers read the settings from the job record, whose JSON has null for an infinity and a string for a date."""
+    if isinstance(value, float) and not math.isfinite(value):
+        raise ConfigError(f"{name} is {value}; expected a finite number, such as 1e30")
+    if isinstance(value, date | time):
+        raise ConfigError(f'{name} is the date or time {value}; expected a string, such as "{value}"')
+    if isinstance(value, dict | list | tuple):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            _require_json_value(f"{name}.{key}", item)
 
 
 def delete_removed_settings(tables: dict[str, Any]) -> list[str]:
@@ -141,7 +158,7 @@ def delete_removed_settings(tables: dict[str, Any]) -> list[str]:
 
 
 def _describe_error(error: msgspec.ValidationError, tables: dict[str, Any]) -> str:
-    """msgspec does not know the removed settings, and does not list the values of a `Literal`."""
+    """Add what msgspec omits: removed settings, a similar name, the values of a `Literal`, and the given value."""
     if names := delete_removed_settings(tables):
         return f"delete {', '.join(names)}, which this release has removed; CHANGELOG.md has the upgrade steps"
     text = str(error).replace("`$.", "`")
@@ -149,7 +166,21 @@ def _describe_error(error: msgspec.ValidationError, tables: dict[str, Any]) -> s
         choices = get_args(get_type_hints(get_type_hints(JobConfig)[match[1]])[match[2]])
         choices = get_args(choices[0]) or choices  # an optional `Literal`
         return f"{text}; expected one of {', '.join(map(repr, choices))}"
+    if match := re.fullmatch(r"Object contains unknown field `(.*?)`(?: - at `(\w+)`)?", text):
+        return text + _suggest_setting(match[1], match[2])
+    if match := re.fullmatch(r"Expected (.*?)(?:, got `\w+`)? - at `(\w+)\.(\w+)`", text):
+        return f"{match[2]}.{match[3]} is {tables[match[2]][match[3]]!r}; expected {match[1].replace(' | null', '')}"
     return text
+
+
+def _suggest_setting(key: str, table: str | None) -> str:
+    """`key` is unknown in `table`, or at the top level. It may be misspelled, or belong to another table."""
+    tables = msgspec.to_builtins(JobConfig())
+    names = {known: f"{name}.{known}" for name in reversed(tables) for known in tables[name]}
+    names |= {known: f"{table}.{known}" for known in tables[table]} if table else {name: f"[{name}]" for name in tables}
+    if matches := difflib.get_close_matches(key.lower(), names, 1, 0.8):
+        return f"; did you mean {names[matches[0]]}?"
+    return f"; expected one of {', '.join(tables[table] if table else tables)}"
 
 
 def parse_size(name: str, size: int | str) -> int:

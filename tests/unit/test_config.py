@@ -47,8 +47,15 @@ def test_overrides_apply_on_top_of_a_base(job_file):
 @pytest.mark.parametrize(
     ("override", "expected_text"),
     [
-        ("model.stage=3", "unknown field `stage`"),
-        ("modle.stages=3", "unknown field `modle`"),
+        ("model.stage=3", "unknown field `stage`.*did you mean model.stages"),
+        ("modle.stages=3", r"unknown field `modle`.*did you mean \[model\]"),
+        ("model.learning_rate=0.1", "did you mean training.learning_rate"),
+        ("training.weight-decay=0.1", "did you mean training.weight_decay"),
+        ("training.lr=0.1", "expected one of total_frames, .*learning_rate"),
+        ("training.total_frames=1e6", "training.total_frames is 1000000.0; expected `int`$"),
+        ("training.clip_ratio=inf", "training.clip_ratio is inf; expected a finite number"),
+        ("model.arguments.limits=[0, -inf]", "model.arguments.limits.1 is -inf"),
+        ("data.arguments.since=2024-01-31", 'expected a string, such as "2024-01-31"'),
         ("model.stages=0", "model.stages"),
         ("model.stages=true", "model.stages"),
         ("model.width=2.5", "model.width"),
