@@ -16,8 +16,8 @@ from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
-from kinetic.runtime.evaluation import create_evaluator
-from kinetic.runtime.job import list_import_paths, read_job
+from kinetic.runtime.evaluation import evaluate_model
+from kinetic.runtime.job import Job, list_import_paths, read_job
 from kinetic.runtime.network.credentials import create_credentials
 from kinetic.runtime.process.launcher import launch_local_run, read_stored_job, run_cluster_workers
 from kinetic.runtime.registration import resolve_job, resume_job
@@ -68,7 +68,9 @@ def train_model(
     run_directory = Path(run_directory)
     checkpoint = _open_checkpoint(from_checkpoint)
     job_file = Path(job) if isinstance(job, Path | str) else None
-    previous = None if job else read_stored_job(run_directory) or (checkpoint.manifest.job if checkpoint else None)
+    stored = read_stored_job(run_directory)
+    _reject_foreign_result(run_directory, stored)
+    previous = None if job else stored or (checkpoint.manifest.job if checkpoint else None)
     base = job if isinstance(job, JobConfig) else previous.config if previous else None
     config = load_config(job_file, overrides, base=base)
     import_paths = previous.import_paths if previous else list_import_paths(job_file)
@@ -139,11 +141,8 @@ def export_checkpoint(
 def evaluate_checkpoint(checkpoint_directory: Path | str, data_directory: Path | str | None = None) -> dict[str, float]:
     """Return the held-out metrics on `data_directory`, or else on the data that the job trained on."""
     checkpoint = Checkpoint(Path(checkpoint_directory))
-    job = checkpoint.manifest.job
-    config = job.config
-    if data_directory:
-        config = replace(config, data=replace(config.data, path=str(data_directory)))
-    return create_evaluator(config, list_import_paths(None) + job.import_paths)(checkpoint.parameters, None)
+    directory = Path(data_directory) if data_directory else None
+    return evaluate_model(checkpoint.manifest.job, checkpoint.parameters, directory)
 
 
 def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
@@ -168,12 +167,10 @@ def monitor_run(
 ) -> Path:
     """Give a cluster's job the logs, evaluations, checkpoints and result of `train_model`."""
     output_directory = Path(output_directory)
-    final_directory = output_directory / FINAL_CHECKPOINT_PATH
     with Run(job_file) as run:
         if run.access.run_directory:
             raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
-        if final_directory.exists() and Checkpoint(final_directory).manifest.job.run_id != run.job.run_id:
-            raise ConfigError(f"{final_directory} belongs to another run; choose another output directory")
+        _reject_foreign_result(output_directory, run.job)
         initial_weights = load_config(run.location).model.initial_weights  # this machine's path
         config = replace(run.config, model=replace(run.config.model, initial_weights=initial_weights))
         publisher = Publisher(output_directory, on_update, _list_callbacks(config, run.import_paths, on_metrics))
@@ -210,6 +207,13 @@ def serve_dashboard(
 def _open_checkpoint(directory: Path | str | None) -> Checkpoint | None:
     """The link `best` moves, so the job records its target."""
     return Checkpoint(Path(directory).resolve()) if directory else None
+
+
+def _reject_foreign_result(output_directory: Path, job: Job | None) -> None:
+    """An existing final checkpoint is never replaced, so it would be reported as the result of `job`."""
+    path = output_directory / FINAL_CHECKPOINT_PATH
+    if path.exists() and (not job or Checkpoint(path).manifest.job.run_id != job.run_id):
+        raise ConfigError(f"{path} belongs to another run; move it, or use another directory than {output_directory}")
 
 
 def _list_callbacks(

@@ -1,6 +1,7 @@
 """Held-out evaluation in a client process."""
 
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -9,8 +10,10 @@ from threadpoolctl import threadpool_limits
 from kinetic.backends.models import select_evaluation_device
 from kinetic.config import JobConfig
 from kinetic.data.datasets import validate_dataset
+from kinetic.data.encoding import create_converter, read_encoding
+from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
-from kinetic.runtime.job import create_job_model, open_job_dataset
+from kinetic.runtime.job import Job, create_job_model, list_import_paths, open_job_dataset
 from kinetic.runtime.run import select_parameters
 
 _TRAINING_SAMPLE_MICROBATCHES = 32
@@ -39,6 +42,7 @@ class Evaluator:
         thread_count: int | None = 1,  # the workers may be using every core; None leaves the libraries' settings
         on_batch: Callable[[], None] = lambda: None,
         is_held_out: bool = True,  # False selects the job's last training microbatches
+        convert_batch: Callable[[Batch], Batch] | None = None,
     ) -> Evaluation:
         """`parameters` are the unsplit model's. `on_batch` may raise to cancel."""
         example_count = 0
@@ -50,7 +54,7 @@ class Evaluator:
             for batch in self._dataset.iterate_validation(frame_limit) if is_held_out else training_batches:
                 on_batch()
                 example_count += len(batch.labels)
-                yield batch
+                yield convert_batch(batch) if convert_batch else batch
 
         with threadpool_limits(thread_count):
             metrics = self._model.evaluate(parameters, iterate_batches())
@@ -61,6 +65,22 @@ def create_evaluator(config: JobConfig, import_paths: list[str]) -> Callable[[Te
     """Return a function of the unsplit model's parameters and a limit on the held-out frames."""
     evaluator = Evaluator(config, import_paths)
     return lambda parameters, frame_limit: evaluator.evaluate_parameters(parameters, frame_limit).metrics
+
+
+def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -> dict[str, float]:
+    """Return the held-out metrics of `job`'s model on the shards in `data_directory`, or else on the job's data."""
+    data, convert_batch = job.config.data, None
+    if data_directory and data.factory:
+        raise ConfigError(
+            f"--data names shards, but this model was trained on data.factory={data.factory!r}; it is evaluated on the "
+            "`validation` examples that the factory returns"
+        )
+    if data.path:  # A job of format version 1 or 2 has not recorded its encoding.
+        encoding = job.shard_encoding or read_encoding(Path(data.path))
+        convert_batch = create_converter(data_directory or Path(data.path), encoding)
+    config = replace(job.config, data=replace(data, path=str(data_directory))) if data_directory else job.config
+    evaluator = Evaluator(config, list_import_paths(None) + job.import_paths)
+    return evaluator.evaluate_parameters(parameters, convert_batch=convert_batch).metrics
 
 
 def create_initial_parameters(config: JobConfig, import_paths: list[str], profile: ModelProfile) -> Tensors:

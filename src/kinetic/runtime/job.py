@@ -13,6 +13,7 @@ from kinetic.backends.models import create_model
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
 from kinetic.data.datasets import digest_dataset, open_dataset, pin_dataset, sample_dataset, validate_dataset
 from kinetic.data.digest import DataDigest, count_changed_blocks
+from kinetic.data.encoding import ShardEncoding, read_encoding
 from kinetic.data.sample import DataSample
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer
@@ -52,6 +53,7 @@ class Job(Struct, frozen=True, kw_only=True):
     data_fingerprint: str
     data_sample: DataSample | None = None
     data_digest: DataDigest | None = None
+    shard_encoding: ShardEncoding | None = None
     import_paths: list[str]  # where `model.factory` and `data.factory` are looked up
     checkpoint_path: str | None = None  # the checkpoint from which the run started
     checkpoint_digest: str | None = None
@@ -156,6 +158,7 @@ def create_job(
         data_fingerprint=dataset.fingerprint,
         data_sample=sample_dataset(dataset),
         data_digest=previous.data_digest if previous and data.verify_values else None,
+        shard_encoding=read_encoding(Path(data.path)) if data.path else None,
         import_paths=import_paths,
         authority_digest=_identify_credentials(config),
         model_profile=model.profile,

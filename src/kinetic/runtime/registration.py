@@ -91,14 +91,14 @@ def resume_job(store: Store, job: Job, revision: int) -> None:
     """Store the job's current settings and clear a stop or a failure. No worker may be running."""
     if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
         raise ConfigError("another process changed the job record at the same time")
-    sums = {
+    terms = {
         int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord).term
         for key, record in store.list_records(COMMIT_RECORD_PREFIX).items()
     }
     update_control(
         store,
         lambda old: replace(
-            old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(sums), resumed_terms=sums
+            old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(terms), resumed_terms=terms
         ),
     )
 
