@@ -2,6 +2,7 @@
 
 import gc
 from collections import Counter
+from functools import partial
 from random import Random
 
 from kinetic.monitor.audit.auditor import audit_records
@@ -195,15 +196,28 @@ def measure_upstream_seconds(cluster, stage):
     return cluster.scheduler.now
 
 
-def run_with_slow_stage(baseline, cluster, stage):
-    """P4: while no limit binds, a stage that is slowed for the last third of the job does not slow those before it."""
-    is_contended, start_seconds = cluster.random.random() < 0.5, []
+def run_with_slow_stage(baseline, cluster, stage, *, is_slow_from_start=False):
+    """P4: while no limit binds, a lagging stage does not slow those before it.
+
+    It is contended for the whole job, or slowed in any way for its last third.
+    """
+    is_contended, start_seconds = is_slow_from_start or cluster.random.random() < 0.5, []
+
+    def slow_stage():
+        for machine in cluster.get_machines(stage):
+            machine.slowdown, machine.is_contended = 5, is_contended
+
+    def has_started(run):  # a new chain starts from its end, so the loading time is left out
+        counts = run.checkers.forward_counts
+        return counts[0] if is_slow_from_start else 3 * counts[stage] >= 2 * run.plan.batch_count
+
+    if is_slow_from_start:
+        slow_stage()
     for run in (baseline, cluster):
-        run_until(run, lambda run=run: 3 * run.checkers.forward_counts[stage] >= 2 * run.plan.batch_count)
+        run_until(run, partial(has_started, run))
         start_seconds.append(run.scheduler.now)
-    for machine in cluster.get_machines(stage):
-        machine.slowdown, machine.is_contended = 5, is_contended
-    detection_seconds = cluster.checkers.window.start_slowdown(stage)
+    slow_stage()
+    detection_seconds = 0 if is_slow_from_start else cluster.checkers.window.start_slowdown(stage)
     expected = measure_upstream_seconds(baseline, stage) - start_seconds[0]
     seconds = measure_upstream_seconds(cluster, stage) - start_seconds[1]
     # Interim gradients add a third pass to the two of each batch. The last commit may just have been missed.
@@ -300,9 +314,11 @@ def start_run(scenario, random, is_tracing):
         return cluster, "runs with one long cutoff"
     if 0.2 <= draw < 0.24 and has_boundary:
         limits = {"buffer_bytes": UNLIMITED_BYTES, "max_staleness_steps": 1000, "max_unsaved_steps": 1000}
-        limits |= {"microbatch_count": 3 * plan.microbatch_count, "lends_workers": False}  # a lender slows itself
-        baseline, cluster = create_cluster(**limits), create_cluster(**limits)
-        run_with_slow_stage(baseline, cluster, random.randrange(1, plan.stage_count))
+        limits["lends_workers"], stage = False, random.randrange(1, plan.stage_count)  # a lender slows itself
+        for is_slow_from_start in (True, False):
+            limits["microbatch_count"] = plan.microbatch_count * (1 if is_slow_from_start else 3)
+            baseline, cluster = create_cluster(**limits), create_cluster(**limits)
+            run_with_slow_stage(baseline, cluster, stage, is_slow_from_start=is_slow_from_start)
         return cluster, "runs with a slow stage"
     if 0.24 <= draw < 0.42 and plan.replica_count > 1 and worker_count > 2:
         # Each blocked pair, like a broken replica, can take one disk away.

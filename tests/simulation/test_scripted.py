@@ -388,9 +388,8 @@ def test_successive_crashes_behind_a_backlog_do_not_multiply_the_replays():
 
 def restart_the_first_stage_at_its_limit(seed):
     cluster = create_cluster(seed, stage_count=3, replica_count=1, max_staleness_steps=20, microbatch_count=400)
+    cluster.machines[-1].slowdown, cluster.machines[-1].is_contended = 20, True
     faults = Faults(start_training(cluster))
-    cluster.scheduler.run_for(2)  # the window opens only for a stage that is slower than it was
-    cluster.machines[-1].slowdown = 20
     for _ in range(3):
         cluster.scheduler.run_for(5)
         faults.restart_machine(cluster.machines[0], 0.1, is_power_loss=False)

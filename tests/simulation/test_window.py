@@ -11,9 +11,9 @@ from tests.simulation.scenario import Scenario, create_cluster
 ENDLESS = {"microbatch_count": 10**6, "max_unsaved_steps": 10**6, "max_staleness_steps": 2000}
 
 
-def set_slowdown(cluster, stage, slowdown):
+def set_slowdown(cluster, stage, slowdown, *, is_contended=False):
     for machine in cluster.get_machines(stage):
-        machine.slowdown = slowdown
+        machine.slowdown, machine.is_contended = slowdown, is_contended
 
 
 def count_saved_steps(cluster, seconds, stage=0):
@@ -40,6 +40,41 @@ def test_first_stage_stays_within_the_windows_of_a_slower_last_stage(replica_cou
         report.pause for commit_record in cluster.commit_records.values() for report in commit_record.replicas
     }
     assert not cluster.checkers.shed_counts.total()
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize(
+    ("stages", "workers_per_core", "expected_stages"),
+    [([3], 1, [3]), ([2, 3], 1, [2, 3]), ([0, 1, 2, 3], 1, []), ([3], 4, [])],
+    ids=["one stage", "adjacent stages", "all stages", "by the job's own workers"],
+)
+def test_stages_that_are_contended_from_their_start(stages, workers_per_core, expected_stages, replica_count):
+    cluster = create_cluster(stage_count=4, replica_count=replica_count, workers_per_core=workers_per_core, **ENDLESS)
+    for stage in stages:
+        set_slowdown(cluster, stage, 4, is_contended=True)
+    run_for(cluster, 10)
+    assert [stage for stage in range(4) if cluster.commit_records[stage].is_lagging] == expected_stages
+    lead_steps = cluster.checkers.window.get_lead_steps()
+    assert lead_steps > 50 if expected_stages else lead_steps <= 3 * cluster.plan.window_steps
+
+
+def test_lagging_stage_lags_until_it_has_clearly_recovered():
+    cluster, verdicts = start_training(create_cluster(**ENDLESS)), []
+    run_for(cluster, 10)
+    for slowdown in (1.75, 2.5, 1.75, 1.25):
+        set_slowdown(cluster, 2, slowdown)
+        run_for(cluster, 2)
+        verdicts.append(cluster.commit_records[2].is_lagging)
+    assert verdicts == [False, True, True, False]
+
+
+@pytest.mark.parametrize(("replica_count", "batches_per_step"), [(3, 1), (6, 3)])
+def test_window_holds_with_fewer_batches_in_a_step_than_replicas(replica_count, batches_per_step):
+    shape = {"stage_count": 2, "replica_count": replica_count, "batches_per_step": batches_per_step}
+    cluster = create_cluster(jitter=0.9, **shape, **ENDLESS)
+    set_slowdown(cluster, 1, 3)
+    cluster.checkers.window.end_lag()
+    run_for(cluster, 60)
 
 
 def run_outage_after_a_slowdown(seed, replica_count=2):

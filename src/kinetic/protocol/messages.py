@@ -87,6 +87,7 @@ class Sync(_Message):
     saved_complete: bytes
     routing: Routing
     is_lagging: bool
+    upstream_contention: float  # the previous stage's `ReplicaReport.usual_contention`; infinite if unknown
     downstream: list[str]  # the addresses of the next stage's replicas
     is_downstream_reachable: bool  # from any replica
     is_store_silent: bool  # the leader's heartbeats do not reach the store

@@ -7,8 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from kinetic.errors import NonFiniteError
-
-_CYCLE_STEPS = 4
+from kinetic.protocol.routing import ROUND_PHASES
 
 
 class Plan(Struct, frozen=True, kw_only=True):
@@ -26,6 +25,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     commit_seconds: float
     failure_timeout_seconds: float
     tick_seconds_max: float | None = None
+    workers_per_core: float = 1.0  # of a run on one machine
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     lends_workers: bool = False
@@ -54,9 +54,14 @@ class Plan(Struct, frozen=True, kw_only=True):
         return self.rule == "synthetic" and self.replica_count > 1
 
     @property
+    def round_steps(self) -> int:
+        """The steps in which every replica can have a batch."""
+        return -(-self.replica_count // self.batches_per_step)
+
+    @property
     def cycle_steps(self) -> int:
         """The steps whose batches a routing table divides. Under `backprop` each step must be balanced by itself."""
-        return 1 if self.rule == "backprop" else _CYCLE_STEPS * -(-self.replica_count // self.batches_per_step)
+        return 1 if self.rule == "backprop" else len(ROUND_PHASES) * self.round_steps
 
     @property
     def heartbeat_seconds(self) -> float:

@@ -117,6 +117,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     longest_pass_seconds: float = 0.0  # of the last few hundred steps
     is_shedding: bool = False
     time_share: float = 1.0  # of its process, which lends the rest to another stage
+    usual_contention: float = 1.0  # `load.slowdown`, or the previous stage's value if that is at most half as high
 
 
 class CommitRecord(Struct, frozen=True):

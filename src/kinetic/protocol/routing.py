@@ -11,6 +11,8 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+ROUND_PHASES = (0, 2, 1, 3)  # a cycle has four rounds, each of as many steps as give every replica a batch
+
 
 class Routing(Struct, frozen=True, array_like=True):
     version: tuple[int, int]  # the leader's term, and a number that rises within it
@@ -33,9 +35,9 @@ class Routing(Struct, frozen=True, array_like=True):
         return [end - start for start, end in zip((0, *self.ends), self.ends, strict=False)]
 
     def _get_phase(self, step: int) -> int:
-        """Alternate between the halves of the cycle, so that a replica's extra batches are spread over it."""
-        half_steps = max(1, self.cycle_steps // 2)
-        return (step % 2 * half_steps + step // 2 % half_steps) % self.cycle_steps
+        """Spread each replica's batches evenly over the cycle. Replicas that outnumber a step's batches take turns."""
+        round_number, turn = divmod(step, max(1, self.cycle_steps // len(ROUND_PHASES)))
+        return (turn * len(ROUND_PHASES) + ROUND_PHASES[round_number % len(ROUND_PHASES)]) % self.cycle_steps
 
 
 def divide_batches(batch_count: int, capacities: Sequence[float]) -> list[int]:

@@ -45,10 +45,14 @@ def size_buffer(config: JobConfig, parameter_count: int) -> tuple[int, int | Non
     return buffer_bytes, memory_bytes if not limits.buffer_bytes and buffer_bytes > memory_bytes else None
 
 
+def _count_workers_per_core(config: JobConfig) -> float:
+    worker_count = (config.model.stages or 0) * config.cluster.replicas
+    return 1.0 if config.cluster.store else max(1.0, worker_count / count_cores())
+
+
 def _scale_time(config: JobConfig) -> float:
     """Processes that share a core wait for it, so their timers are longer and their buffers fill more slowly."""
-    worker_count = (config.model.stages or 0) * config.cluster.replicas
-    return 1.0 if config.cluster.store else max(1.0, worker_count / count_cores() / 4)
+    return max(1.0, _count_workers_per_core(config) / 4)
 
 
 def create_plan(
@@ -100,6 +104,7 @@ def create_plan(
         commit_seconds=cluster.commit_seconds or commit_seconds,
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         tick_seconds_max=0.05 * time_scale if is_local else None,
+        workers_per_core=_count_workers_per_core(config),
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         lends_workers=cluster.move_workers
         and config.training.rule == "synthetic"

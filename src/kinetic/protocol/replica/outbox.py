@@ -80,6 +80,10 @@ class Outbox:
         sent_steps = (other for receiver in self._receivers.values() for other in receiver.unaccepted.values())
         return self.get_backlog_steps(step) < self._plan.window_steps and oldest_step < min(sent_steps, default=step)
 
+    def admits_overlap(self, step: int) -> bool:
+        """A sender that has had no recent batch does not know whether the other senders' windows are full."""
+        return self._is_window_open or step - self._accepted_step <= self._plan.window_steps + self._plan.round_steps
+
     def set_members(self, rank: int, addresses: list[str]) -> None:
         start = rank % max(1, len(addresses))
         self._ring = addresses[start:] + addresses[:start]

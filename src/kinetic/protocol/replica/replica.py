@@ -132,7 +132,8 @@ class Replica:
         if self.is_stranded:
             self.inbox.give_up_attempts()
         version = self._contributor.version
-        self._meter.take_sample(version.message.step if version else None)
+        upstream_contention = self._sync.upstream_contention if self._sync else math.inf
+        self._meter.take_sample(version.message.step if version else None, upstream_contention)
         self._is_leader_silent, self._lag_change_quota = is_leader_silent, 2  # one change each way
         self._outbox.handle_tick()
         self._announce_route()
@@ -188,6 +189,7 @@ class Replica:
             longest_pass_seconds=self._meter.longest_seconds,
             is_shedding=self._is_shedding(),
             time_share=self.time_share,
+            usual_contention=self._meter.usual_contention,
         )
 
     def check_invariants(self) -> None:
@@ -264,6 +266,8 @@ class Replica:
             fill_steps = 1 + math.ceil((self._plan.stage_count - 1) / self._plan.get_share(self._plan.replica_count))
             if attempt.step >= self._buffer.get_oldest_step() + fill_steps:
                 return False
+        if _is_early(attempt, version) and not self._outbox.admits_overlap(attempt.step):
+            return False
         return self._outbox.admits_step(attempt.step)
 
     def _can_forward(self, attempt: Attempt, version: Version) -> bool:

@@ -2,6 +2,9 @@
 
 A kind of pass *usually* takes the median of its durations so far. A slowdown therefore becomes the usual speed only
 once it covers half of the replica's passes.
+
+*Contention* is the wall time of passes over their processor time. Where it is far above the previous stage's, the
+excess is left out of the usual durations. So a process throttled from its start is slow; a large stage is not.
 """
 
 import math
@@ -40,12 +43,12 @@ class PassTimes:
             self.durations.append(max(seconds, 1e-6))
         self._is_warm = True
 
-    def take_sample(self, retention: float) -> None:
+    def take_sample(self, retention: float, excess_contention: float) -> None:
         count, seconds, histogram = len(self.durations), sum(self.durations), self._histogram
         self.count, self.seconds = retention * self.count + count, retention * self.seconds + seconds
         if count:
             self.durations.clear()
-            histogram[round(_BINS_PER_OCTAVE * math.log2(seconds / count))] += count
+            histogram[round(_BINS_PER_OCTAVE * math.log2(seconds / count / excess_contention))] += count
             bins = sorted(histogram)
             totals = list(accumulate(map(histogram.__getitem__, bins)))
             self.usual_seconds = 2 ** (bins[bisect_left(totals, totals[-1] / 2)] / _BINS_PER_OCTAVE)
@@ -58,7 +61,7 @@ class SpeedMeter:
         self.headless_forward = PassTimes()  # see `Stash.is_head_unused`
         self._kinds = self.forward, self.headless_forward, self.backward
         self._has_backward = context.stage < context.plan.stage_count - 1
-        self.slowdown = self._finished_slowdown = 1.0
+        self.slowdown = self._finished_slowdown = self.usual_contention = 1.0
         self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
         self._started_at: float | None = None
         self._sampled_at, self._overhead_seconds = self._host.now, self._host.overhead_seconds
@@ -86,15 +89,17 @@ class SpeedMeter:
         if times:
             times.add_pass(seconds)
 
-    def take_sample(self, step: int | None) -> None:
-        """`step` is that of the newest weights."""
+    def take_sample(self, step: int | None, upstream_contention: float) -> None:
+        """`step` is that of the newest weights. See `Sync` for `upstream_contention`."""
         now, overhead_seconds, kinds = self._host.now, self._host.overhead_seconds, self._kinds
         step_count, elapsed_seconds = max(0, (step or 0) - self._step), now - self._sampled_at
         progress = max(step_count, self._pass_count) / _AVERAGE_PASSES
         retention = math.exp(-min(elapsed_seconds / self._average_seconds, progress))
         pass_retention = min(retention, self._compute_change_retention())
+        contention = self._host.load.slowdown
+        self.usual_contention = upstream_contention if contention >= LAG_SLOWDOWN * upstream_contention else contention
         for times in kinds:
-            times.take_sample(pass_retention)
+            times.take_sample(pass_retention, contention / self.usual_contention)
         values = elapsed_seconds, self._pass_seconds, overhead_seconds - self._overhead_seconds
         self._sums = sums = [retention * total + value for total, value in zip(self._sums, values, strict=True)]
         if sums[0]:

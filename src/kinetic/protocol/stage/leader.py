@@ -1,6 +1,7 @@
 """One term of a stage's leader: loads the commit record, then steps, publishes and commits until it is fenced."""
 
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -64,7 +65,7 @@ class Leader:
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
         self._commit_records: dict[int, CommitRecord] = {}
         self._started_at = self._synced_at = self._host.now
-        self._sync_due_at = math.inf
+        self._sync_due_at = self._upstream_contention = math.inf
         self._polled_at = float("-inf")
         self._is_polling = self._is_leaving = self._has_unsaved_completion = False
         self._successor: Follower | None = None
@@ -317,6 +318,11 @@ class Leader:
             (report for commit_record in commit_records for report in commit_record.replicas),
         )
 
+    def _update_upstream_contention(self, upstream: CommitRecord) -> None:
+        """Short passes are rarely preempted, so they do not show the contention among the job's own workers."""
+        if values := [report.usual_contention for report in upstream.replicas]:
+            self._upstream_contention = max(statistics.median_high(values), self._plan.workers_per_core)
+
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
 
@@ -342,6 +348,7 @@ class Leader:
             saved_complete=saved.complete,
             routing=self._router.routing,
             is_lagging=self.is_lagging,
+            upstream_contention=self._upstream_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
@@ -375,7 +382,7 @@ class Leader:
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning)
 
     def _poll_store(self) -> None:
-        """Read the control record, and the commit records that name the next stage's replicas and other disks."""
+        """Read the control record, the commit records of the neighbouring stages, and those that name other disks."""
         plan, now, stage = self._plan, self._host.now, self._context.stage
         if self._is_polling or now - self._polled_at < plan.heartbeat_seconds * (2 if self._has_settled() else 0.5):
             return
@@ -383,9 +390,8 @@ class Leader:
         count = -(-(plan.durable_copies + 2) // plan.replica_count)
         count = plan.stage_count if self._committer.describe_stall() else count
         stages = {(stage + offset) % plan.stage_count for offset in range(1, count + 1)} - {stage}
-        self._host.read_records(
-            [CONTROL_KEY, *map(get_commit_record_key, sorted(stages))], partial(self._handle_records, stages)
-        )
+        keys = map(get_commit_record_key, sorted(stages | {stage - 1} if stage else stages))
+        self._host.read_records([CONTROL_KEY, *keys], partial(self._handle_records, stages))
 
     def _handle_records(self, stages: Iterable[int], records: Records | None) -> None:
         self._is_polling = False
@@ -396,6 +402,8 @@ class Leader:
         for stage in stages:
             if record := records.get(get_commit_record_key(stage)):
                 self._commit_records[stage] = msgspec.msgpack.decode(record[0], type=CommitRecord)
+        if record := records.get(get_commit_record_key(self._context.stage - 1)):
+            self._update_upstream_contention(msgspec.msgpack.decode(record[0], type=CommitRecord))
         self._update_disks()
         if self._stepper:
             self._stepper.update_metrics()

@@ -10,6 +10,7 @@ from kinetic.protocol.routing import Routing, divide_batches
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, OVERDUE_PASS_COUNT
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO, Follower
 
+_RECOVERY_SLOWDOWN = 1.5  # a slow stage lags until it is below this, so that noise does not close the window
 _GAIN_RATIO_MIN = 1.1  # new shares must be this much faster than the current ones, since the capacities are noisy
 
 
@@ -18,7 +19,8 @@ class Router:
         self._plan, self._host, self._member = context.plan, context.host, context.member
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
-        self._term, self.is_lagging = term, False
+        self._term = term
+        self.is_lagging = self._is_slow = False
         self._divided_at = self._limited_at = -math.inf
         self._time_shares: list[float] = []
 
@@ -33,7 +35,9 @@ class Router:
         present = [item for item in followers if item not in overdue and item.is_present]
         guests = [item for item in present if self._plan.is_guest(item.rank)]
         speed = sum((item.report.time_share if item in guests else 1) / item.report.slowdown for item in present)
-        was_lagging, self.is_lagging = self.is_lagging, LAG_SLOWDOWN * speed <= self._plan.replica_count
+        was_lagging = self.is_lagging
+        self._is_slow = (_RECOVERY_SLOWDOWN if self._is_slow else LAG_SLOWDOWN) * speed < len(present) - len(guests)
+        self.is_lagging = self._is_slow or LAG_SLOWDOWN * speed <= self._plan.replica_count
         active = [item for item in present if item.report.time_share] or present or followers
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
