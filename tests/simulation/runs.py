@@ -149,10 +149,8 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     finish_job(cluster)
     if cluster.guest_counts and not has_slow_replica:
         raise Violation("election", f"stages {sorted(cluster.guest_counts)} borrowed workers without a slow replica")
-    for stage, commit_record in cluster.commit_records.items():  # a guest may take over, and then hands back
-        if commit_record.term > 1 + 2 * cluster.guest_counts[stage] + (
-            slow_machine.is_contended and stage == slow_machine.stage
-        ):
+    for stage, commit_record in cluster.commit_records.items():
+        if commit_record.term > 1 + (slow_machine.is_contended and stage == slow_machine.stage):
             raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
     handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     scenario, slowdown = cluster.scenario, slow_machine.slowdown
@@ -160,11 +158,12 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     shortest_seconds = (1 - scenario.jitter) * (1 - scenario.clock_drift) * scenario.pass_seconds
     if cluster.overdue_addresses and longest_seconds < max(plan.failure_timeout_seconds / 4, 4 * shortest_seconds):
         raise Violation("replay", f"{sorted(cluster.overdue_addresses)} were overdue without a long pass")
-    handover_count += len(cluster.overdue_addresses)
     may_overtake = plan.rule == "delayed" and plan.replica_count > 1  # a cut's sums, which come after its passes
     if cluster.statistics["missed cuts"] > handover_count + may_overtake:
         raise Violation("P5", "a stage missed a cut without a failure")
-    cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + handover_count)
+    cluster.checkers.check_repeated_work(
+        get_max_forward_ratio(cluster) + handover_count + len(cluster.overdue_addresses)
+    )
 
 
 def run_with_cutoff(cluster, stage):

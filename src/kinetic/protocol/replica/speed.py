@@ -123,6 +123,7 @@ class SpeedMeter:
         expected_seconds = self._finished_slowdown * sum(len(times.durations) * times.usual_seconds for times in kinds)
         seconds, count = sum(sum(times.durations) for times in kinds), sum(len(times.durations) for times in kinds)
         has_recovered = count > 1 and LAG_SLOWDOWN * seconds < expected_seconds
-        if not (has_recovered or seconds > LAG_SLOWDOWN * expected_seconds):
+        has_slowed = count and seconds > (LAG_SLOWDOWN + 1 / count) * expected_seconds  # few passes vary more
+        if not (has_recovered or has_slowed):
             return 1.0
         return _CHANGE_PASSES / max(_CHANGE_PASSES, sum(times.count for times in kinds))
