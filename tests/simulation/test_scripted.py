@@ -346,7 +346,7 @@ def run_slow_handover():
     leader.slowdown, leader.is_contended = 10, True
     finish_job(cluster)
     assert cluster.commit_records[1].term == 2
-    cluster.checkers.check_repeated_work(2)  # a handover restarts each attempt at most once
+    cluster.checkers.check_repeated_work(1)
 
 
 def test_slow_handover_does_not_restart_attempts_in_a_loop():

@@ -133,7 +133,7 @@ class Weights(_Message):
     is_trusted: bool  # the predictor has some trust
     needs_feedback: bool  # K forbids the next step until more feedback has arrived
     data: bytes
-    accepted: list[bytes] = []  # as in `Sync`, but newer; a stage with one replica needs none
+    ledgers: list[bytes] = []  # as in `Sync`, but without the open step's updates; a stage with one replica needs none
 
 
 class Refusal(_Message):

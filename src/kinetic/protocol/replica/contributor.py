@@ -1,11 +1,16 @@
 """A replica's view of its stage's ledgers, the sums that it sends to them, and the weights that it gets back.
 
 The view may lag behind the leader's. That costs a refusal and a restart, but no batch is counted twice.
+
+A sum is *pending* until the leader has counted it, and an update until its step is made. A leader that hands over saves
+exactly that much. Pending sums are sent again on the next subscription unless their weights were rolled back, so a
+handover, a lost link or another replica's refused part of a relay's sum repeats no pass.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from functools import partial
 
 from pyroaring import BitMap
@@ -20,6 +25,12 @@ from kinetic.protocol.subscription import Subscription, count_bytes
 _LATE_PERIOD_STEPS_MAX = 4
 
 
+@dataclass(slots=True, eq=False)
+class _PendingSum:
+    message: Contribution  # its `data` is empty until the model has returned it
+    subscription: Subscription | None = None  # None while it is unsent
+
+
 class Contributor:
     """`on_loss` is called whenever `needs_batch` may have become true again."""
 
@@ -28,16 +39,16 @@ class Contributor:
         self._take_sums = (model.take_update, model.take_interim, model.take_feedback)
         self._on_loss = on_loss
         self._accepted = [BitMap() for _ in Kind]
-        self._claimed: list[set[int]] = [set() for _ in Kind]  # open or sent, and not known to be accepted
+        self._claimed: list[set[int]] = [set() for _ in Kind]  # open, pending or sent, and not known to be accepted
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
+        self._pending: list[_PendingSum] = []
         self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
         self._is_taking = self._is_update_due = self._is_stalled = False
         self._synced_step, self._has_new_update = -1, False
         # Late sums feed filters that are slower than their delay, so they cross the network only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
-        # Closing a link loses the sums on it, so a former parent's stays open until its claims are accepted.
-        self._retired: dict[Subscription, list[set[int]]] = {}
+        self._retired: list[Subscription] = []  # to former parents, until no sum is pending on them
         self._term = 0
         self._leader_address = self._parent_address = ""
         self._closed_at = float("-inf")
@@ -79,32 +90,32 @@ class Contributor:
         return True
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
-        is_new_term = message.term != self._term
-        for kind in Kind:
-            accepted = decode_ids(message.accepted[kind])
-            if is_new_term:
-                if self._open[kind]:
-                    self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)
-                self._accepted[kind], self._open[kind], self.version = accepted, [], None
-            else:
-                self._accepted[kind] |= accepted
+        ledgers = [decode_ids(data) for data in message.accepted]
+        if message.term != self._term:
+            self._start_term(message, leader_address)
+        for kind, accepted in enumerate(ledgers):
+            self._accepted[kind] |= accepted
             self._claimed[kind] = {batch for batch in self._claimed[kind] if batch not in accepted}
         step = self.version.message.step if self.version else -1
         self._is_stalled = step == self._synced_step or not self._has_new_update
         self._synced_step, self._has_new_update = step, False
-        if is_new_term:
-            self._term, self._leader_address = message.term, leader_address
-            self.end_subscription()
-        elif message.parent != self._parent_address and self._subscription:
-            self._retired[self._subscription] = [self._claimed[kind] - self._list_open_batches(kind) for kind in Kind]
-            self._subscription = None
-        if is_new_term or message.parent != self._parent_address:
-            self._parent_address, self._closed_at, self._failing_since = message.parent, float("-inf"), None
-        for subscription, claims in list(self._retired.items()):
-            if all(claims[kind].isdisjoint(self._claimed[kind]) for kind in Kind):
-                subscription.link.close()
-                del self._retired[subscription]
+        self._settle_sums([decode_ids(message.saved_updates), *ledgers[1:]])
+        if not self._subscription:
+            self._claimed = [self._list_held_batches(kind) for kind in Kind]
+            self._on_loss()
+        if message.parent != self._parent_address:
+            self._retired += [self._subscription] if self._subscription else []
+            self._subscription = self._failing_since = None
+            self._parent_address, self._closed_at = message.parent, float("-inf")
+        for subscription in self._retired.copy():
+            if all(item.subscription is not subscription for item in self._pending):
+                self._close_subscription(subscription)
         self._open_subscription()
+        self._send_pending_sums()
+
+    def end_subscription(self) -> None:
+        for subscription in filter(None, (self._subscription, *self._retired)):
+            self._close_subscription(subscription)
 
     def send_update(self, buffer_bytes: int, *, is_final: bool) -> None:
         """Send the open update if it completes this replica's share of a step, or if `is_final`."""
@@ -136,8 +147,29 @@ class Contributor:
             self._is_update_due = True
             self._pass_counts = Counter({step: count for step, count in counts.items() if step > attempt.step})
 
-    def _list_open_batches(self, kind: Kind) -> set[int]:
-        return {attempt.batch for attempt in self._open[kind]}
+    def _start_term(self, message: Sync, leader_address: str) -> None:
+        self.end_subscription()
+        newest = self.version.message if self.version else None
+        if newest and (newest.weights_term != message.base_term or newest.step > message.base_step):
+            for kind in Kind:
+                if self._open[kind]:
+                    self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)
+            self._open, self._pending = [[] for _ in Kind], []
+        self._term, self._leader_address, self._parent_address = message.term, leader_address, ""
+        self._accepted, self.version = [BitMap() for _ in Kind], None
+
+    def _list_held_batches(self, kind: Kind) -> set[int]:
+        pending = (item.message.batches for item in self._pending if item.message.kind == kind)
+        return {attempt.batch for attempt in self._open[kind]}.union(*pending)
+
+    def _release_claims(self, kind: Kind, batches: Iterable[int]) -> None:
+        self._claimed[kind] -= set(batches) - self._list_held_batches(kind)
+        self._on_loss()
+
+    def _settle_sums(self, ledgers: list[BitMap]) -> None:
+        self._pending = [
+            item for item in self._pending if not BitMap(item.message.batches) <= ledgers[item.message.kind]
+        ]
 
     def _is_remote(self) -> bool:
         return self._leader_address != self._context.member.address
@@ -146,20 +178,36 @@ class Contributor:
         subscription, attempts = self._subscription, self._open[kind]
         if not attempts or not subscription or (self._is_taking and kind != Kind.UPDATE):
             return
-        if not (subscription.has_reserve if kind == Kind.UPDATE else subscription.has_credit):
+        if not _has_credit(subscription, kind):
             return
         self._open[kind], self._is_taking = [], True
         self._is_stalled &= kind != Kind.FEEDBACK
+        batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
+        tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
+        cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
+        message = Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, b"")
+        self._pending.append(_PendingSum(message))
 
         def send_contribution(data: bytes) -> None:
-            self._is_taking = False
-            if subscription is self._subscription or subscription in self._retired:
-                batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
-                tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
-                cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
-                subscription.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
+            self._is_taking, message.data = False, data
+            self._send_pending_sums()
 
         self._host.run_pass(partial(self._take_sums[kind], is_remote=self._is_remote()), send_contribution)
+
+    def _send_pending_sums(self) -> None:
+        if not (subscription := self._subscription):
+            return
+        for item in [item for item in self._pending if not item.subscription and item.message.data]:
+            message = item.message
+            accepted_count = sum(map(self._accepted[message.kind].__contains__, message.batches))
+            if not accepted_count and _has_credit(subscription, message.kind):
+                item.subscription = subscription
+                subscription.send_data(message)
+                if self._plan.replica_count == 1:  # there is no handover, and no `Weights.ledgers` would release it
+                    self._pending.remove(item)
+            elif 0 < accepted_count < len(message.batches):  # the leader would refuse it
+                self._pending.remove(item)
+                self._release_claims(message.kind, message.batches)
 
     def _open_subscription(self) -> None:
         now, plan = self._host.now, self._plan
@@ -171,7 +219,7 @@ class Contributor:
             self._context.open_link(address),
             plan.window_bytes,
             on_message=lambda message: self._handle_message(subscription, message),
-            on_credit=ignore_event,
+            on_credit=self._send_pending_sums,
             on_close=lambda: self._handle_close(subscription),
         )
         self._subscription = subscription
@@ -179,33 +227,51 @@ class Contributor:
 
     def _handle_message(self, subscription: Subscription, message: Weights | Refusal) -> None:
         if isinstance(message, Refusal):
-            self._accepted[message.kind] |= decode_ids(message.accepted)
-            self._claimed[message.kind] -= set(message.batches) - self._list_open_batches(message.kind)
-            self._on_loss()
-        else:
-            if subscription is self._subscription:  # a former parent gets no credit for further weights
-                subscription.return_credit(count_bytes(message))
-                self._failing_since = None
-            for kind, data in enumerate(message.accepted):
-                self._accepted[kind] |= decode_ids(data)
-            if not self.version or message.step > self.version.message.step:
-                self.version = Version(message)
+            self._handle_refusal(subscription, message)
+            return
+        if subscription is self._subscription:  # a former parent gets no credit for further weights
+            subscription.return_credit(count_bytes(message))
+            self._failing_since = None
+        if message.ledgers:
+            self._settle_sums(ledgers := [decode_ids(data) for data in message.ledgers])
+            for kind, ledger in enumerate(ledgers):
+                self._accepted[kind] |= ledger
+        if not self.version or message.step > self.version.message.step:
+            self.version = Version(message)
+
+    def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:
+        kind, refused = message.kind, BitMap(message.batches)
+        self._accepted[kind] |= decode_ids(message.accepted)
+        for item in self._pending.copy():
+            if (
+                item.subscription is subscription
+                and item.message.kind == kind
+                and BitMap(item.message.batches) <= refused
+            ):
+                item.subscription = None
+                if not refused.intersect(self._accepted[kind]):  # no part is a repeat, so it would be refused again
+                    self._pending.remove(item)
+        self._send_pending_sums()
+        self._release_claims(kind, refused)
 
     def _handle_close(self, subscription: Subscription) -> None:
-        if claims := self._retired.pop(subscription, None):
-            for kind in Kind:
-                self._claimed[kind] -= claims[kind] - self._list_open_batches(kind)
-            self._on_loss()
-            return
-        self._closed_at = self._host.now
-        if self._failing_since is None:
-            self._failing_since = self._closed_at
-        self.end_subscription()
+        """The next sync says whether the sums that were sent on it have arrived, and whether they are still valid."""
+        if subscription is self._subscription:
+            self._closed_at = self._host.now
+            if self._failing_since is None:
+                self._failing_since = self._closed_at
+        self._close_subscription(subscription)
 
-    def end_subscription(self) -> None:
-        """Whatever was sent and is not known to be accepted counts as lost."""
-        for subscription in filter(None, (self._subscription, *self._retired)):
-            subscription.link.close()
-        self._subscription, self._retired = None, {}
-        self._claimed = [self._list_open_batches(kind) for kind in Kind]
-        self._on_loss()
+    def _close_subscription(self, subscription: Subscription) -> None:
+        subscription.link.close()
+        if subscription is self._subscription:
+            self._subscription = None
+        else:
+            self._retired.remove(subscription)
+        for item in self._pending:
+            if item.subscription is subscription:
+                item.subscription = None
+
+
+def _has_credit(subscription: Subscription, kind: Kind) -> bool:
+    return subscription.has_reserve if kind == Kind.UPDATE else subscription.has_credit

@@ -229,7 +229,7 @@ class Stepper:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
             weights = Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1])
             if plan.replica_count > 1:
-                weights.accepted = [encode_ids(ids) for ids in self.accepted]
+                weights.ledgers = [encode_ids(ids) for ids in (self.applied, *self.accepted[1:])]
             self._publish(weights)
 
         self._queued_at.append(self._host.now)
