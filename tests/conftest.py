@@ -1,6 +1,25 @@
+import os
+import random
 import signal
+import sys
+
+import hypothesis
+import pytest
 
 
 def pytest_configure():
     # A background shell job ignores SIGINT, and the commands that the tests interrupt would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # As in a `kinetic` command. Otherwise each pytest worker starts a spinning thread for every core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    hypothesis.settings.load_profile("ci")  # fixed examples and no deadline
+
+
+@pytest.fixture(autouse=True)
+def seed_global_generators():
+    """Make a test's random values independent of the tests that ran before it in the same process."""
+    random.seed(0)
+    if numpy := sys.modules.get("numpy"):
+        numpy.random.seed(0)
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.manual_seed(0)

@@ -4,13 +4,12 @@ pytest.register_assert_rewrite("tests.cluster.support")
 
 
 @pytest.fixture
-def create_job(tmp_path, tmp_path_factory, monkeypatch):
+def create_job(tmp_path, monkeypatch):
     """Return a factory of `Job`s whose processes are killed when the test ends."""
     from tests.cluster.support import Job
 
-    # Without cached bytecode, most of a short command's time goes into compiling its dependencies.
+    # Without cached bytecode, most of a short command's time goes into compiling its modules.
     monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
-    monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path_factory.getbasetemp() / "bytecode"))
     jobs = []
 
     def create(*arguments, **options):
