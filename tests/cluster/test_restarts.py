@@ -76,8 +76,9 @@ def test_any_number_of_crashes_with_progress_between_them_is_survived(run_faulty
     job.assert_audit_passes()
 
 
-def test_only_replica_of_a_stage_is_restarted_when_its_pass_hangs(run_faulty_job):
-    job, result, fault_count = run_faulty_job(["hang"], 20, 100)
+@pytest.mark.parametrize("faulty_call", [1, 20], ids=["first pass", "later pass"])
+def test_only_replica_of_a_stage_is_restarted_when_its_pass_hangs(run_faulty_job, faulty_call):
+    job, result, fault_count = run_faulty_job(["hang"], faulty_call, 100)
     assert (result.returncode, fault_count) == (0, 1), result.stderr
     assert "a pass or step has not returned" in result.stderr
     job.assert_audit_passes()
