@@ -8,10 +8,10 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.nn import functional
 
-from kinetic.backends.dense.layers import NORM_EPSILON
 from kinetic.interfaces import Model, Tensors
 from kinetic.learning.schedule import compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
+from kinetic.native.dense import NORM_EPSILON
 
 
 def normalize_rows(x: Tensor) -> Tensor:

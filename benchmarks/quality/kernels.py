@@ -68,10 +68,6 @@ def measure_cycle(width: int, row_count: int, *, is_backlogged: bool = False, **
 
 def report_shape(width: int, row_count: int, gemm_rate: float) -> None:
     layout = head.create_head_layout(width, head.select_hidden_width(width), CLASS_COUNT)
-    parameters, gradients = (layout.list_views(head.create_head_weights(layout, 0)) for _ in range(2))
-    x_WR = np.random.default_rng(0).standard_normal((width, row_count), np.float32)
-    labels = np.arange(row_count) % CLASS_COUNT
-    head_seconds = measure_seconds(lambda: head.predict_gradient(parameters, x_WR, labels, gradients))
     totals = {}
     for name, options in VARIANTS.items():
         phases = measure_cycle(width, row_count, **options)
@@ -81,7 +77,6 @@ def report_shape(width: int, row_count: int, gemm_rate: float) -> None:
     # The block takes 10 products of 2 * width^2 weights, of which 1 is recomputation; the head takes 3 passes.
     flops = 2 * row_count * (10 * 2 * width**2 + 3 * layout.size)
     print(f"{width}x{row_count} default: {flops / totals['default'] / gemm_rate:.0%} of the GEMM rate")
-    print(f"{width}x{row_count} head: {head_seconds * 1e6:.0f} us, {head_seconds / totals['backprop']:.0%} of backprop")
 
 
 def main() -> None:

@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 from kinetic.backends.dense import head
-from kinetic.backends.dense.layers import NORM_EPSILON
+from kinetic.backends.dense.passes import EMPTY, Matrices, PassRunner
 from kinetic.learning.adamw import AdamW
 from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
 from kinetic.learning.wire import decode_floats, encode_floats
+from kinetic.native.dense import NORM_EPSILON
 from tests.learning_support import CLASS_COUNT, ROW_COUNT, WIDTH, ToyDataset, build_model, decode_sums
 
 torch = pytest.importorskip("torch")
@@ -57,7 +58,10 @@ def test_head_gradients_match_autograd(is_regression):
     expected_loss = compute_head_loss(x, labels, *tensors)
     expected_synthetic, *expected = torch.autograd.grad(expected_loss, [x, *tensors])
 
-    loss, synthetic_WR = head.predict_gradient(parameters, x_WR, labels, layout.list_views(flat))
+    identity_block = np.zeros((2, WIDTH + 1), np.float32), np.zeros((WIDTH, 2), np.float32)
+    weights, gradients = Matrices(*identity_block, *parameters), Matrices(EMPTY, EMPTY, *layout.list_views(flat))
+    runner, synthetic_WR = PassRunner(weights, allows_bfloat16=False), np.empty_like(x_WR)
+    loss = runner.run_pass(weights, x_WR, labels=labels, gradients=gradients, x_gradient_WR=synthetic_WR)
     assert loss == pytest.approx(expected_loss.item())
     assert_close(synthetic_WR.T, expected_synthetic.numpy())
     assert_close(flat, flatten_tensors(expected))

@@ -11,11 +11,9 @@ import numpy as np
 import pytest
 
 from kinetic import native
-from kinetic.backends.dense import products
-from kinetic.backends.dense.losses import compute_loss
-from kinetic.errors import DataError, KineticError, NonFiniteError
+from kinetic.errors import KineticError, NonFiniteError
 from kinetic.learning.wire import check_finite
-from kinetic.native import loader
+from kinetic.native import dense, loader
 from kinetic.native.epilogue import Epilogue
 
 
@@ -44,9 +42,8 @@ def test_products_match_numpy_and_write_only_their_output(epilogue, is_transpose
 
 @pytest.mark.parametrize("epilogue", Epilogue)
 def test_large_products_use_blas_with_the_same_epilogue(epilogue):
-    column_count = products.NATIVE_DIMENSION_MAX + 1
-    left, right, operand = draw_array(5, 7), draw_array(7, column_count), draw_array(5, column_count)
-    product = products.FLOAT32_PRODUCTS.multiply_matrices(left, right, "test", epilogue, operand)
+    left, right, operand, product = draw_array(5, 7), draw_array(7, 9), draw_array(5, 9), np.empty((5, 9), np.float32)
+    dense.multiply_operands(left, right, product, epilogue, operand, False)
     np.testing.assert_allclose(product, compute_expected_product(left, right, epilogue, operand), atol=1e-5)
 
 
@@ -95,7 +92,11 @@ def list_valid_calls():
         "add_scaled_bfloat16": (vector(), bits, 1.0),
         "apply_epilogue": (vector(), 1, vector()),
         "backpropagate_norm": (matrix(), matrix(), vector(), vector()),
-        "backpropagate_softmax": (matrix(), labels, vector()),
+        "backpropagate_cross_entropy": (matrix(), labels.astype(np.int32), vector()),
+        "backpropagate_squared_error": (matrix(), matrix()),
+        "add_matrix": (matrix(), matrix()),
+        "copy_columns": (matrix(), 0, matrix(), 0, 6),
+        "project_features": (matrix(), matrix(), matrix(), np.ones((dense.WORKSPACE_ROW_COUNT, 36), np.float32), 6),
         "decode_bfloat16": (bits, vector()),
         "dequantize_int8": (np.ones((6, 6), np.int8), vector(), matrix()),
         "quantize_int8": (matrix(), np.ones((6, 6), np.int8), vector()),
@@ -107,9 +108,8 @@ def list_valid_calls():
         "pack_columns": (np.ones((6, 5), np.float32), np.ones((6, 3), np.float32)),
         "pack_rows": (matrix(), np.ones((3, 6), np.float32)),
         "normalize_columns": (matrix(), matrix(), vector(), 1.0),
-        "shift_logits": (matrix(), labels, vector()),
         "step_adamw": (vector(), vector(), vector(), vector(), *[1.0] * 6),
-        "sum_rows": (matrix(), vector()),
+        "sum_rows": (matrix(), vector(), 0),
         "transpose_matrix": (matrix(), matrix()),
     }
 
@@ -121,6 +121,7 @@ def test_kernels_refuse_each_invalid_argument(name):
         "answer_during_stalls",
         "has_avx2",
         "has_fast_bfloat16",
+        "run_dense_pass",  # see test_dense_passes.py
         "sum_squares",
         "sum_squares_bfloat16",
     }
@@ -134,7 +135,7 @@ def test_kernels_refuse_each_invalid_argument(name):
         if isinstance(argument, np.ndarray):
             short = argument[:-1] if argument.ndim == 1 or name in ("sum_rows", "gather_windows") else argument[:, :-1]
             swapped = argument.astype(argument.dtype.newbyteorder())
-            invalid_values += [short.copy(), argument[None], argument.astype(np.int32)]
+            invalid_values += [short.copy(), argument[None], argument.astype(np.uint32)]
             invalid_values += [swapped] if argument.itemsize > 1 else []
         for value in invalid_values:
             with pytest.raises((TypeError, ValueError)):
@@ -153,12 +154,6 @@ def test_kernels_refuse_read_only_and_strided_outputs_and_release_their_argument
         native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix, False)
 
 
-@pytest.mark.parametrize("label", [-1, 4, 2**40])
-def test_a_label_out_of_range_is_a_data_error(label):
-    with pytest.raises(DataError, match="labels from 0 to 3"):
-        compute_loss(draw_array(3, 4), np.array([0, label, 1]))
-
-
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
 @pytest.mark.parametrize("index", [0, 70, 132])
 def test_non_finite_values_propagate(value, index):
@@ -166,10 +161,9 @@ def test_non_finite_values_propagate(value, index):
     values[0, index] = value
     with pytest.raises(NonFiniteError):
         check_finite(values, "the values")
-    assert not np.isfinite(compute_loss(np.vstack([values, -values]).T, np.zeros(133, np.int32))[0])
-    hidden = products.FLOAT32_PRODUCTS.multiply_matrices(
-        np.array([[1], [-1]], np.float32), values, "test", Epilogue.RELU
-    )
+    logits, labels, hidden = np.vstack([values, -values]), np.zeros(133, np.int32), np.empty((2, 133), np.float32)
+    assert not np.isfinite(native.backpropagate_cross_entropy(logits, labels, hidden[0]))
+    native.multiply_matrices(np.array([[1], [-1]], np.float32), values, hidden, Epilogue.RELU, hidden, False)
     assert not np.isfinite(hidden[:, index]).all()
 
 
@@ -257,13 +251,9 @@ def test_a_first_use_compiles_without_importing_numba(tmp_path):
     assert len(list(tmp_path.glob("kinetic/*.bin"))) == 1
 
 
-@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 65, 33), (128, 64, 1023), (30, 255, 64)])
-@pytest.mark.parametrize("order", "CF")
-def test_bfloat16_products_are_exact_for_bfloat16_operands_and_unbiased_for_others(shape, order):
-    generator, mixed = np.random.default_rng(0), products.Products(allows_bfloat16=True)
-    left, right = (generator.integers(-100, 100, size).astype(np.float32) for size in (shape[:2], shape[1:]))
-    np.testing.assert_array_equal(mixed.multiply_matrices(left.copy(order), right, "test"), left @ right)
-    left, right = (generator.uniform(1, 2, matrix.shape).astype(np.float32) for matrix in (left, right))
-    out = np.empty((shape[0], shape[2]), np.float32)
-    mixed.write_weight_gradient(left, right.T.copy(order), out)
-    np.testing.assert_allclose(out, left @ right, rtol=2**-6 / shape[1] ** 0.5)
+def test_cross_entropy_matches_numpy_at_any_scale_of_the_logits():
+    logits, labels = draw_array(7, 300) * np.logspace(-3, 4, 300, dtype=np.float32), np.arange(300, dtype=np.int32) % 7
+    logarithms = logits - np.logaddexp.reduce(logits.astype(np.float64))
+    loss_sum = native.backpropagate_cross_entropy(logits, labels, np.empty(300, np.float32))
+    assert loss_sum == pytest.approx(-logarithms[labels, range(300)].sum())
+    np.testing.assert_allclose(logits, np.exp(logarithms) - np.eye(7)[:, labels], atol=3e-7)

@@ -12,7 +12,7 @@ from kinetic.native.loader import load_kernels
 
 def __getattr__(name: str) -> Callable[..., Any]:
     # The import system probes for these names, which must not start the compiler.
-    is_module = name in ("compiler", "epilogue", "intrinsics", "kernels", "responder")
+    is_module = name in ("compiler", "dense", "epilogue", "intrinsics", "kernels", "responder")
     if name.startswith("_") or is_module or name not in load_kernels():
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
     globals().update(load_kernels())

@@ -8,7 +8,7 @@ import inspect
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, get_args
+from typing import Any, get_args, get_type_hints
 
 import llvmlite.binding as llvm
 import numba
@@ -17,12 +17,16 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.core.registry import cpu_target
+from numba.core.typing.templates import make_concrete_template
+from numba.extending import overload, register_jitable
 
-from kinetic.native import kernels, responder
-from kinetic.native.intrinsics import call_function
+from kinetic import native
+from kinetic.native import dense, kernels, responder
+from kinetic.native.intrinsics import call_function, reshape_vector
 from kinetic.native.loader import METHOD_TABLE_NAME
 
 _SOURCES = (kernels, responder)
+_PASSES = (dense.run_dense_pass, dense.project_features)  # they call the kernels
 # Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
 _FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
 _GIL_RELEASE_BYTES_MIN = 4 << 20
@@ -47,8 +51,9 @@ class _EntryPointBuilder:
         self._context, self._module, self._name = cpu_target.target_context, module, kernel.__name__
         self._is_blocking = kernel.__module__ == responder.__name__
         self._types = {
-            name: _SCALAR_TYPES.get(parameter.annotation) or get_args(parameter.annotation)[1]
-            for name, parameter in inspect.signature(kernel).parameters.items()
+            name: _SCALAR_TYPES.get(annotation) or get_args(annotation)[1]
+            for name, annotation in get_type_hints(kernel, vars(kernels), include_extras=True).items()
+            if name != "return"
         }
         options = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
         dispatcher = numba.njit(tuple(self._types.values()), fastmath=_FAST_MATH_FLAGS, **options)(kernel)
@@ -148,17 +153,53 @@ class _EntryPointBuilder:
         return call_function(self._builder, name, return_type, *arguments)
 
 
+def _declare_kernel(function: Callable[..., Any], compiled: Any) -> None:
+    """Compile calls of `function` to calls of `compiled`. A dispatcher would optimize it again in each caller."""
+    template = make_concrete_template(function.__name__, function, [compiled.signature])
+    cpu_target.typing_context.insert_user_function(function, template)
+    cpu_target.target_context.insert_user_function(function, compiled.fndesc)
+
+
+def _view_matrix(vector: Any, row_count: Any, column_count: Any) -> Any:
+    if row_count * column_count > len(vector):
+        raise ValueError
+    return reshape_vector(vector, row_count, column_count)
+
+
+def _register_dense_functions(module: Any, entry_points: dict[str, _EntryPointBuilder]) -> None:
+    """Make everything that `_PASSES` call known to Numba."""
+    del native.__getattr__  # Numba probes the module for attributes, which must not start another compiler
+    for name in entry_points.keys() & vars(kernels).keys():
+        setattr(native, name, getattr(kernels, name))
+        _declare_kernel(getattr(kernels, name), entry_points[name].compiled)
+    _declare_kernel(dense.multiply_operands, entry_points["multiply_matrices"].compiled)
+    overload(dense.view_matrix, {"_nrt": True}, strict=False)(lambda vector, row_count, column_count: _view_matrix)
+    for name, function in inspect.getmembers(dense, inspect.isfunction):
+        if name.startswith("_"):
+            register_jitable(_nrt=True)(function)
+    # Only code with Numba's runtime may return a view. No array has an owner here, so there is no reference to count.
+    for name in ("NRT_incref", "NRT_decref"):
+        definition = ir.Function(module, ir.FunctionType(ir.VoidType(), [_POINTER]), name)
+        ir.IRBuilder(definition.append_basic_block()).ret_void()
+
+
 def compile_kernels() -> bytes:
-    """Return an object file with a PyMethodDef table of the public functions of `kernels` and `responder`."""
+    """Return an object file with a PyMethodDef table of the public functions of `_SOURCES`, and of `_PASSES`."""
     llvm.initialize_native_asmparser()
     context = cpu_target.target_context
     module, libraries, methods = context.create_module("entry_points"), [], []
-    for name, kernel in (item for source in _SOURCES for item in inspect.getmembers(source, inspect.isfunction)):
-        if inspect.getmodule(kernel) in _SOURCES and not name.startswith("_"):
-            entry_point = _EntryPointBuilder(module, kernel)
-            libraries.append(entry_point.compiled.library)
-            text = context.insert_const_string(module, name)
-            methods.append(_METHOD([text, entry_point.function, _INT(_METH_FASTCALL), _POINTER(None)]))
+    entry_points = {
+        name: _EntryPointBuilder(module, kernel)
+        for source in _SOURCES
+        for name, kernel in inspect.getmembers(source, inspect.isfunction)
+        if inspect.getmodule(kernel) is source and not name.startswith("_")
+    }
+    _register_dense_functions(module, entry_points)
+    entry_points |= {function.__name__: _EntryPointBuilder(module, function) for function in _PASSES}
+    for name, entry_point in entry_points.items():
+        libraries.append(entry_point.compiled.library)
+        text = context.insert_const_string(module, name)
+        methods.append(_METHOD([text, entry_point.function, _INT(_METH_FASTCALL), _POINTER(None)]))
     table = ir.Constant.literal_array([*methods, _METHOD(None)])
     ir.GlobalVariable(module, table.type, METHOD_TABLE_NAME).initializer = table
     linked = llvm.parse_assembly(str(module))

@@ -51,6 +51,21 @@ def prefetch_item(_: Any, array: Any, index: Any) -> Any:
 
 
 @intrinsic
+def reshape_vector(_: Any, vector: Any, row_count: Any, column_count: Any) -> Any:
+    """Return the start of `vector` as a matrix. Numba's `reshape` needs its C library."""
+    matrix_type = vector.copy(ndim=2)
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        source, shape = context.make_array(vector)(context, builder, arguments[0]), arguments[1:]
+        matrix, size = context.make_array(matrix_type)(context, builder), source.itemsize
+        strides = [builder.mul(shape[1], size), size]
+        context.populate_array(matrix, data=source.data, shape=shape, strides=strides, itemsize=size, meminfo=None)
+        return matrix._getvalue()
+
+    return matrix_type(vector, types.intp, types.intp), generate_code
+
+
+@intrinsic
 def transpose_tile(_: Any, source: Any, out: Any, row: Any, column: Any) -> Any:
     """Transpose the `TILE_SIZE` square that starts at `source[row, column]` to `out[column, row]`."""
 

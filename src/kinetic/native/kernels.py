@@ -30,6 +30,7 @@ Bfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C", reado
 Int8Matrix = Annotated[NDArray[Any], types.Array(types.int8, 2, "C", readonly=True)]
 Int16Matrix = Annotated[NDArray[Any], types.Array(types.int16, 2, "C", readonly=True)]
 Indices = Annotated[NDArray[Any], types.Array(types.int64, 1, "C", readonly=True)]
+Labels = Annotated[NDArray[Any], types.Array(types.int32, 1, "C", readonly=True)]
 MutableVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C")]
 MutableMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C")]
 MutableBfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C")]
@@ -42,6 +43,9 @@ MutableStridedVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "A"
 _ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the arithmetic to float64
 _SMALL_VALUE_MAX = np.float32(1e-24)
 _INT8_MAX, _INT16_MAX = np.float32(127), np.float32(32767)
+_LOG2_E, _LN_2 = np.float32(math.log2(math.e)), np.float32(math.log(2))
+_EXPONENT_MIN = np.float32(-40)  # products of smaller probabilities would be subnormal
+_EXPONENTIAL_SERIES = tuple(np.float32(1 / math.factorial(order)) for order in range(6, -1, -1))
 _PREFETCH_ROW_COUNT = 4
 _TILE_VECTORS = 4 if HAS_AVX512 else 1
 _SKETCH_STRIDE = 1543  # a prime, so that consecutive blocks visit every window
@@ -62,6 +66,17 @@ def _flush_small(value: Any) -> Any:
 def _pack_pair(low: Any, high: Any) -> Any:
     low_bits, high_bits = np.float32(low).view(np.uint32) + 0x8000, np.float32(high).view(np.uint32) + 0x8000
     return np.uint32(np.uint32(low_bits) >> 16 | high_bits & 0xFFFF0000).view(np.float32)
+
+
+@register_jitable(_nrt=False, inline="always")
+def _compute_exponential(value: Any) -> Any:
+    """Return e^`value` for `value` <= 0, or NaN for NaN. Unlike the C library's function, it is vectorized."""
+    exponent = _LOG2_E * (_EXPONENT_MIN if value < _EXPONENT_MIN else value)
+    integer = np.rint(exponent if exponent <= _ZERO else _ZERO)
+    rest, result = (exponent - integer) * _LN_2, _ZERO
+    for coefficient in _EXPONENTIAL_SERIES:
+        result = result * rest + coefficient
+    return result * np.int32(np.int32(integer) + 127 << 23).view(np.float32)
 
 
 def encode_bfloat16(values: Vector, out: MutableBfloat16Vector) -> None:
@@ -144,14 +159,34 @@ def sum_squares(values: Vector) -> Any:
     return total
 
 
-def sum_rows(matrix: Matrix, out: MutableStridedVector) -> None:
+def sum_rows(matrix: Matrix, out: MutableStridedVector, epilogue: int) -> None:
+    """Write the sum of each row to `out`, or add it if `epilogue` is ADD."""
     if len(out) != len(matrix):
         raise ValueError
     for row in range(len(matrix)):
         total = _ZERO
         for column in range(matrix.shape[1]):
             total += matrix[row, column]
-        out[row] = total
+        out[row] = out[row] + total if epilogue == Epilogue.ADD else total
+
+
+def add_matrix(total: MutableMatrix, values: Matrix) -> None:
+    if total.shape != values.shape:
+        raise ValueError
+    for row in range(len(total)):
+        for column in range(total.shape[1]):
+            total[row, column] += values[row, column]
+
+
+def copy_columns(source: Matrix, source_start: int, out: MutableMatrix, out_start: int, count: int) -> None:
+    if len(source) != len(out) or min(source_start, out_start, count) < 0:
+        raise ValueError
+    if count > min(source.shape[1] - source_start, out.shape[1] - out_start):
+        raise ValueError
+    for row in range(len(source)):
+        source_row, out_row = source[row][source_start:], out[row][out_start:]
+        for column in range(count):
+            out_row[column] = source_row[column]
 
 
 def has_avx2() -> bool:
@@ -269,8 +304,8 @@ def backpropagate_norm(
             gradient_WR[unit, row] = (gradient_WR[unit, row] - normalized_WR[unit, row] * scratch_R[row]) * scale_R[row]
 
 
-def shift_logits(logits_CR: MutableMatrix, labels_R: Indices, scratch_R: MutableVector) -> Any:
-    """Subtract each column's maximum, and return the sum of the labels' shifted logits."""
+def backpropagate_cross_entropy(logits_CR: MutableMatrix, labels_R: Labels, scratch_R: MutableVector) -> Any:
+    """Overwrite the logits with the gradient of the summed loss, and return that loss."""
     class_count, row_count = logits_CR.shape
     if len(labels_R) != row_count or len(scratch_R) != row_count:
         raise ValueError
@@ -281,37 +316,40 @@ def shift_logits(logits_CR: MutableMatrix, labels_R: Indices, scratch_R: Mutable
     for label in range(class_count):
         for row in range(row_count):
             scratch_R[row] = logits_CR[label, row] if logits_CR[label, row] > scratch_R[row] else scratch_R[row]
-    for label in range(class_count):
-        for row in range(row_count):
-            logits_CR[label, row] -= scratch_R[row]
     total = 0.0
     for row in range(row_count):
-        total += logits_CR[labels_R[row], row]
-    return total
-
-
-def backpropagate_softmax(exponentials_CR: MutableMatrix, labels_R: Indices, scratch_R: MutableVector) -> Any:
-    """Overwrite the exponentials with the cross-entropy's gradient, and return the sum of the log column sums."""
-    class_count, row_count = exponentials_CR.shape
-    if len(labels_R) != row_count or len(scratch_R) != row_count:
-        raise ValueError
+        total += scratch_R[row] - logits_CR[labels_R[row], row]
+    for label in range(class_count):
+        for row in range(row_count):
+            logits_CR[label, row] = _compute_exponential(logits_CR[label, row] - scratch_R[row])
     for row in range(row_count):
-        if not 0 <= labels_R[row] < class_count:
-            raise ValueError
         scratch_R[row] = _ZERO
     for label in range(class_count):
         for row in range(row_count):
-            scratch_R[row] += exponentials_CR[label, row]
-    total = 0.0
+            scratch_R[row] += logits_CR[label, row]
     for row in range(row_count):
         total += math.log(scratch_R[row])
         scratch_R[row] = _ONE / scratch_R[row]
     for label in range(class_count):
         for row in range(row_count):
-            exponentials_CR[label, row] *= scratch_R[row]
+            logits_CR[label, row] *= scratch_R[row]
     for row in range(row_count):
-        exponentials_CR[labels_R[row], row] -= _ONE
+        logits_CR[labels_R[row], row] -= _ONE
     return total
+
+
+def backpropagate_squared_error(outputs_CR: MutableMatrix, targets_RC: Matrix) -> Any:
+    """Overwrite the outputs with the gradient of the sum of each row's mean squared error, and return that sum."""
+    target_count, row_count = outputs_CR.shape
+    if targets_RC.shape != (row_count, target_count):
+        raise ValueError
+    total = 0.0
+    for target in range(target_count):
+        for row in range(row_count):
+            error = outputs_CR[target, row] - targets_RC[row, target]
+            outputs_CR[target, row] = error * np.float32(2 / target_count)
+            total += error * error
+    return total / target_count
 
 
 def sum_squares_bfloat16(values: Bfloat16Vector) -> Any:

@@ -4,18 +4,20 @@ With `n = rms_norm(h)`, the logits are `out @ rms_norm(n + down @ relu(up @ [n; 
 head has the same parameters and initial values.
 """
 
-from collections.abc import Sequence
+import math
 
 import numpy as np
 
-from kinetic.backends.dense.layers import Branch, OutputLayer, backpropagate_norm, draw_matrix
-from kinetic.backends.dense.losses import compute_loss
-from kinetic.backends.dense.products import FLOAT32_PRODUCTS, Products
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
 OUTPUT_GAIN = 0.1
 NARROW_HIDDEN_WIDTH_MAX = 64  # up to this size, the hidden layer of a dense chain's head is twice the width
+
+
+def draw_matrix(generator: np.random.Generator, shape: tuple[int, ...], gain: float) -> Array:
+    """Return a normal (outputs, inputs) matrix that multiplies the scale of its input by `gain`."""
+    return generator.standard_normal(shape, np.float32) * np.float32(gain / math.sqrt(shape[-1]))
 
 
 def create_shared_generator(seed: int) -> np.random.Generator:
@@ -56,22 +58,3 @@ def widen_saved_head(state: Tensors, layout: Layout, seed: int) -> Tensors:
         for view, saved in zip(layout.list_views(buffer), saved_layout.list_views(saved_buffer), strict=True):
             view[: len(saved), : saved.shape[1]] = saved
     return state | layout.split_buffer(buffers[0], "predictor/") | {"optimizer/predictor_moments": buffers[1:]}
-
-
-def predict_gradient(
-    parameters: Sequence[Array],
-    x_WR: Array,
-    labels: Array,
-    gradients: Sequence[Array],
-    products: Products = FLOAT32_PRODUCTS,
-) -> tuple[float, Array]:
-    """Return the head's summed loss and the synthetic gradient, in a scratch array. Write the head's `gradients`."""
-    up, down, out = parameters
-    branch = Branch(up, down, x_WR, "head", products)
-    layer = OutputLayer(out, branch.compute_output("temporary", branch.normalized_WR), products)
-    loss_sum, gradient_RC = compute_loss(layer.logits_CR.T, labels)
-    gradient_WR = layer.backpropagate(gradient_RC.T, gradients[2])
-    gradient_HR = branch.compute_hidden_gradient(gradient_WR)
-    branch.write_weight_gradients(gradient_WR, gradient_HR, gradients[0], gradients[1])
-    gradient_WR = branch.compute_normalized_gradient(gradient_HR, "synthetic", gradient_WR)
-    return loss_sum, backpropagate_norm(gradient_WR, branch.normalized_WR, branch.scale_R)

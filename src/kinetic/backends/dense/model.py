@@ -8,9 +8,8 @@ import numpy as np
 from safetensors import SafetensorError, safe_open
 
 from kinetic.backends.dense import head
-from kinetic.backends.dense.layers import Branch, OutputLayer, add_scaled, draw_matrix
-from kinetic.backends.dense.losses import compute_loss
-from kinetic.backends.dense.stage import DenseStage, create_layout, project_features, select_frames
+from kinetic.backends.dense.passes import Matrices, PassRunner
+from kinetic.backends.dense.stage import DenseStage, create_layout, select_frames
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.layout import Array, Layout
@@ -69,18 +68,18 @@ class DenseModel:
         weights: dict[str, Array] = {}
         for layout in map(self._create_layout, range(self.stage_count)):
             weights |= layout.split_buffer(layout.join_tensors(parameters))
-        row_count, totals = 0, {"loss": 0.0}
+        blocks = [Matrices(weights[f"blocks.{i}.up"], weights[f"blocks.{i}.down"]) for i in range(self.stage_count)]
+        blocks[-1] = blocks[-1]._replace(out=weights["output"], input=weights["input"])
+        row_count, totals, runner = 0, {"loss": 0.0}, PassRunner(blocks[-1], allows_bfloat16=False)
         for batch in map(select_frames, batches):
             if not len(batch.labels):
                 continue
-            x_WR = project_features(weights["input"], batch.features)
-            for stage in range(self.stage_count):
-                branch = Branch(weights[f"blocks.{stage}.up"], weights[f"blocks.{stage}.down"], x_WR, "block")
-                add_scaled(x_WR, branch.compute_output("change"))
-            logits = OutputLayer(weights["output"], x_WR).logits_CR.T
-            if batch.labels.dtype.kind != "f":
-                totals["accuracy"] = totals.get("accuracy", 0) + int((logits.argmax(axis=1) == batch.labels).sum())
-            totals["loss"] += compute_loss(logits, batch.labels)[0]
+            x_WR = runner.project_features(weights["input"], batch.features)
+            for block in blocks:
+                totals["loss"] += runner.run_pass(block, x_WR, labels=batch.labels, output_WR=x_WR)
+            if batch.labels.dtype.kind != "f":  # the normalization does not change a row's largest logit
+                is_correct = (weights["output"] @ x_WR).argmax(axis=0) == batch.labels
+                totals["accuracy"] = totals.get("accuracy", 0) + int(is_correct.sum())
             row_count += len(batch.labels)
         if not row_count:
             raise DataError("The held-out set has no frames.")
@@ -105,7 +104,7 @@ class DenseModel:
         tensors = {}
         for name, shape in layout.shapes.items():
             source = head.create_shared_generator(self._training.seed) if name == "output" else generator
-            tensors[name] = draw_matrix(source, shape, gains[name.rpartition(".")[2]])
+            tensors[name] = head.draw_matrix(source, shape, gains[name.rpartition(".")[2]])
         tensors[f"blocks.{stage}.up"][:, -1] = 0
         return layout.join_tensors(tensors)
 

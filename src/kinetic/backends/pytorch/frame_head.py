@@ -8,11 +8,11 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from kinetic.backends.dense import head as dense_head
-from kinetic.backends.dense.layers import NORM_EPSILON
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.frames import Sample, arrange_frames, find_frame_axes, find_lengths, resample_frames
 from kinetic.backends.pytorch.profile import HeadInput
 from kinetic.errors import ConfigError
+from kinetic.native.dense import NORM_EPSILON
 
 WIDTH_MAX = 4096  # of each input; larger frames are averaged down
 _PARAMETER_BUDGET_MIN = 1 << 18  # beside a stage of any size whose parameters are all trained

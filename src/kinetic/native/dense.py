@@ -1,0 +1,249 @@
+"""The passes of the dense chain, as calls of the kernels. The same source runs in two ways.
+
+- `native.run_dense_pass` is compiled. It takes a chunk of rows through all layers, so activations stay in the cache.
+- `run_dense_pass` is interpreted and multiplies with BLAS, which is faster once the weights exceed the cache.
+
+So the functions use only what Numba compiles without its runtime: an absent array is empty, and intermediate results
+are views of the rows of `workspace`.
+
+Activations are feature-major, so that every kernel is vectorized over rows at any width. Array names end in their
+dimensions: W is the width, H the hidden width, C the class count, F the feature count and R the row count. Weight
+matrices are (outputs, inputs).
+"""
+
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kinetic import native
+from kinetic.native.epilogue import Epilogue
+
+if TYPE_CHECKING:  # `kernels` imports Numba
+    from kinetic.native.kernels import Labels, Matrix, MutableMatrix
+
+Array = NDArray[Any]
+
+NORM_EPSILON = 1e-6
+# The rows of `workspace`. A branch takes three: its normalized input, that input's scales, and its hidden layer.
+_X, _TEMPORARY, _GRADIENT, _HIDDEN_GRADIENT, _NORMALIZED, _SCALE, _SUMS, _TRANSPOSED, _LEFT, _RIGHT = range(10)
+_BLOCK, _HEAD, WORKSPACE_ROW_COUNT = 10, 13, 16
+PACKED_ROW_COUNT = 10  # of `packed`: five weight matrices and their transposes
+
+
+class _Memory(NamedTuple):
+    workspace: Array
+    is_packed: bool  # whether the operands of products are rounded to bfloat16
+
+
+class _Linear(NamedTuple):
+    """The left operands of a layer's two products, packed if the pass is, and the sum of its weight gradient."""
+
+    weights: Array
+    transposed: Array
+    gradient: Array
+
+
+class _Branch(NamedTuple):
+    """One evaluation of `down @ relu(up @ [rms_norm(x); 1])`, up to the ReLU. The last column of `up` is the bias."""
+
+    up: _Linear
+    down: _Linear
+    normalized_WR: Array
+    scale_R: Array
+    hidden_HR: Array
+
+
+def view_matrix(vector: Array, row_count: int, column_count: int) -> Array:
+    """Return the start of `vector` as a matrix. `compiler` replaces this function."""
+    return vector[: row_count * column_count].reshape(row_count, column_count)
+
+
+def multiply_operands(left: Array, right: Array, out: Array, epilogue: int, operand: Array, is_packed: bool) -> None:
+    """Write `left @ right` after `epilogue`. `compiler` replaces it, and only then may `is_packed` be set."""
+    np.matmul(left, right, out)
+    if epilogue != Epilogue.NONE:
+        native.apply_epilogue(out.ravel(), epilogue, operand.ravel())
+
+
+def _pack_rows(matrix: Array, vector: Array) -> Array:
+    out = view_matrix(vector, (len(matrix) + 1) // 2, matrix.shape[1])
+    native.pack_rows(matrix, out)
+    return out
+
+
+def _pack_columns(matrix: Array, vector: Array) -> Array:
+    out = view_matrix(vector, len(matrix), (matrix.shape[1] + 1) // 2)
+    native.pack_columns(matrix, out)
+    return out
+
+
+def _transpose_matrix(matrix: Array, workspace: Array) -> Array:
+    out = view_matrix(workspace[_TRANSPOSED], matrix.shape[1], len(matrix))
+    native.transpose_matrix(matrix, out)
+    return out
+
+
+def _read_chunk(matrix: Array, start: int, stop: int, vector: Array) -> Array:
+    out = view_matrix(vector, len(matrix), stop - start)
+    native.copy_columns(matrix, start, out, 0, stop - start)
+    return out
+
+
+def _create_linear(weights: Array, gradient: Array, packed: Array) -> _Linear:
+    if not len(packed):
+        return _Linear(weights, weights.T, gradient)
+    return _Linear(_pack_columns(weights, packed[0]), _pack_rows(weights, packed[1]).T, gradient)
+
+
+def _multiply_weights(memory: _Memory, left: Array, right: Array, index: int, epilogue: int, operand: Array) -> Array:
+    """Return `left @ right` after `epilogue`, in row `index` of the workspace. Only MASK and ADD read `operand`."""
+    out = view_matrix(memory.workspace[index], len(left), right.shape[1])
+    if memory.is_packed:
+        right = _pack_rows(right, memory.workspace[_RIGHT])
+    has_operand = epilogue == Epilogue.MASK or epilogue == Epilogue.ADD
+    multiply_operands(left, right, out, epilogue, operand if has_operand else out, memory.is_packed)
+    return out
+
+
+def _sum_weight_gradient(memory: _Memory, gradient: Array, inputs: Array, out: Array, epilogue: int) -> None:
+    """Write `gradient @ inputs.T` to `out`, or add it."""
+    workspace = memory.workspace
+    if memory.is_packed:  # packing first halves the transposition
+        gradient, inputs = _pack_columns(gradient, workspace[_LEFT]), _pack_columns(inputs, workspace[_RIGHT])
+    multiply_operands(gradient, _transpose_matrix(inputs, workspace), out, epilogue, out, memory.is_packed)
+
+
+def _sum_input_gradient(memory: _Memory, gradient_WR: Array, features_RF: Array, out_WF: Array, epilogue: int) -> None:
+    if memory.is_packed:
+        left = _pack_columns(gradient_WR, memory.workspace[_LEFT])
+        multiply_operands(left, _pack_rows(features_RF, memory.workspace[_RIGHT]), out_WF, epilogue, out_WF, True)
+    else:
+        multiply_operands(gradient_WR, features_RF, out_WF, epilogue, out_WF, False)
+
+
+def _evaluate_branch(memory: _Memory, up: _Linear, down: _Linear, x_WR: Array, index: int) -> _Branch:
+    width, row_count = x_WR.shape
+    augmented = view_matrix(memory.workspace[index], width + 1, row_count)
+    scale_R = memory.workspace[index + 1][:row_count]
+    augmented[width][:] = 1
+    native.normalize_columns(x_WR, augmented[:width], scale_R, NORM_EPSILON)
+    hidden_HR = _multiply_weights(memory, up.weights, augmented, index + 2, Epilogue.RELU, augmented)
+    return _Branch(up, down, augmented[:width], scale_R, hidden_HR)
+
+
+def _backpropagate_branch(memory: _Memory, branch: _Branch, gradient_WR: Array, epilogue: int) -> Array:
+    """Sum the weight gradients, and return the gradient before the ReLU."""
+    up, down, hidden_HR = branch.up, branch.down, branch.hidden_HR
+    gradient_HR = _multiply_weights(memory, down.transposed, gradient_WR, _HIDDEN_GRADIENT, Epilogue.MASK, hidden_HR)
+    if len(up.gradient):
+        _sum_weight_gradient(memory, gradient_HR, branch.normalized_WR, up.gradient[:, :-1], epilogue)
+        native.sum_rows(gradient_HR, up.gradient[:, -1], epilogue)
+        _sum_weight_gradient(memory, gradient_WR, hidden_HR, down.gradient, epilogue)
+    return gradient_HR
+
+
+def _backpropagate_loss(
+    memory: _Memory, out: _Linear, x_WR: Array, labels_R: Array, targets_RC: Array, epilogue: int
+) -> tuple[float, Array]:
+    """Return the summed loss of `out @ rms_norm(x)` and its gradient for `x`, and sum that for `out`."""
+    workspace, (width, row_count) = memory.workspace, x_WR.shape
+    normalized_WR = view_matrix(workspace[_NORMALIZED], width, row_count)
+    scale_R, sums_R = workspace[_SCALE][:row_count], workspace[_SUMS][:row_count]
+    native.normalize_columns(x_WR, normalized_WR, scale_R, NORM_EPSILON)
+    outputs_CR = _multiply_weights(memory, out.weights, normalized_WR, _HIDDEN_GRADIENT, Epilogue.NONE, x_WR)
+    if len(targets_RC):
+        loss_sum = native.backpropagate_squared_error(outputs_CR, targets_RC)
+    else:
+        loss_sum = native.backpropagate_cross_entropy(outputs_CR, labels_R, sums_R)
+    if len(out.gradient):
+        _sum_weight_gradient(memory, outputs_CR, normalized_WR, out.gradient, epilogue)
+    gradient_WR = _multiply_weights(memory, out.transposed, outputs_CR, _GRADIENT, Epilogue.NONE, x_WR)
+    native.backpropagate_norm(gradient_WR, normalized_WR, scale_R, sums_R)
+    return loss_sum, gradient_WR
+
+
+def run_dense_pass(
+    x_WR: "Matrix",
+    features_RF: "Matrix",
+    labels_R: "Labels",
+    targets_RC: "Matrix",
+    output_gradient_WR: "Matrix",
+    up: "MutableMatrix",
+    down: "MutableMatrix",
+    head_up: "MutableMatrix",
+    head_down: "MutableMatrix",
+    out: "MutableMatrix",
+    up_gradient: "MutableMatrix",
+    down_gradient: "MutableMatrix",
+    head_up_gradient: "MutableMatrix",
+    head_down_gradient: "MutableMatrix",
+    out_gradient: "MutableMatrix",
+    input_gradient: "MutableMatrix",
+    output_WR: "MutableMatrix",
+    x_gradient_WR: "MutableMatrix",
+    workspace: "MutableMatrix",
+    packed: "MutableMatrix",
+    chunk_rows: int,
+) -> float:
+    """Run a residual block and backpropagate through it. Write each result that is not empty; return the summed loss.
+
+    The gradient is that of the loss of the layer `out`, which follows a head if `head_up` is given. Without `out` it is
+    `output_gradient_WR`. `input_gradient` is that of the layer that projected `features_RF` to `x_WR`. The loss is the
+    squared error if there are `targets_RC`. With `packed`, the operands of the products are rounded to bfloat16.
+    """
+    if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(packed) not in (0, PACKED_ROW_COUNT):
+        raise ValueError
+    memory, (width, row_count), loss_sum = _Memory(workspace, len(packed) > 0), x_WR.shape, 0.0
+    up_layer, down_layer = _create_linear(up, up_gradient, packed), _create_linear(down, down_gradient, packed[2:])
+    head_up_layer = _create_linear(head_up, head_up_gradient, packed[4:])
+    head_down_layer = _create_linear(head_down, head_down_gradient, packed[6:])
+    out_layer = _create_linear(out, out_gradient, packed[8:])
+    for start in range(0, row_count, chunk_rows):
+        stop, epilogue = min(start + chunk_rows, row_count), Epilogue.ADD if start else Epilogue.NONE
+        values_WR, sums_R = _read_chunk(x_WR, start, stop, workspace[_X]), workspace[_SUMS][: stop - start]
+        head = block = _evaluate_branch(memory, up_layer, down_layer, values_WR, _BLOCK)
+        if len(output_WR) or len(out):
+            left = block.down.weights
+            values_WR = _multiply_weights(memory, left, block.hidden_HR, _TEMPORARY, Epilogue.ADD, values_WR)
+        if len(output_WR):
+            native.copy_columns(values_WR, 0, output_WR, start, stop - start)
+        if len(head_up):
+            head = _evaluate_branch(memory, head_up_layer, head_down_layer, values_WR, _HEAD)
+            left = head.down.weights
+            values_WR = _multiply_weights(memory, left, head.hidden_HR, _TEMPORARY, Epilogue.ADD, head.normalized_WR)
+        if len(out):
+            labels, targets = labels_R[start:stop], targets_RC[start:stop]
+            loss, gradient_WR = _backpropagate_loss(memory, out_layer, values_WR, labels, targets, epilogue)
+            loss_sum += loss
+        elif len(output_gradient_WR):
+            gradient_WR = _read_chunk(output_gradient_WR, start, stop, workspace[_GRADIENT])
+        else:
+            continue
+        if len(head_up):
+            gradient_HR, left = _backpropagate_branch(memory, head, gradient_WR, epilogue), head.up.transposed[:width]
+            gradient_WR = _multiply_weights(memory, left, gradient_HR, _TEMPORARY, Epilogue.ADD, gradient_WR)
+            native.backpropagate_norm(gradient_WR, head.normalized_WR, head.scale_R, sums_R)
+        gradient_HR, left = _backpropagate_branch(memory, block, gradient_WR, epilogue), block.up.transposed[:width]
+        if len(x_gradient_WR) or len(input_gradient):
+            result_WR = _multiply_weights(memory, left, gradient_HR, _X, Epilogue.NONE, gradient_WR)
+            native.backpropagate_norm(result_WR, block.normalized_WR, block.scale_R, sums_R)
+            native.add_matrix(result_WR, gradient_WR)
+            if len(x_gradient_WR):
+                native.copy_columns(result_WR, 0, x_gradient_WR, start, stop - start)
+            if len(input_gradient):
+                _sum_input_gradient(memory, result_WR, features_RF[start:stop], input_gradient, epilogue)
+    return loss_sum
+
+
+def project_features(
+    features_RF: "Matrix", input_FW: "Matrix", out_WR: "MutableMatrix", workspace: "MutableMatrix", chunk_rows: int
+) -> None:
+    """Write `(features @ input).T`. Transposing the result costs less than transposing the features."""
+    if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(features_RF) != out_WR.shape[1]:
+        raise ValueError
+    for start in range(0, len(features_RF), chunk_rows):
+        chunk_RF = features_RF[start : start + chunk_rows]
+        product_RW = view_matrix(workspace[_X], len(chunk_RF), len(out_WR))
+        multiply_operands(chunk_RF, input_FW, product_RW, Epilogue.NONE, product_RW, False)
+        native.copy_columns(_transpose_matrix(product_RW, workspace), 0, out_WR, start, len(chunk_RF))
