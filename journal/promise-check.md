@@ -348,7 +348,7 @@ sampled version files were bit-identical. Under `window`, stage 0 made 1,171 ste
 
 ### Findings
 
-**Open: P2 holds for confirmations, but no longer for what reaches the predictor.** A gradient is counted before its weights
+**P2 held for confirmations, but no longer for what reaches the predictor** ([fixed since](exactly-once-feedback.md)). A gradient is counted before its weights
 are saved. After a failure or a handover its batch is replayed, and the second gradient reaches the optimizer too. It adds no
 weight to the bias in total, but it counts towards the trust, and a sum that mixes repeats with first gradients is scaled as a
 whole. Every checker had been changed with the engine, so none reported it; it was found by reading them.

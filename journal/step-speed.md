@@ -79,3 +79,4 @@ Lending at once was not timed again after that. Lag of two seconds therefore sti
 Options: wait for commits before any gradient, as PyTorch stages did (late gradients); send it twice, as the dense chain did; count a gradient
 of unsaved weights as feedback (tags could name weights that were rolled back); or count it provisionally and confirm it. The last was chosen.
 Its cost is that a change of leader repeats every batch that is not yet confirmed, about a second of work at every stage.
+It also broke P2, so the third option replaced it ([exactly-once-feedback.md](exactly-once-feedback.md)).
