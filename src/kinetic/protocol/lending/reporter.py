@@ -13,7 +13,7 @@ from kinetic.protocol.host import Host, Link, Records
 from kinetic.protocol.lending.policy import estimate_own_capacity
 from kinetic.protocol.messages import ReplicaSpeed, StageLoad
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.protocol.records import CommitRecord, ReplicaReport, get_commit_record_key
 from kinetic.protocol.stage.leader import Leader
 
 _WARM_UP_PASSES = 16  # earlier ones compete with the opening of links, and define no usual speed
@@ -39,10 +39,11 @@ class LoadReporter:
         reports, relays = leader.followers.get_reports(), {group[0] for group in leader.followers.list_groups()}
         routing = leader.routing
         routed_addresses = set(compress(routing.addresses, routing.list_counts()))
+        is_warm = 2 * sum(report.forward_count >= _WARM_UP_PASSES for report in reports) >= len(reports)
         replicas = [
             ReplicaSpeed(
                 report.member.address,
-                report.capacity if report.forward_count >= _WARM_UP_PASSES else 0.0,
+                report.capacity if self._is_measured(report, is_stage_warm=is_warm) else 0.0,
                 report.slowdown,
                 is_active=report.member.address in routed_addresses,
                 is_guest=plan.is_guest(report.member.slot),
@@ -62,6 +63,12 @@ class LoadReporter:
         if self._link:
             self._link.close()
             self._link, self._lookup_at = None, min(self._lookup_at, self._host.now + self._plan.heartbeat_seconds)
+
+    def _is_measured(self, report: ReplicaReport, *, is_stage_warm: bool) -> bool:
+        """A stage's own replicas count together, so that the noise of the first does not stand for all."""
+        return report.forward_count >= _WARM_UP_PASSES or (
+            is_stage_warm and not self._plan.is_guest(report.member.slot)
+        )
 
     def _handle_records(self, records: Records | None) -> None:
         plan, now = self._plan, self._host.now

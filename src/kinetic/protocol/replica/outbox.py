@@ -28,6 +28,7 @@ _IDLE_TIMEOUTS = 8  # any other link is closed after this many failure timeouts 
 class _Receiver:
     address: str
     link: Link
+    opened_at: float
     used_at: float
     route: Route | None = None  # None until it is ready
     attempts: dict[int, Attempt] = field(default_factory=dict)  # by ticket
@@ -99,6 +100,7 @@ class Outbox:
                 receiver.used_at = now
             elif now - receiver.used_at > _IDLE_TIMEOUTS * self._plan.failure_timeout_seconds:
                 self._remove_receiver(receiver)
+        self._dispatch_attempts()
 
     def submit_attempt(self, attempt: Attempt) -> None:
         attempt.ticket, attempt.receiver = next(self._tickets), None
@@ -138,7 +140,7 @@ class Outbox:
         is_due = now - self._failed_at.get(address, -math.inf) >= self._plan.heartbeat_seconds
         if address not in self._receivers and is_due:
             link = context.host.open_link(address)  # also to a guest in this process
-            self._receivers[address] = receiver = _Receiver(address, link, now)
+            self._receivers[address] = receiver = _Receiver(address, link, now, now)
             link.on_message = partial(self._handle_message, receiver)
             link.on_close = partial(self._handle_close, receiver)
             link.send(OpenHop(context.stage + 1))
@@ -211,12 +213,12 @@ class Outbox:
         while routing and self.is_connected and skip_dropped(queue):
             attempt = queue[0][2]
             address, share = routing.select_replica(attempt.batch)
-            receiver, credit = (
-                self._receivers.get(address) or self._open_link(address),
-                window_steps * min(share, self._share_max),
-            )
+            receiver = self._receivers.get(address) or self._open_link(address)
             if not (receiver and receiver.route):
+                if receiver and self._is_connecting(receiver):
+                    break
                 receiver, share = self._select_substitute(routing), 1
+            credit = window_steps * min(share, self._share_max)
             # A lost batch passes an inbox that is full of later steps, which cannot run before it.
             if len(receiver.unaccepted) >= credit and attempt.step >= min(receiver.unaccepted.values()):
                 break
@@ -228,6 +230,11 @@ class Outbox:
             receiver.link.send(
                 Forward(attempt.ticket, attempt.batch, attempt.cuts, share, needs_credit, attempt.output)
             )
+
+    def _is_connecting(self, receiver: _Receiver) -> bool:
+        """Batches wait for a new link, since a substitute may be the slow replica that the receiver relieves."""
+        is_new = self._context.host.now - receiver.opened_at < self._plan.heartbeat_seconds
+        return is_new and receiver.address not in self._failed_at
 
     def _select_substitute(self, routing: Routing) -> _Receiver:
         """Return the ready receiver that would finish a further batch first."""
