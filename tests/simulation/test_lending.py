@@ -29,6 +29,33 @@ def test_slow_stage_borrows_and_the_job_regains_its_whole_capacity_afterwards(cl
     assert measure_goodput(cluster, 10) > 0.95 * goodput  # one commit is 6% of 4 s
 
 
+def test_large_stage_borrows_at_once_only_after_long_lag_and_its_handovers_repeat_no_pass():
+    cluster = start_cluster(5, 8, pass_seconds=0.03, batches_per_step=8)
+
+    def start_lag_and_list_borrowers(stage):
+        scale_slowdown(cluster, stage, 4)
+        cluster.scheduler.run_for(1.5)
+        return {guest.stage for guest in list_guests(cluster)}
+
+    assert not start_lag_and_list_borrowers(1)
+    cluster.scheduler.run_for(13)
+    scale_slowdown(cluster, 1, 1 / 4)
+    assert 0 in start_lag_and_list_borrowers(0)
+    cluster.scheduler.run_for(3)
+    assert cluster.commit_records[1].term == 3
+    assert not any(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts())
+
+
+def test_backlog_waits_for_the_links_to_new_guests():
+    cluster = start_cluster(3, 8, pass_seconds=0.02, batches_per_step=24)
+    replicas, inbox_counts = [host.node.replica for host in cluster.get_hosts(1)], []
+    scale_slowdown(cluster, 1, 4)
+    for _ in range(50):
+        cluster.scheduler.run_for(0.1)
+        inbox_counts.append(max(len(replica.inbox.list_queued()) for replica in replicas))
+    assert list_guests(cluster) and max(inbox_counts[30:]) <= 1.25 * max(inbox_counts[:30])
+
+
 @pytest.mark.parametrize("is_power_loss", [False, True])
 def test_lending_continues_after_the_broker_fails(cluster, is_power_loss):
     goodput = measure_goodput(cluster, 2)

@@ -5,6 +5,7 @@ its failure only returns every follower to its own stage.
 """
 
 import math
+from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ from kinetic.protocol.host import Host, Link
 from kinetic.protocol.lending.policy import UNIT_COUNT_MIN, Allocation, Loan, estimate_own_capacity, find_slow_stages
 from kinetic.protocol.messages import Lend, LoanRefusal, StageLoad
 from kinetic.protocol.plan import Plan
+
+_LASTING_LAG_RATIO = 4  # lag is long if it lasts this many times the inertia
 
 
 class _Sample(NamedTuple):
@@ -29,6 +32,7 @@ class Broker:
         self._balanced_at = -math.inf
         self._samples: dict[int, list[_Sample]] = {}  # by stage, oldest first
         self._slow_since: dict[int, float] = {}
+        self._newest_stage, self._newest_lag_seconds = -1, 0.0  # the last stage that became slow, and for how long
         self._borrowers: list[int] = []
         self._loans: dict[str, Loan] = {}  # by follower address, until its guest has drained
         self._links: dict[str, Link] = {}
@@ -65,7 +69,7 @@ class Broker:
             for stage, samples in self._samples.items()
         }
         now, slow_stages = self._host.now, find_slow_stages(loads, self._slow_since)
-        self._slow_since = {stage: self._slow_since.get(stage, now) for stage in slow_stages}
+        self._track_slow_stages(slow_stages)
         borrowers = [
             stage
             for stage, is_lagging in slow_stages.items()
@@ -90,6 +94,17 @@ class Broker:
             if loan != self._loans.get(address):
                 self._links[address].send(Lend(loan.borrower, loan.time_share))
         self._loans = allocation.loans
+
+    def _track_slow_stages(self, stages: Collection[int]) -> None:
+        """New lag is expected to last as long as the previous one. After a long one, its inertia counts as elapsed."""
+        now = self._host.now
+        if self._newest_stage in self._slow_since:
+            self._newest_lag_seconds = now - self._slow_since[self._newest_stage]
+        is_lasting = self._newest_lag_seconds > _LASTING_LAG_RATIO * self._inertia_seconds
+        for stage in stages:
+            if stage not in self._slow_since:
+                self._newest_stage, self._slow_since[stage] = stage, now - is_lasting * self._inertia_seconds
+        self._slow_since = {stage: self._slow_since[stage] for stage in stages}
 
     def _handle_refusal(self, address: str, _: LoanRefusal) -> None:
         self._end_loan(address)

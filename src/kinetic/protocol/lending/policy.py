@@ -108,7 +108,7 @@ class Allocation:
         """Return whether the borrower does not need a unit of the loan, or another stage can spare it more easily."""
         guest = self._guests.get((loan.borrower, address))
         if guest and not guest.is_lendable and self.loans[address].time_share <= self._unit:
-            return False  # it leads or relays, and a handover repeats the batches in flight
+            return False  # it leads or relays, and a handover pauses the stage
         capacity, offer = self._capacities[loan.lender], self._find_offer(loan.borrower)
         remainder = self._capacities[loan.borrower] - self._unit * self._get_guest_capacity(address, loan)
         return remainder > _RECALL_RATIO * capacity or (

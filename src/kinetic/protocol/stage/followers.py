@@ -15,7 +15,7 @@ from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
 _RELAY_SLOWDOWN_RATIO = 4.0
-# A change of term repeats the batches in flight, which only a loan that outlasts both of these repays.
+# A handover and its return each pause the stage, which only a loan that outlasts both of these repays.
 _GUEST_HANDOVER_TIMEOUTS, _GUEST_HANDOVER_STEPS = 2, 50
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
