@@ -23,7 +23,7 @@ from tests.simulation.model import Blob, Registry
 from tests.simulation.network import Network
 from tests.simulation.process import Process
 
-_HEAD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
+_RECORD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
 _COUNTED_BLOBS = {
     Forward: ("payload", "payloads"),
     Backward: ("gradient", "gradients"),
@@ -181,7 +181,7 @@ class Cluster:
     def _handle_store_write(self, key, value):
         if not key.startswith(COMMIT_RECORD_PREFIX):
             return
-        stage, commit_record = int(key.removeprefix(COMMIT_RECORD_PREFIX)), _HEAD_DECODER.decode(value)
+        stage, commit_record = int(key.removeprefix(COMMIT_RECORD_PREFIX)), _RECORD_DECODER.decode(value)
         previous_commit_record, self.commit_records[stage] = self.commit_records.get(stage), commit_record
         self.terms_by_revision[self.store.records[key][1]] = commit_record.term
         if (

@@ -20,6 +20,7 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.replica.attempt import Attempt, Version
+from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.subscription import Subscription, count_bytes
 
 _LATE_PERIOD_STEPS_MAX = 4
@@ -51,7 +52,7 @@ class Contributor:
         self._retired: list[Subscription] = []  # to former parents, until no sum is pending on them
         self._term = 0
         self._leader_address = self._parent_address = ""
-        self._closed_at = float("-inf")
+        self._closed_at = self._received_at = float("-inf")  # the latter, of a sync or weights
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
         self._share = 1  # of the newest attempt's step
@@ -68,6 +69,10 @@ class Contributor:
     @property
     def is_mid_share(self) -> bool:
         return self.has_open_update and not self._is_update_due
+
+    def is_leader_overdue(self, longest_pass_seconds: float) -> bool:
+        """Return whether the leader may have failed, so that a pass with its weights would probably be repeated."""
+        return self._host.now - self._received_at > compute_silence_timeout(self._plan, longest_pass_seconds)
 
     def is_open_step(self, step: int) -> bool:
         """Return whether the open update is empty or belongs to `step`."""
@@ -90,7 +95,7 @@ class Contributor:
         return True
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
-        ledgers = [decode_ids(data) for data in message.accepted]
+        ledgers, self._received_at = [decode_ids(data) for data in message.accepted], self._host.now
         if message.term != self._term:
             self._start_term(message, leader_address)
         for kind, accepted in enumerate(ledgers):
@@ -237,7 +242,7 @@ class Contributor:
             for kind, ledger in enumerate(ledgers):
                 self._accepted[kind] |= ledger
         if not self.version or message.step > self.version.message.step:
-            self.version = Version(message)
+            self.version, self._received_at = Version(message), self._host.now
 
     def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:
         kind, refused = message.kind, BitMap(message.batches)

@@ -285,6 +285,8 @@ class Replica:
 
     def _select_forward(self, version: Version) -> Attempt | None:
         """Take the oldest batch, but alternate between replays and new steps while the buffer has space for both."""
+        if self._is_leader_silent and self._contributor.is_leader_overdue(self._meter.longest_seconds):
+            return None
         is_new_due = self.inbox.has_replays and (not self._replay_quota or self._contributor.is_mid_share)
         if is_new_due and self._buffer.attempts and self._has_space(version, len(self.inbox)):
             attempt = self.inbox.get_oldest(is_new=True)

@@ -3,6 +3,7 @@
 Timeouts decide only when a replica tries. The compare-and-swap decides whether it may, so safety needs no clock.
 """
 
+import math
 from collections.abc import Callable
 
 import msgspec
@@ -10,11 +11,17 @@ from msgspec.structs import replace
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
+from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, CommitRecord, Control, get_commit_record_key
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
 OVERDUE_PASS_COUNT = 4  # a worker whose link is open may be silent for this many of the longest passes
+
+
+def compute_silence_timeout(plan: Plan, longest_pass_seconds: float) -> float:
+    """Return for how long a healthy worker may send nothing. `longest_pass_seconds` is 0 if no pass has ended."""
+    return max(MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds, OVERDUE_PASS_COUNT * (longest_pass_seconds or math.inf))
 
 
 class Election:

@@ -67,7 +67,7 @@ class Leader:
         self._started_at = self._synced_at = self._host.now
         self._sync_due_at = self._upstream_contention = math.inf
         self._polled_at = float("-inf")
-        self._is_polling = self._is_leaving = self._has_unsaved_completion = False
+        self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
         self._successor: Follower | None = None
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
@@ -157,6 +157,7 @@ class Leader:
             partial(self._remove_follower, follower),
         )
         self.followers.add_follower(follower)
+        self._has_unsynced_follower |= member.worker_id in self._awaited_ids
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
         self._update_routing()
@@ -199,7 +200,8 @@ class Leader:
                 self._accept_contribution(stepper, *self._contributions.popleft())
             else:
                 break
-        if self._allocator and self.has_members and not self._is_leaving:
+        # Until its first sync, a follower would run its batches with the previous term's weights.
+        if self._allocator and self.has_members and not (self._is_leaving or self._has_unsynced_follower):
             self._allocator.assign_batches(self.followers.members, self._router.routing)
         if committer.is_idle and self._is_commit_due(stepper):
             self._commit_changes(stepper)
@@ -334,7 +336,7 @@ class Leader:
                 self._host.wake_after(self._sync_due_at - self._host.now)
 
     def _send_syncs(self) -> None:
-        self._synced_at = self._host.now
+        self._synced_at, self._has_unsynced_follower = self._host.now, False
         commit, next_commit_record = self._writer.confirmed.commit, self._commit_records.get(self._context.stage + 1)
         saved, reports = commit.state if commit else StageState(), self.followers.get_reports()
         sync = Sync(

@@ -7,7 +7,7 @@ from itertools import accumulate
 from kinetic.protocol.context import Context
 from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 from kinetic.protocol.routing import Routing, divide_batches
-from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, OVERDUE_PASS_COUNT
+from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO, Follower
 
 _RECOVERY_SLOWDOWN = 1.5  # a slow stage lags until it is below this, so that noise does not close the window
@@ -65,11 +65,10 @@ class Router:
     def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
         """A pass that ends raises the timeout, so a long one is repeated at most once on each other replica."""
         now, longest_seconds = self._host.now, max(item.report.longest_pass_seconds for item in followers)
-        pass_timeout = OVERDUE_PASS_COUNT * (longest_seconds or math.inf)
-        silence_timeout = max(MISSED_HEARTBEAT_COUNT * self._plan.heartbeat_seconds, pass_timeout)
+        silence_timeout = compute_silence_timeout(self._plan, longest_seconds)
         for follower in followers:  # a pass that holds the interpreter lock delays reports
             follower.is_silent = now - follower.reported_at > silence_timeout
-        timeout = max(self._plan.failure_timeout_seconds, pass_timeout)
+        timeout = max(self._plan.failure_timeout_seconds, silence_timeout)
         overdue = [item for item in followers if item.is_silent or item.report.running_seconds > timeout]
         return overdue if any(item.is_present and item not in overdue for item in followers) else []
 
