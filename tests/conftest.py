@@ -6,6 +6,8 @@ import sys
 import hypothesis
 import pytest
 
+from kinetic.native.loader import load_kernels
+
 
 def pytest_configure():
     # A background shell job ignores SIGINT, and the commands that the tests interrupt would inherit that.
@@ -13,6 +15,12 @@ def pytest_configure():
     # As in a `kinetic` command. Otherwise each pytest worker starts a spinning thread for every core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     hypothesis.settings.load_profile("ci")  # fixed examples and no deadline
+
+
+@pytest.fixture(autouse=True, scope="session")
+def compile_kernels():
+    """With an empty cache, the compilation would otherwise count against the timeouts of the first test."""
+    load_kernels()
 
 
 @pytest.fixture(autouse=True)
