@@ -4,6 +4,12 @@ from pyroaring import BitMap
 
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import slow_processes, stop_processes, wait_until
+from tests.replay.trace import Forward
+
+
+def list_forwarded_batches(job, stage):
+    calls = (call for call in job.read_trace() if isinstance(call, Forward) and call.stage == stage)
+    return BitMap(call.first_id // job.run.plan.batch_microbatches for call in calls)
 
 
 def count_interim(commit_record, batches):
@@ -14,9 +20,7 @@ def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(cre
     job = create_job({"cluster.replicas": 1, "limits.max_staleness_steps": 700})
     job.start_training()
     with job.check_promises() as report:
-        job.wait_for_commit_records(
-            lambda commit_records: commit_records[2].step > 2000
-        )  # lag is relative to the median pass so far
+        job.wait_for_replicas()
         with slow_processes(job.get_pids(2), 20):
             # Nothing but K holds the first stage back, so its lead grows until it is exactly K.
             commit_records = job.wait_for_commit_records(
@@ -31,6 +35,7 @@ def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(cre
 
 def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(create_job):
     job = create_job({"model.stages": 4, "cluster.replicas": 1, "limits.max_staleness_steps": 500})
+    job.trace_workers()
     job.start_training()
     with job.check_promises() as report:
         job.wait_for_commit_records(lambda commit_records: commit_records[3].commit.state.step > 300)
@@ -38,11 +43,9 @@ def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(creat
             commit_records = job.wait_for_commit_records(
                 lambda commit_records: commit_records[0].commit.state.step == commit_records[0].feedback_step + 500
             )
-            returned = BitMap(
-                range(commit_records[3].commit.state.step + 1)
-            )  # the batches that used saved weights there
-            # The last stage commits after a quarter of K at the latest, so it has not seen the newest half.
+            returned = list_forwarded_batches(job, 3)
             unseen = BitMap(range(commit_records[0].step - 250, commit_records[0].step))
+            assert not unseen & returned
             commit_records = job.wait_for_commit_records(
                 lambda commit_records: (
                     commit_records[2].commit.state.step == commit_records[0].step
