@@ -21,6 +21,7 @@ from kinetic import api
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.version_format import decode_version
+from tests.hooks import rate_limit
 from tests.promises.check import Limits, create_report
 from tests.promises.jobs import list_pids
 from tests.promises.observe import Observer, open_run
@@ -133,6 +134,7 @@ class Job:
         self.settings = DEFAULT_SETTINGS | length | (settings or {})
         self.location = self.job_file if "cluster.store" in self.settings else self.run_directory
         self.commands, self.environment = [], {}
+        self._rate_limit_path = directory / "rate-limit"
         self.write_job_file()
 
     def write_job_file(self):
@@ -164,10 +166,18 @@ class Job:
 
     def trace_workers(self):
         """Make the workers of the background commands that are started from now on trace their calls."""
-        self.environment = trace.create_environment(self.directory / "trace")
+        self.environment |= trace.create_environment(self.directory / "trace")
 
     def read_trace(self):
         return trace.read_calls(self.directory / "trace")
+
+    def block_completion(self):
+        """Make the background commands that are started from now on train, but not finish until `allow_completion`."""
+        self._rate_limit_path.touch()
+        self.environment |= rate_limit.create_environment(self._rate_limit_path)
+
+    def allow_completion(self):
+        self._rate_limit_path.unlink()
 
     def run_training(self, *arguments):
         return run_command("train", self.job_file, "--run-dir", self.run_directory, *arguments)

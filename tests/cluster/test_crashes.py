@@ -32,6 +32,7 @@ def test_job_trains_each_id_once_after_kills_of_a_follower_a_leader_and_every_pr
 ):
     # The small K keeps few batches in flight, so that each wait for progress consumes a small part of the job.
     job = create_job({"training.rule": rule, "limits.max_staleness_steps": 32}, microbatch_count)
+    job.block_completion()
     launcher = job.start_training()
     with job.check_promises() as report:
         job.wait_for_replicas()
@@ -42,6 +43,7 @@ def test_job_trains_each_id_once_after_kills_of_a_follower_a_leader_and_every_pr
         job.wait_for_progress()
         launcher.kill_group()
         assert not job.run.is_complete(job.run.read_commit_records())
+        job.allow_completion()
         result = job.run_training()
         assert result.returncode == 0, result.stderr
     assert report["is_complete"]

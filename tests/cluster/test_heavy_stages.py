@@ -117,9 +117,11 @@ def test_one_out_of_memory_error_does_not_stop_the_job(create_heavy_job):
 
 def test_large_lazily_created_optimizer_state_is_saved_and_survives_a_failover(create_heavy_job):
     job = create_heavy_job({"model.factory": "heavy_model:build_lazy_pipeline", **THROTTLED}, 160)
+    job.block_completion()
     launcher = job.start_training()
     term = job.wait_for_replicas()[1].term
     os.kill(job.get_pids(1)[0], signal.SIGKILL)
+    job.allow_completion()
     assert launcher.wait_for_exit() == 0, launcher.read_output()
     assert job.run.read_commit_records()[1].commit.id.term > term
     states = load_file(job.final_directory / "optimizer.safetensors")

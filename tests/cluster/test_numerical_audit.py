@@ -76,11 +76,13 @@ def measure_error(message_gradient, expected):
 def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
     job = create_job(SETTINGS)
     job.trace_workers()
+    job.block_completion()
     launcher = job.start_training()
     term = job.wait_for_commit_records(
         lambda commit_records: len(decode_ids(commit_records[0].commit.state.fed_back)) >= 200
     )[1].term
     os.kill(job.get_pids(1)[0], signal.SIGKILL)
+    job.allow_completion()
     assert launcher.wait_for_exit() == 0, launcher.read_output()
 
     replayer, lineage = Replayer(job.run, job.read_trace()), read_lineages(job.run)[0]
@@ -98,7 +100,11 @@ def test_true_gradients_equal_autograd_on_their_tagged_versions(create_job):
             assert measure_error(gradient, expected) < 2e-5, (batch, tags)
 
     # The comparison is sensitive enough to detect a tag that is wrong by one step at any one stage.
-    forward, tags = samples[len(samples) // 6]
+    forward, tags = next(
+        (forward, tags)
+        for forward, tags in samples[len(samples) // 6 :]
+        if all((stage, term, step + 1) in versions for stage, (term, step) in enumerate(tags))  # not a term's last step
+    )
     for stage, (term, step) in enumerate(tags):
         wrong_tags = [*tags[:stage], (term, step + 1), *tags[stage + 1 :]]
         expected = compute_boundary_gradients(job.run, versions, replayer.get_batch(forward), wrong_tags)[0]

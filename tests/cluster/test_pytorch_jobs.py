@@ -143,6 +143,7 @@ def test_batch_norm_counts_each_microbatch_once_after_kills_with_own_loss_optimi
     job = create_user_job(settings, microbatch_count=3000)
     for directory in (job.directory / "shards").iterdir():
         np.save(directory / "0000.labels.npy", np.load(directory / "0000.features.npy")[:, :4])
+    job.block_completion()
     launcher = job.start_training()
     job.wait_for_replicas()
     for stage in (1, 0):  # the first kill makes stage 0 replay batches, and the second loses its unsaved steps
@@ -151,6 +152,7 @@ def test_batch_norm_counts_each_microbatch_once_after_kills_with_own_loss_optimi
         job.wait_for_commit_records(
             lambda commit_records, stage=stage, term=term: commit_records[stage].commit.id.term > term
         )
+    job.allow_completion()
     assert launcher.wait_for_exit() == 0, launcher.read_output()
     job.assert_audit_passes()
 

@@ -52,6 +52,7 @@ def test_job_trains_each_id_once_after_kills_of_a_relay_and_a_leader(create_job,
     (job.directory / "user_model.py").write_text(MODEL_SOURCE)
     write_shards(job.directory / "shards", 64 * MICROBATCH_FRAMES)
     job.trace_workers()
+    job.block_completion()
     launcher = job.start_training()
     with job.check_promises() as report:
         job.wait_for_replicas()
@@ -62,6 +63,7 @@ def test_job_trains_each_id_once_after_kills_of_a_relay_and_a_leader(create_job,
         os.kill(job.get_pids(0)[0], signal.SIGKILL)
         killed_at_ns = time.monotonic_ns()
         job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.id.term > term)
+        job.allow_completion()
         assert launcher.wait_for_exit() == 0, launcher.read_output()
     assert report["is_complete"]
     assert {call.kind for call in list_applied_sums(job) if call.time_ns > killed_at_ns} >= (

@@ -154,11 +154,13 @@ def test_stop_and_resume_keep_progress_and_adopt_new_settings(job):
 def test_job_finishes_after_every_machine_is_killed_and_a_lost_store_is_refused(job, etcd):
     job.settings["training.total_frames"] = MICROBATCH_FRAMES * 600
     job.write_job_file()
+    job.block_completion()
     machines = start_machines(job)
     with job.check_promises() as report:
         for machine in machines.values():
             machine.kill_group()
         assert not job.run.is_complete(job.run.read_commit_records())
+        job.allow_completion()
         start_machines(job)
         result = run_command("checkpoint", job.job_file, "--final", "--output", job.directory / "final")
         assert result.returncode == 0, result.stderr

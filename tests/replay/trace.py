@@ -4,7 +4,6 @@ A digest names the bytes that a call returned, so that the call which consumed t
 Each call is written before its result is used, so a killed process leaves no result without its origin.
 """
 
-import os
 import time
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from msgspec import Struct, field
 from kinetic.interfaces import Arrival
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId
+from tests.hooks import create_hook_environment
 
 TRACE_VERSION = 1
 DIRECTORY_VARIABLE = "KINETIC_TRACE_DIRECTORY"
@@ -107,9 +107,8 @@ AnyCall = (
 def create_environment(directory: Path) -> dict[str, str]:
     """Return the environment variables with which a `kinetic` command's workers trace into `directory`."""
     directory.mkdir(parents=True)
-    package_directory = Path(__file__).absolute().parent
-    paths = [package_directory / "hook", package_directory.parents[1], os.environ.get("PYTHONPATH")]
-    return {DIRECTORY_VARIABLE: str(directory.absolute()), "PYTHONPATH": os.pathsep.join(map(str, filter(None, paths)))}
+    hook_environment = create_hook_environment("tests.replay.tracer:install_tracer")
+    return {DIRECTORY_VARIABLE: str(directory.absolute())} | hook_environment
 
 
 def read_calls(directory: Path) -> list[Call]:
