@@ -101,7 +101,9 @@ def test_torch_dataset_is_bucketed_and_used_once_in_each_epoch(open_corpus, coll
         indices = batch.features[:, 0, 0].astype(int)
         assert batch.lengths.tolist() == (10 + indices % 7 * 9).tolist()
         assert list_transcripts(batch) == [list(range(1, 3 + index % 4)) for index in indices]
-        assert np.count_nonzero(batch.labels) == batch.label_lengths.sum()
+        assert (
+            batch.labels != (-100 if collate is collate_like_transformers else 0)
+        ).sum() == batch.label_lengths.sum()
         assert all(f"[{index}]" in name for index, name in zip(indices, batch.names, strict=True))
     assert sum(len(batch.labels) for batch in dataset.iterate_validation(110)) == 3
 
@@ -240,7 +242,7 @@ def test_set_epoch_that_cannot_be_repeated_is_refused(open_corpus, change, messa
     [
         ({"labels": [1, -100, 1, 1, 1]}, [1, -100, 1, 0, 0], None),
         ({"labels": [1, 2, 2, 2], "label_lengths": 2}, [1, 2, 0, 0], 2),
-        ({"labels": [1, 2, -100]}, [1, 2, 0], 2),
+        ({"labels": [1, 2, -100]}, [1, 2, -100], 2),
     ],
 )
 def test_padding_of_an_example_is_not_scored(
@@ -530,3 +532,16 @@ def test_invalid_example_is_named(open_corpus, example, error_type, message):
 def test_invalid_corpus_is_refused_with_its_cause(open_corpus, corpus, settings, message):
     with pytest.raises(KineticError, match=message):
         open_corpus(corpus, **settings)
+
+
+@pytest.mark.parametrize("frames_per_label", [1, 2])
+def test_labels_that_the_collate_function_pads_with_ignored_labels_keep_them(open_corpus, frames_per_label):
+    def collate_examples(examples):
+        labels = torch.nn.utils.rnn.pad_sequence(examples, batch_first=True, padding_value=-100)
+        mask = (labels > 0).repeat_interleave(frames_per_label, 1)
+        return {"input_ids": mask.long(), "attention_mask": mask, "labels": labels}
+
+    examples = [torch.tensor([1]), torch.tensor([2, 1])]
+    dataset = open_corpus(Corpus(examples, examples, collate=collate_examples), bucket_clips=False)
+    assert sorted(dataset.read_microbatches(range(1)).labels.tolist()) == [[1, -100], [2, 1]]
+    assert dataset.label_padding == -100

@@ -7,11 +7,12 @@ from safetensors.numpy import save_file
 from torch import nn
 
 from kinetic.backends.pytorch import checks
+from kinetic.backends.pytorch.boundary import decode_gradients
 from kinetic.backends.pytorch.model import PytorchModel
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, ModelProfile
 from kinetic.pytorch import Pipeline, split_sequential
-from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, create_model
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, SampleDataset, convert_to_tensors, create_model
 
 
 def build_stages(change=None):
@@ -107,6 +108,23 @@ def test_the_split_keeps_tied_weights_in_one_stage():
     np.testing.assert_array_equal(parameters["1.weight"], parameters["3.weight"])
     with pytest.raises(ConfigError, match="at most 4"):
         split_sequential(build_tied_layers(), 5)
+
+
+def test_stages_may_share_a_frozen_weight_as_a_language_model_with_adapters_does():
+    def build_model():
+        model = build_tied_layers()
+        model[1].weight.requires_grad_(False)
+        return model
+
+    states = Chain(lambda: list(build_model()), rule="backprop").train_steps(range(3)).dump_states()
+    chain, model = Chain(lambda: list(build_model()), states=states, seed=1, rule="backprop"), build_model()
+    model.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    batch = chain.dataset.read_microbatches(range(1))
+    expected = nn.functional.cross_entropy(
+        model(torch.tensor(batch.features)), torch.tensor(batch.labels).long()
+    ).item()
+    assert decode_gradients(chain.run_forward(0)[0], torch.device("cpu"))[0] == pytest.approx(expected)
+    assert chain.model.evaluate(chain.get_parameters(), [batch])["loss"] == pytest.approx(expected)
 
 
 class Transposition(nn.Linear):

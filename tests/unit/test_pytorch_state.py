@@ -227,3 +227,44 @@ def test_float16_gradients_do_not_underflow_in_a_large_step():
 
     expected = measure_change(lambda _, values: values)
     np.testing.assert_allclose(measure_change(lambda _, values: values.half().float()), expected, atol=1e-4)
+
+
+def test_a_loss_may_read_an_auxiliary_term_that_the_last_stage_stores():
+    def store_penalty(layer, values):
+        layer.cache = values.square().mean()
+        return values
+
+    def build_pipeline():
+        stages = [
+            nn.Linear(FEATURE_COUNT, FEATURE_COUNT),
+            nn.Linear(FEATURE_COUNT, FEATURE_COUNT),
+            StatefulLayer(store_penalty),
+        ]
+        return Pipeline(
+            stages, loss=lambda outputs, labels: functional.cross_entropy(outputs, labels) + stages[2].cache
+        )
+
+    chain, pipeline = Chain(build_pipeline).train_steps(range(10), delay=1), build_pipeline()
+    model, batch = nn.Sequential(*pipeline.stages), chain.dataset.read_microbatches(range(1))
+    model.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    expected = pipeline.loss(model(torch.tensor(batch.features)), torch.tensor(batch.labels).long())
+    assert chain.model.evaluate(chain.get_parameters(), [batch])["loss"] == pytest.approx(expected.item())
+
+
+@pytest.mark.parametrize("reader", ["stage 1", "the loss"])
+def test_a_value_that_an_earlier_stage_passes_through_an_attribute_is_refused(reader):
+    mixup = SimpleNamespace(weight=1.0)
+
+    def draw_weight(*_):
+        mixup.weight = np.random.beta(2, 2)
+
+    def build_pipeline():
+        stages = [
+            nn.Linear(FEATURE_COUNT, FEATURE_COUNT),
+            StatefulLayer(lambda _, values: values * (mixup.weight if reader == "stage 1" else 1)),
+        ]
+        stages[0].register_forward_hook(draw_weight)
+        return Pipeline(stages, loss=lambda *arguments: mixup.weight * functional.cross_entropy(*arguments))
+
+    with pytest.raises(ConfigError, match=f"{reader}.*separate processes"):
+        create_model(build_pipeline)

@@ -1,5 +1,6 @@
 """A dry run of the whole chain on real batches, which finds shape errors before any worker starts."""
 
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
@@ -65,12 +66,20 @@ def read_sample_batches(dataset: Dataset, *, needs_two_clips: bool) -> dict[rang
     return batches
 
 
-def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device]) -> DryRun:
-    """Run each stage forward and backward, leaving its saved tensors unchanged."""
+def run_chain(
+    pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device], start: tuple[DryRun, int] | None = None
+) -> DryRun:
+    """Run each stage forward and backward, leaving its saved tensors unchanged.
+
+    `start` selects one stage, which then runs alone on its inputs from an earlier run of `batch`.
+    """
     tensors, targets = convert_batch(batch, devices[0], pass_lengths=pipeline.pass_lengths)
     run = DryRun([], targets, [], set(), [])
     allow_retained_graphs()
     for stage, (module, device) in enumerate(zip(pipeline.stages, devices, strict=True)):
+        if start and stage != start[1]:
+            tensors = start[0].outputs[stage]
+            continue
         description = f"stage {stage}, called with {describe_tensors(tensors)},"
         if stage == 0 and len(tensors) > 1:
             description = f"{description[:-1]} (Pipeline(pass_lengths=False) omits the lengths),"
@@ -81,12 +90,12 @@ def run_chain(pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device])
             ]
             run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
             named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
-            with seed_generators(stage, device, find_module_generators(module)):
+            with seed_generators(zlib.crc32(batch.features.tobytes(), stage), device, find_module_generators(module)):
                 tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
             sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
-            run.gradient_dtypes.update(item.dtype for node in _iterate_graph(outputs) for item in node._input_metadata)
+            run.gradient_dtypes.update(item.dtype for node in iterate_graph(outputs) for item in node._input_metadata)
             with seed_generators(stage, device):
                 gradients = compute_gradients(outputs, [torch.randn_like(output) for output in outputs], sources)
             norms = [0.0 if item is None else item.to_dense().float().norm().item() for item in gradients]
@@ -123,13 +132,13 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
 def require_own_parameters(outputs: Sequence[Tensor], module: nn.Module, remedy: str) -> None:
     """Refuse `outputs` that depend on a trainable parameter outside `module`."""
     own_ids = set(map(id, module.parameters()))
-    for node in _iterate_graph(outputs):
+    for node in iterate_graph(outputs):
         leaf = getattr(node, "variable", None)
         if isinstance(leaf, nn.Parameter) and id(leaf) not in own_ids:
             raise ConfigError(f"it uses a parameter of shape {tuple(leaf.shape)} that it would not train: {remedy}")
 
 
-def _iterate_graph(outputs: Sequence[Tensor]) -> Iterator[Any]:
+def iterate_graph(outputs: Sequence[Tensor]) -> Iterator[Any]:
     pending: list[Any] = [output.grad_fn for output in outputs]
     visited = {None}
     while pending:

@@ -30,7 +30,7 @@ class PipelineEvaluator:
     def evaluate_parameters(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
         pipeline = self._pipeline
         load_tensors(pipeline, {name: torch.tensor(values) for name, values in parameters.items()}, "the checkpoint")
-        totals = MetricTotals(pipeline, self._loss, self._dataset)
+        totals = MetricTotals(pipeline, self._loss, self._meter, self._dataset)
         with torch.no_grad(), _use_evaluation_mode([get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]):
             for batch in batches:
                 self._evaluate_batch(batch, totals)
@@ -42,10 +42,12 @@ class PipelineEvaluator:
         values, targets = convert_batch(batch, self._devices[0], pass_lengths=self._pipeline.pass_lengths)
         targets = self._loss.prepare_targets(targets, self._devices[-1])
         for stage, (module, device) in enumerate(zip(self._pipeline.stages, self._devices, strict=True)):
+            if len(set(self._devices)) > 1:  # stages may share a frozen parameter
+                module.to(device)
             named_inputs = copy_named_inputs(self._loss.profile.input_names[stage], targets, device)
             with report_user_errors(f"stage {stage}, during evaluation,"):
                 values = convert_outputs(module(*(tensor.to(device) for tensor in values), **named_inputs))
-        totals.add_batch(values, self._meter.correct_targets(values, targets) or targets)
+        totals.add_batch(values, targets)
 
 
 @contextmanager

@@ -119,7 +119,8 @@ def attach_loss(pipeline: Pipeline) -> Pipeline:
 def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[dict[str, list[str]]]:
     """Map, for each stage, the local name of each saved tensor to its names in `model`.
 
-    A tensor that is tied within a stage has one entry and several names. Ties across stages are refused.
+    A tensor that is tied within a stage has one entry and several names. Stages may share only frozen
+    parameters.
     """
     names_by_id: dict[int, list[str]] = {}
     for name, tensor in model.state_dict(keep_vars=True).items():
@@ -141,7 +142,8 @@ def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[di
             owner_stage, owner_name, owner = owners.setdefault(
                 tensor.data_ptr() or id(tensor), (stage, names[0], tensor)
             )
-            if owner_stage != stage:
+            is_frozen = isinstance(tensor, nn.Parameter) and not tensor.requires_grad
+            if owner_stage != stage and not (is_frozen and owner is tensor):
                 tied = " and ".join(repr(name) for name in dict.fromkeys([owner_name, *names]))
                 raise ConfigError(
                     f"weights cannot be tied across stages: stages {owner_stage} and {stage} share {tied}. "
@@ -149,12 +151,20 @@ def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[di
                 )
             if owner is not tensor:
                 raise ConfigError(f"{owner_name!r} and {names[0]!r} share memory: tie them by assigning one Parameter")
-            result[stage][local_name] = names
-            del unassigned[id(tensor)]
+            is_tied = is_frozen and len(names) > 1
+            result[stage][local_name] = _select_own_names(names, model, module, stages) if is_tied else names
+            unassigned.pop(id(tensor), None)
     if unassigned:
         missing = _format_names([names[0] for names in unassigned.values()])
         raise ConfigError(f"these tensors of Pipeline.model are in no stage: {missing}")
     return result
+
+
+def _select_own_names(names: list[str], model: nn.Module, stage: nn.Module, stages: Sequence[nn.Module]) -> list[str]:
+    """Leave out the names that other stages save, because each name is one more copy in a version file."""
+    other_layers = {layer for other in stages for layer in other.modules()}.difference(stage.modules())
+    layers = dict(model.named_modules(remove_duplicate=False))
+    return [name for name in names if layers.get(name.rpartition(".")[0]) not in other_layers] or names
 
 
 def _check_tensor(name: str, tensor: Any) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch import denominators
-from kinetic.backends.pytorch.checks import describe_tensors, require_own_parameters
+from kinetic.backends.pytorch.checks import describe_tensors, iterate_graph, require_own_parameters
 from kinetic.backends.pytorch.ctc import CtcRecorder, list_unalignable_clips
 from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY, Arguments
 from kinetic.backends.pytorch.factory import report_user_errors
@@ -43,7 +43,7 @@ def check_loss(
                 _check_outputs(arguments, profile, class_count)
             elif len(arguments.labels):
                 with recorder, precision:
-                    _check_function(pipeline, loss, arguments)
+                    profile = replace(profile, uses_stage_tensors=_check_function(pipeline, loss, arguments))
         if not callable(pipeline.loss):
             return profile
         profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
@@ -97,12 +97,13 @@ def _check_outputs(arguments: Arguments, profile: ChainProfile, class_count: int
         )
 
 
-def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> None:
+def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> bool:
+    """Return whether the loss reads tensors that the last stage has stored."""
     saved_layers = set(pipeline.stages[-1].modules())
     unsaved = {} if loss.module in saved_layers else loss.module.state_dict()
     unsaved = {name: values.to("cpu", copy=True) for name, values in unsaved.items()}
-    outputs = arguments.outputs.detach().requires_grad_().clone()
-    mean = loss.call_function(Arguments(outputs, arguments.labels, arguments.named, arguments.lengths))
+    outputs = arguments.outputs.detach().requires_grad_()
+    mean = loss.call_function(Arguments(outputs.clone(), arguments.labels, arguments.named, arguments.lengths))
     if not mean.requires_grad:
         raise ConfigError("its result has no gradient")
     remedy = "make the loss an nn.Module that holds it. A loss cannot use the weights or activations of earlier stages"
@@ -110,6 +111,8 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> Non
     for name, values in unsaved.items():
         if not values.equal(loss.module.state_dict()[name].cpu()):
             raise ConfigError(f"it modified its buffer {name!r}, which is not saved: add the loss to Pipeline.model")
+    leaves = [node.variable for node in iterate_graph([mean]) if hasattr(node, "variable")]
+    return any(leaf is not outputs and not isinstance(leaf, torch.nn.Parameter) for leaf in leaves)
 
 
 def _measure_denominator(

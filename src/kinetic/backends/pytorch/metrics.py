@@ -12,10 +12,10 @@ from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.ctc import CtcRecorder, decode_greedily, list_unalignable_clips
 from kinetic.backends.pytorch.denominators import count_rows
 from kinetic.backends.pytorch.factory import report_user_errors
-from kinetic.backends.pytorch.frames import arrange_frames
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.named_inputs import get_signature
 from kinetic.backends.pytorch.pipeline import Pipeline, TokenDecoder
+from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset
 
@@ -28,14 +28,16 @@ Totals = dict[str, tuple[float, float]]  # the sum and the count of each metric
 class MetricTotals:
     """The metrics of some batches."""
 
-    def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset) -> None:
+    def __init__(self, pipeline: Pipeline, loss: Loss, meter: DenominatorMeter, dataset: Dataset) -> None:
         if not isinstance(pipeline.metrics, Mapping) or "loss" in pipeline.metrics:
             raise ConfigError('Pipeline.metrics must map names other than "loss" to functions')
-        self._functions, self._loss = pipeline.metrics, loss
+        self._functions, self._loss, self._meter = pipeline.metrics, loss, meter
         shape = loss.profile.output_shape
         self._has_class_scores = loss.kind == "cross_entropy" and len(shape) == 1 and shape[0] >= dataset.class_count
         if any(parameter.ndim > 1 for parameter in loss.module.parameters()):
             self._has_class_scores = False  # the loss is the classifier, as in a margin loss or a CRF
+        if "lengths" in loss.signature.parameters and loss.profile.frame_axes[-1]:
+            self._has_class_scores = False  # a loss of padded clips aligns them itself, and may shift them
         self._decode_tokens = pipeline.decode_tokens or _create_decoder(getattr(dataset, "tokens", None))
         self._totals: Totals = {}
         self._unalignable_count = 0
@@ -46,9 +48,9 @@ class MetricTotals:
         label_count = count_rows("labels" if has_label_rows else "clips", targets, is_transcript=is_transcript)
         if not label_count:
             return
-        with recorder:  # a loss may modify its input, as one that subtracts a margin does
-            loss_sum = loss.compute_sum([outputs[0].clone(), *outputs[1:]], targets).item()
-        results: Totals = {"loss": (loss_sum, targets.label_count)}
+        # A loss may modify its input, as one that subtracts a margin does.
+        loss_sum, loss_count = self._meter.compute_sum([outputs[0].clone(), *outputs[1:]], targets, recorder)
+        results: Totals = {"loss": (loss_sum.item(), loss_count or targets.label_count)}
         if self._has_class_scores:
             results |= self._count_correct_labels(outputs, targets)
         if is_transcript and len(recorder.calls) == 1:
@@ -70,9 +72,6 @@ class MetricTotals:
         return means | ({"unalignable_clips": self._unalignable_count} if self._unalignable_count else {})
 
     def _count_correct_labels(self, outputs: Sequence[Tensor], targets: Targets) -> Totals:
-        axes = self._loss.profile.frame_axes[-1]
-        if axes and arrange_frames(outputs[0], axes, targets).shape[1] != targets.labels.shape[1]:
-            return {}  # a loss of padded clips aligns them itself
         arguments = self._loss.create_arguments(inspect.Signature(), outputs, targets)
         return {"accuracy": (int((arguments.outputs.argmax(-1) == arguments.labels).sum()), len(arguments.labels))}
 

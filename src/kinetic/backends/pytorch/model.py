@@ -39,6 +39,7 @@ from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.pipeline import HeadFactory, Pipeline, get_layers, get_unsplit_model, split_sequential
 from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.provenance import has_random_weights, sample_matrices
+from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.seeding import CPU, derive_seed, seed_generators
 from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
@@ -142,6 +143,10 @@ class PytorchModel:
     def _take_pipeline(self, stages: Container[int] | None) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`, or all."""
         pipeline, self._unused = self._unused, None
+        if pipeline is None and self._chain.uses_stage_tensors:
+            # The heads and the class weights call the loss too. For them, the stored tensors are constants.
+            pipeline = self._build_pipeline(self._training.seed)
+            run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
         return pipeline or self._build_pipeline(self._training.seed, stages)
 
     def _build_pipeline(self, seed: int, stages: Container[int] | None = None) -> Pipeline:
@@ -231,7 +236,7 @@ class PytorchModel:
         with seed_generators(self._training.seed, CPU):
             loss_module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
             with checks.borrow_module(loss_module, self._devices[-1]):
-                runs = self._check_loss(pipeline, list(batches), runs)
+                runs = self._check_loss(pipeline, batches, runs)
                 head_sizes = [self._check_head(pipeline, stage, runs) for stage in range(self.stage_count)]
                 loss_module.to(self._devices[-1])
         state_bytes, counts = 0, []
@@ -251,13 +256,13 @@ class PytorchModel:
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
         self.profile = replace(self.profile, parameter_counts=counts, state_bytes=state_bytes)
 
-    def _check_loss(self, pipeline: Pipeline, batch_ids: list[range], runs: list[DryRun]) -> list[DryRun]:
+    def _check_loss(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
         device, is_accumulated = self._devices[-1], self._training.microbatches_per_step > 1
         chain, runs = checks.create_chain_profile(pipeline, runs)
         samples = {
             ids: ([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets)
-            for ids, run in zip(batch_ids, runs, strict=True)
+            for ids, run in zip(batches, runs, strict=True)
         }
         chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]
@@ -266,10 +271,12 @@ class PytorchModel:
         runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
         targets = runs[0].targets
         if callable(pipeline.loss):
-            _, sample = max(zip(runs, samples.values(), strict=True), key=lambda pair: pair[0].targets.label_count)
-            self._state_checker.check_loss(loss, sample)
+            pairs = sorted(zip(runs, batches.values(), strict=True), key=lambda pair: pair[0].targets.label_count)
+            self._state_checker.check_loss(pipeline, loss, pairs[-1][1], pairs[0][1])
         with torch.no_grad():
-            MetricTotals(pipeline, loss, self._dataset).add_batch(samples[batch_ids[0]][0], targets)
+            MetricTotals(pipeline, loss, DenominatorMeter(loss, self._dataset, device), self._dataset).add_batch(
+                samples[range(1)][0], targets
+            )
         # These two reach the model as its lengths.
         if unused := sorted(set(targets.extras).difference(["lengths", "attention_mask"], *chain.input_names)):
             logger.warning(

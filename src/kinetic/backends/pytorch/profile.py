@@ -25,7 +25,6 @@ class ReferenceRows(Struct, frozen=True):
     rows: list[int]
     output_shape: tuple[int, ...]  # of the whole batch
     output_lengths: list[int] | None
-    label_padding: int
     label_count: float
 
 
@@ -41,5 +40,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     reference_class: int = 0  # the class whose weight counts as 1
     loss_tolerance: float = 1e-4  # of a measured denominator; well above the rounding errors of the loss's dtype
     reference_rows: ReferenceRows | None = None  # None if the denominator is declared, or that of a PyTorch loss
+    uses_stage_tensors: bool = False  # whether the loss reads tensors that the last stage stores in its forward pass
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage

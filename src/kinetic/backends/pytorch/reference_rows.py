@@ -7,8 +7,10 @@ rows, whose gradient then shrinks by the ratio of the two denominators.
 
 import math
 from collections.abc import Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import cached_property
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -29,8 +31,7 @@ from kinetic.backends.pytorch.frames import Sample, get_returned_lengths
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.profile import ReferenceRows
 from kinetic.backends.pytorch.seeding import CPU
-from kinetic.data.factory.collation import DECODER_INPUT_KEY
-from kinetic.interfaces import IGNORED_LABEL, Dataset
+from kinetic.interfaces import Dataset
 
 
 def select_reference_rows(loss: Loss, ids: range, sample: Sample) -> ReferenceRows | None:
@@ -55,7 +56,6 @@ def select_reference_rows(loss: Loss, ids: range, sample: Sample) -> ReferenceRo
         rows=rows,
         output_shape=tuple(first.shape),
         output_lengths=None if lengths is None else lengths.tolist(),
-        label_padding=IGNORED_LABEL if DECODER_INPUT_KEY in targets.extras else 0,
         label_count=loss.prepare_targets(targets, first.device).label_count / ratio,
     )
 
@@ -65,19 +65,31 @@ class DenominatorMeter:
         self._loss, self._dataset, self._device = loss, dataset, device
         self._reference, self._tolerance = loss.profile.reference_rows, loss.profile.loss_tolerance
 
-    def correct_targets(self, outputs: Sequence[Tensor], targets: Targets) -> Targets | None:
-        """Return `targets` with the measured `label_count`, or None if this batch's loss has no denominator."""
-        if self._reference is None or targets.label_count == EMPTY_COUNT or outputs[0].isnan().any():
-            return targets
+    def compute_sum(
+        self, outputs: Sequence[Tensor], targets: Targets, context: AbstractContextManager[Any] | None = None
+    ) -> tuple[Tensor, float | None]:
+        """Return the loss times its denominator, and that number. `context` encloses the loss's call on the batch.
+
+        None means that the loss has no denominator on this batch, and was multiplied by `targets.label_count`.
+        """
         loss = self._loss
+        # This call is first, because a loss may consume the auxiliary terms that the stage has stored for it.
+        with context or nullcontext():
+            loss_sum = loss.compute_sum([outputs[0].clone(), *outputs[1:]] if self._reference else outputs, targets)
+        if self._reference is None or targets.label_count == EMPTY_COUNT:
+            return loss_sum, targets.label_count
         arguments = loss.create_arguments(loss.signature, [tensor.detach() for tensor in outputs], targets)
         with prepare_measurement(loss.module):
             count = self._measure_count(self._reference, arguments, targets.label_count)
-        return None if math.isnan(count) else replace(targets, label_count=count)
+        if count == EMPTY_COUNT:  # the mean may be NaN
+            return loss.compute_sum(outputs, replace(targets, label_count=count)), count
+        return (loss_sum, None) if math.isnan(count) else (loss_sum * (count / targets.label_count), count)
 
     def _measure_count(self, reference: ReferenceRows, arguments: Arguments, expected_count: float) -> float:
         loss, fixed = self._loss, self._reference_arguments
-        gradient = _compute_gradient(loss, _join_arguments(fixed, arguments, reference.label_padding))
+        gradient = _compute_gradient(
+            loss, _join_arguments(fixed, arguments, getattr(self._dataset, "label_padding", 0))
+        )
         ratio = _measure_growth(loss, fixed, gradient)
         if math.isclose(ratio * reference.label_count, expected_count, rel_tol=self._tolerance):
             return expected_count

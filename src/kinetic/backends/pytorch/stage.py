@@ -20,7 +20,7 @@ from kinetic.backends.pytorch.boundary import Targets, check_finite, get_differe
 from kinetic.backends.pytorch.buffers import BufferSums, ReplicaBuffers, allow_single_frame_batches
 from kinetic.backends.pytorch.ctc import list_unalignable_clips
 from kinetic.backends.pytorch.definition import StageDefinition
-from kinetic.backends.pytorch.denominators import EMPTY_COUNT, UNKNOWN_DENOMINATOR_REMEDY
+from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY
 from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
 from kinetic.backends.pytorch.heads import Head
@@ -223,15 +223,12 @@ class PytorchStage:
 
     def _compute_loss(self, ids: range, outputs: list[Tensor], targets: Targets) -> tuple[Tensor, float]:
         """Return `ForwardPass.loss_sum` and `count_ratio`. The denominator of a step's only batch cancels."""
-        if len(ids) == self._step_microbatches or self._loss.profile.reference_rows is None:
+        if len(ids) == self._step_microbatches:
             return self._loss.compute_sum(outputs, targets), 1.0
-        # This call is first, because a loss may consume the auxiliary terms that the stage has stored for it.
-        loss_sum = self._loss.compute_sum([outputs[0].clone(), *outputs[1:]], targets)
-        if (measured := self._meter.correct_targets(outputs, targets)) is None:
+        loss_sum, count = self._meter.compute_sum(outputs, targets)
+        if count is None:
             raise ConfigError(f"Pipeline.loss is not a weighted mean on this batch, {UNKNOWN_DENOMINATOR_REMEDY}")
-        count_ratio = measured.label_count / targets.label_count
-        is_empty = measured.label_count == EMPTY_COUNT  # the mean may be NaN
-        return self._loss.compute_sum(outputs, measured) if is_empty else count_ratio * loss_sum, count_ratio
+        return loss_sum, count / targets.label_count
 
     def _get_sum_factor(self, ids: range, label_count: float) -> float:
         """Return the gradient of a batch's summed loss over the gradient that autograd gets."""
@@ -256,7 +253,7 @@ class PytorchStage:
     def _backpropagate_head(
         self, head: Head, forward_pass: ForwardPass, stash: PytorchStash, accumulate: bool, needs_interim: bool
     ) -> None:
-        """One backward pass yields both the update term and the interim gradient."""
+        """One backward pass yields both the update sum and the interim gradient."""
         weights, targets = stash.weights, forward_pass.targets
         if weights is not self._head_weights:
             head.parameters.load_items(weights.items[self._size :])

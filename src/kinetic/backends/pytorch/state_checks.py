@@ -10,7 +10,6 @@ from torch import Tensor
 from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
 from kinetic.backends.pytorch.denominators import compute_output_gradient
 from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
-from kinetic.backends.pytorch.frames import Sample
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.optimizer_checks import list_step_hooks, run_step_hooks
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
@@ -25,6 +24,7 @@ from kinetic.backends.pytorch.unsaved_state import (
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 
+_SHARING_REMEDY = "Stages run in separate processes, so a stage must return the values that later ones need"
 _CPU_TOLERANCE = 1e-5  # relative
 _DEVICE_TOLERANCE = 0.01  # above the rounding errors of nondeterministic kernels in bfloat16
 
@@ -44,7 +44,10 @@ class StateChecker:
         current = list_variables(roots)
         names = describe_variables([current[key] for key in list_changes(initial, current)])
         repeat_pass = partial(run_chain, pipeline, batches[0], self._devices)
-        stages = self._list_changed_stages(runs[0], repeat_pass())
+        # In reverse order, a stage finds another batch's values in any variable that an earlier stage sets for it.
+        parts = [repeat_pass((runs[0], stage)) for stage in reversed(range(len(pipeline.stages)))][::-1]
+        outputs, norms = [part.outputs[0] for part in parts], [part.gradient_norms[0] for part in parts]
+        stages = self._list_changed_stages(runs[0], runs[0]._replace(outputs=outputs, gradient_norms=norms))
         if names and not stages:  # a cache, unless it keeps something of the first batch
             unused = rebuild_pipeline()
             load_tensors(unused, get_unsplit_model(pipeline).state_dict(), "the factory's first result")
@@ -52,7 +55,8 @@ class StateChecker:
         if stages:
             raise ConfigError(
                 f"stage {stages[0]} returns other values when a forward pass is repeated, so it depends on state "
-                f"({names or 'such as a random generator that is not created in __init__'}). {STATE_REMEDY}"
+                f"({names or 'such as a random generator that is not created in __init__'}). {STATE_REMEDY}. "
+                f"{_SHARING_REMEDY}"
             )
         if names:
             with report_user_errors("the model"):
@@ -64,8 +68,11 @@ class StateChecker:
                 )
         return runs
 
-    def check_loss(self, loss: Loss, sample: Sample) -> None:
+    def check_loss(self, pipeline: Pipeline, loss: Loss, batch: Batch, other_batch: Batch) -> None:
         device, generators = self._devices[-1], find_module_generators(loss.module)
+        run = run_chain(pipeline, batch, self._devices)
+        loss.module.to(device)
+        sample = [tensor.to(device) for tensor in run.outputs[-1]], loss.prepare_targets(run.targets, device)
 
         def compute_results() -> list[Tensor]:
             means: list[Tensor] = []
@@ -81,6 +88,10 @@ class StateChecker:
 
         with report_user_errors("the loss"):
             expected = compute_results()
+            run_chain(pipeline, other_batch, self._devices)
+            run_chain(pipeline, batch, self._devices, (run, len(pipeline.stages) - 1))
+            if any(map(self._is_different, expected, compute_results())):
+                raise ConfigError(f"it depends on earlier calls or stages. {STATE_REMEDY}. {_SHARING_REMEDY}")
             require_no_counters(
                 {"loss": loss.function},
                 compute_results,

@@ -223,8 +223,13 @@ def _infer_label_lengths(batch: Batch, labels: NDArray[Any], lengths: NDArray[An
     )
 
 
-def _get_label_padding(batch: Batch) -> int:
-    return IGNORED_LABEL if DECODER_INPUT_KEY in batch.extras and batch.labels.dtype.kind == "i" else 0
+def get_label_padding(batch: Batch) -> int:
+    """A loss of padded clips may rely on the `IGNORED_LABEL`s with which the recipe pads."""
+    labels, lengths = batch.labels, batch.lengths if batch.label_lengths is None else batch.label_lengths
+    if labels.dtype.kind != "i" or lengths is None:
+        return 0
+    is_ignored = DECODER_INPUT_KEY in batch.extras or IGNORED_LABEL in labels[lengths < labels.shape[1], -1:]
+    return IGNORED_LABEL if is_ignored else 0
 
 
 def complete_batch(batch: Batch, *, needs_label_lengths: bool) -> Batch:
@@ -251,11 +256,12 @@ def complete_batch(batch: Batch, *, needs_label_lengths: bool) -> Batch:
         labels = labels[:, None].repeat(time, axis=1)
     labels = labels.astype(np.float32 if is_regression else np.int32, "C")
     is_padding = np.arange(labels.shape[1]) >= (lengths if label_lengths is None else label_lengths)[:, None]
-    labels[is_padding] = _get_label_padding(batch)
-    return replace(batch, labels=labels, lengths=lengths, label_lengths=label_lengths)
+    batch = replace(batch, labels=labels, lengths=lengths, label_lengths=label_lengths)
+    labels[is_padding] = get_label_padding(batch)
+    return batch
 
 
-def join_batches(batches: Sequence[Batch]) -> Batch:
+def join_batches(batches: Sequence[Batch], label_padding: int = 0) -> Batch:
     def join_arrays(parts: list[Any], axis: int | None = 0, padding: int = 0) -> Any:
         if parts[0] is None:
             return None
@@ -269,7 +275,7 @@ def join_batches(batches: Sequence[Batch]) -> Batch:
     extra_keys = [key for key in first.extras if all(key in batch.extras for batch in batches)]
     return Batch(
         join_arrays([batch.features for batch in batches], first.time_axis - 1),
-        join_arrays([batch.labels for batch in batches], padding=_get_label_padding(first)),
+        join_arrays([batch.labels for batch in batches], padding=min(label_padding, *map(get_label_padding, batches))),
         join_arrays([batch.lengths for batch in batches]),
         join_arrays([batch.label_lengths for batch in batches]),
         [name for batch in batches for name in batch.names or ()] or None,

@@ -13,7 +13,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.data.factory.collation import DECODER_INPUT_KEY, FIELD_KEYS, complete_batch, has_label_time, join_batches
+from kinetic.data.factory.collation import (
+    DECODER_INPUT_KEY,
+    FIELD_KEYS,
+    complete_batch,
+    get_label_padding,
+    has_label_time,
+    join_batches,
+)
 from kinetic.data.factory.corpus import Corpus
 from kinetic.data.factory.measurement import measure_examples
 from kinetic.data.factory.reader import SplitReader, report_errors
@@ -116,10 +123,13 @@ class FactoryDataset:
         reader.is_time_last = self._probes[0].time_axis != 1
         return reader
 
-    def _read_probes(self) -> list[Batch]:
+    @property
+    def _probe_indices(self) -> range:
         count = self._train.source.example_count
-        indices = range(0, count, -(-count // PROBE_EXAMPLES))
-        return [self._train.read_batch([index], "measure", index) for index in indices]
+        return range(0, count, -(-count // PROBE_EXAMPLES))
+
+    def _read_probes(self) -> list[Batch]:
+        return [self._train.read_batch([index], "measure", index) for index in self._probe_indices]
 
     @cached_property
     def _probes(self) -> list[Batch]:
@@ -274,7 +284,8 @@ class FactoryDataset:
                 is_invalid &= batch.labels != IGNORED_LABEL
             else:
                 minimum = 1  # id 0 is the CTC blank
-                is_invalid |= (batch.labels == 0) & (np.arange(batch.labels.shape[1]) < batch.label_lengths[:, None])
+                is_invalid |= batch.labels == 0
+                is_invalid &= np.arange(batch.labels.shape[1]) < batch.label_lengths[:, None]
             if is_invalid.any():
                 raise DataError(
                     f"{names[np.argwhere(is_invalid)[0, 0]]} has the label {batch.labels[is_invalid][0]}; expected "
@@ -297,9 +308,16 @@ class FactoryDataset:
             return self._train.source.select_epoch(indices, epoch, self._seed)
 
     def read_microbatches(self, ids: range) -> Batch:
-        return join_batches(
-            [self._read_examples(self._train, self._select_examples(index), self._seed, index) for index in ids]
-        )
+        batches = [self._read_examples(self._train, self._select_examples(index), self._seed, index) for index in ids]
+        return join_batches(batches, self.label_padding) if len(batches) > 1 else batches[0]
+
+    @cached_property
+    def label_padding(self) -> int:
+        """The value with which the collate function pads labels. A microbatch of similar clips may have no padding."""
+        sizes = [batch.labels.size for batch in self._probes]
+        indices = [self._probe_indices[sizes.index(size)] for size in sorted({min(sizes), max(sizes)})]
+        batch = self._train.read_batch(indices, "padding")
+        return get_label_padding(complete_batch(batch, needs_label_lengths=self._has_label_time))
 
     @cached_property
     def _validation_lengths(self) -> Indices | None:
