@@ -231,8 +231,8 @@ def test_page_says_how_late_gradients_are_and_that_the_loss_has_risen(run, url, 
     assert re.search(r"1:0\d:\d\d ago", page.inner_text("#figures"))
     assert "80" in page.locator("#staleness text").all_text_contents()
     assert page.locator("#staleness").bounding_box()["y"] == page.locator("#loss").bounding_box()["y"]
-    terms = page.locator("#figures dt, #heat-map .label").all_inner_texts()
-    assert set(terms) - set(page.locator("#glossary dt").all_text_contents()) == {"Stage"}
+    labels = page.locator("#figures dt, #heat-map .label").all_inner_texts()
+    assert set(labels) - set(page.locator("#glossary dt").all_text_contents()) == {"Stage"}
 
 
 def test_backlog_is_named_by_its_queue_and_not_by_interim_gradients(run, url, page):

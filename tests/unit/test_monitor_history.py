@@ -113,6 +113,29 @@ def test_resumed_run_is_starting_until_its_new_leaders_work(run, watcher):
     assert watcher.read_events(3) == ["Run running"]
 
 
+def test_goodput_leaves_out_the_time_in_which_the_run_was_starting(run, watcher):
+    run.change_replicas(3, forward_count=0)
+    watcher.read_events(30)
+    assert api.get_status(run.directory, with_rates=True).state == "starting"
+    run.change_replicas(3, forward_count=1)
+    rates = set()
+    for second in range(1, 5):
+        run.save_batches(200 + second)
+        watcher.read_events()
+        rates.add(watcher.status.microbatches_per_second)
+    assert rates == {None, 10}
+
+
+def test_two_stages_are_never_both_called_the_busiest(run):
+    run.change_load(0, [0, 1], utilization=0.9)
+    run.change_load(3, [0, 1], utilization=0.5)
+    run.change_replicas(0, pause="window")
+    with Run(run.directory) as client:
+        status = observer.Observer(client).read_status()
+    assert (status.bottleneck_stage, status.bottleneck_reason) == (0, "is the busiest")
+    assert status.stages[0].reason.endswith("stage 3 is the busiest of the later stages")
+
+
 def test_goodput_and_round_trips_are_current(run, watcher):
     for second in range(1, 30):
         run.save_batches(200 + second)

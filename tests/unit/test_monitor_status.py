@@ -100,6 +100,13 @@ def test_leader_reason_is_shown_although_its_replicas_do_not_answer(run):
     assert (stage.state, stage.reason) == ("paused", "waiting for a valid copy")
 
 
+def test_replicas_that_never_joined_are_missing(tmp_path):
+    with SyntheticRun(tmp_path / "run", replica_count=4) as run:  # only two workers a stage have a record
+        run.change_commit_record(1, replicas=run.get_reports(1)[:2])
+        text = render_text(read_status(run), 120)
+    assert "Stage 1: 2 missing replicas" in text and " 2/4" in text
+
+
 def test_notice_is_shown_while_the_stage_runs(run):
     run.change_commit_record(1, warning="3 clips were skipped")
     status = read_status(run)

@@ -53,8 +53,8 @@ def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
     for is_shedding in (True, False):
         if lagging := [stage for stage in status.stages if is_slow(stage) and stage.is_shedding == is_shedding]:
             reasons.append(("lagging", describe_lag(lagging)))
-    if status.is_training and (incomplete := [stage for stage in status.stages if stage.missing_replicas]):
-        count = sum(len(stage.missing_replicas) for stage in incomplete)
+    if status.is_training and (incomplete := [stage for stage in status.stages if stage.missing_replica_count]):
+        count = sum(stage.missing_replica_count for stage in incomplete)
         name = name_stages(stage.stage for stage in incomplete)
         reasons.append(("missing", f"{name}: {count:,} missing {'replica' if count == 1 else 'replicas'}"))
     assignments = [(stage.stage, replica) for stage in status.stages for replica in stage.replicas]

@@ -153,7 +153,7 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
             str(stage.waiting_batches),
             f"{stage.utilization:.0%}",
             f"{stage.metrics['trust']:.2f}" if "trust" in stage.metrics else "-",
-            f"{len(stage.replicas)}/{len(stage.replicas) + len(stage.missing_replicas)}",
+            f"{len(stage.replicas)}/{max(status.replica_count, len(stage.replicas) + stage.missing_replica_count)}",
             style="bold" if stage.stage == status.bottleneck_stage else None,
         )
     return table

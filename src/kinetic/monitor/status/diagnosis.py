@@ -13,6 +13,7 @@ from kinetic.runtime.job import Job
 
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"
+_BUSIEST_PREDICATE = "is the busiest"
 _WINDOW_LIMIT = "window"
 _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
@@ -67,6 +68,8 @@ class Diagnoser:
         for stage in reversed(stages[:-1]):
             if stage.state != "running" and stage.stage_at_fault is None:
                 stage.stage_at_fault, cause = _find_bottleneck(stages[stage.stage + 1 :], self._busiest_stage)
+                if cause == _BUSIEST_PREDICATE and stage.stage_at_fault != self._busiest_stage:
+                    cause += " of the later stages"
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
         return _find_bottleneck(stages, self._busiest_stage)
 
@@ -145,7 +148,7 @@ def _find_bottleneck(stages: Sequence[StageStatus], busiest_stage: int | None) -
         verb = "lags, with" if longest.is_lagging else "has"
         return Bottleneck(longest.stage, f"{verb} a backlog of {longest.backlog_steps:,} steps")
     busiest = max(stages, key=lambda stage: (stage.stage == busiest_stage, stage.utilization))
-    return Bottleneck(busiest.stage, "is the busiest")
+    return Bottleneck(busiest.stage, _BUSIEST_PREDICATE)
 
 
 def _classify_replicas(stage: StageStatus) -> None:

@@ -65,7 +65,7 @@ class Observer:
             rates = [status.microbatches_per_second, *(stage.microbatches_per_second for stage in status.stages)]
             awaits_progress = status.state == "running" and not self._idle_meter.has_progressed
             is_decided &= not awaits_progress or status.idle_seconds > _PROGRESS_WAIT_SECONDS
-            is_settled = is_decided and not (with_rates and None in rates)
+            is_settled = is_decided and not (with_rates and status.is_training and None in rates)
             if is_settled or not (status.is_training or status.state == "starting"):
                 return status
             time.sleep(_POLL_SECONDS)
@@ -116,8 +116,8 @@ class Observer:
             if bottleneck
             else (state, reason)
         )
-        if run_state == "starting":  # Loading the stages is no idle time.
-            self._idle_meter = IdleMeter()
+        if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
+            self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter()
         first_reports = commit_records[0].replicas if 0 in commit_records else ()
         histograms = {report.member.worker_id: report.round_trips for report in first_reports}
         round_trips = self._round_trip_meter.measure_histogram(started_at, histograms)

@@ -26,6 +26,7 @@ def create_stage_status(
     waiting_batches = sum(r.inbox_batches for r in reports) + sum(r.outbox_batches for r in upstream_reports)
     has_backlog = waiting_batches > _PREFETCH_BATCHES + 2 * plan.window_steps * plan.batches_per_step
     capacity = sum(report.capacity * report.time_share for report in reports)
+    free_slots = set(range(plan.replica_count)) - {member.slot for member in commit_record.get_members()}
     return StageStatus(
         stage=stage,
         term=commit_record.term,
@@ -45,7 +46,8 @@ def create_stage_status(
         oldest_feedback_steps=max((report.oldest_feedback_steps for report in reports), default=0),
         metrics=commit_record.metrics,
         replicas=[_create_replica_status(plan, commit_record, index, workers) for index in range(len(reports))],
-        missing_replicas=_list_missing_replicas(plan, stage, commit_record, workers),
+        missing_replicas=_list_missing_replicas(stage, free_slots, workers),
+        missing_replica_count=len(free_slots),
     )
 
 
@@ -65,10 +67,7 @@ def select_newest_pins(plan: Plan, commit_records: Mapping[int, CommitRecord]) -
     return {stage: pins[stage][max(cuts)] for stage in pins} if cuts else {}
 
 
-def _list_missing_replicas(
-    plan: Plan, stage: int, commit_record: CommitRecord, workers: Mapping[str, WorkerRecord]
-) -> list[WorkerStatus]:
-    free_slots = set(range(plan.replica_count)) - {member.slot for member in commit_record.get_members()}
+def _list_missing_replicas(stage: int, free_slots: set[int], workers: Mapping[str, WorkerRecord]) -> list[WorkerStatus]:
     return [
         create_worker_status(worker)
         for worker in (workers.values() if free_slots else ())

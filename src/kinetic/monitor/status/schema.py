@@ -77,6 +77,7 @@ class StageStatus(Struct, kw_only=True):
     metrics: dict[str, float] = {}
     replicas: list[ReplicaStatus] = []
     missing_replicas: list[WorkerStatus] = []  # registered for a slot in which the leader hears no replica
+    missing_replica_count: int = 0  # of such slots, including those that no worker has ever held
 
 
 class RunStatus(Struct, kw_only=True):

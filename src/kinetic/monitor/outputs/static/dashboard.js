@@ -29,7 +29,7 @@ const GLOSSARY = {
   "Interim gradients": "Estimates that a stage sends to earlier stages while its own output waits. They are not true gradients.",
   "Slowest replica": "How much longer its passes take than those of the stage's other replicas.",
   Replicas: "Workers that serve the stage. One on loan counts at each of its two stages by its share of time.",
-  "Missing replicas": "Workers of the stage that its leader does not hear.",
+  "Missing replicas": "Replicas that the stage should have, and that its leader does not hear or that never joined.",
   Overdue: "A replica whose pass or report is so late that its batches run on the others.",
   Term: "Rises by one with each new leader of a stage.",
 };
@@ -75,7 +75,7 @@ const createShape = (tag, attributes, ...children) =>
 const createRow = (tag, values, attributes = {}) =>
   createElement("tr", attributes, ...values.map((value) => createElement(tag, {}, value)));
 
-const explainTerm = (term) => (term in GLOSSARY ? { title: GLOSSARY[term] } : {});
+const explainLabel = (label) => (label in GLOSSARY ? { title: GLOSSARY[label] } : {});
 const getDisplayState = (stage) => (stage.is_lagging && ["running", "waiting"].includes(stage.state) ? "lagging" : stage.state);
 const hasBacklog = (status) => status.stages.some((stage) => stage.backlog_steps);
 
@@ -152,7 +152,7 @@ function drawFigures({ status, time, held_out: heldOut }) {
       createElement(
         "div",
         {},
-        createElement("dt", explainTerm(label), label),
+        createElement("dt", explainLabel(label), label),
         createElement("dd", {}, value),
         createElement("dd", { class: "muted" }, detail),
       ),
@@ -190,7 +190,7 @@ function listHeatMapRows(status) {
   const replicaRows = [
     ["Slowest replica", "orange", readSlowdown, 3, (value) => `+${formatPercent(value)}`, " pass time"],
     ["Replicas", "blue", countReplicas, replicaLimit, formatCompact, ""],
-    ["Missing replicas", "red", (stage) => stage.missing_replicas.length, Math.ceil(status.replica_count / 4), formatNumber, ""],
+    ["Missing replicas", "red", (stage) => stage.missing_replica_count, Math.ceil(status.replica_count / 4), formatNumber, ""],
   ];
   return [
     ["Rate", "blue", (stage) => stage.microbatches_per_second, rateLimit, formatRate, "/s"],
@@ -209,7 +209,7 @@ function drawHeatMap({ status }, currentStage) {
   const viewport = getElement("heat-map-viewport");
   const hasText = NARROW_SCREEN.matches || (viewport.clientWidth - 260) / status.stages.length >= CELL_TEXT_WIDTH_MIN;
   const createCells = (label, scale, createCell) => [
-    createElement("span", { class: "label", ...explainTerm(label) }, label),
+    createElement("span", { class: "label", ...explainLabel(label) }, label),
     ...status.stages.map((stage) => fillElement(createCell(stage), { "data-stage": stage.stage }, [])),
     createElement("span", { class: "scale" }, scale),
   ];
@@ -428,8 +428,8 @@ for (const type of ["pointerup", "pointercancel", "contextmenu"]) {
   document.addEventListener(type, () => (pressedElement = null));
 }
 document.addEventListener("selectionchange", () => (getElement("selection-note").hidden = getSelection().isCollapsed));
-for (const [term, text] of Object.entries(GLOSSARY)) {
-  getElement("glossary").append(createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, text)));
+for (const [label, text] of Object.entries(GLOSSARY)) {
+  getElement("glossary").append(createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, text)));
 }
 window.addEventListener("resize", drawPage);
 pollSnapshot();
