@@ -101,7 +101,9 @@ def _fetch_cut(
                 if len(versions) == len(commits):
                     _record_manifest(run, commits)
                     return commits, versions
-                reason = f"a valid copy of the pinned version of stage {min(set(commits) - set(versions))}"
+                stage = min(set(commits) - set(versions))
+                _require_readable(run, stage)
+                reason = f"a valid copy of the pinned version of stage {stage}"
                 # A pin whose disks are all gone is replaced by a new cut.
                 unreadable_since = min(unreadable_since, time.monotonic())
                 if time.monotonic() - unreadable_since > 4 * run.plan.failure_timeout_seconds:
@@ -131,6 +133,19 @@ def _require_running(run: Run) -> None:
     if control.failure or control.is_stopped:
         state = "has failed" if control.failure else "is stopped"
         raise KineticError(f"the job {state} before its end; a checkpoint needs running workers, so resume it first")
+
+
+def _require_readable(run: Run, stage: int) -> None:
+    """A version of `stage` could not be fetched. Raise if the workers have exited, since waiting cannot help then."""
+    control = run.read_control()
+    if not control.failure and not control.is_stopped:
+        return
+    if run.access.run_directory:
+        raise KineticError(f"every copy of the version of stage {stage} in {run.location} is damaged or missing")
+    raise KineticError(
+        f"the job's workers have exited, and only their disks hold the version of stage {stage}; run `kinetic resume`, "
+        "start the workers with their data directories, and repeat this command"
+    )
 
 
 def _select_pins(commit_records: Mapping[int, CommitRecord], request: int) -> dict[int, Commit]:

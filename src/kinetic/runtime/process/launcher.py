@@ -111,6 +111,10 @@ def run_cluster_workers(
         job = _retry_store(lambda: join_job(store, config, import_paths, checkpoint, directories))
         if stage is not None and not 0 <= stage < job.plan.stage_count:
             raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
+        if _retry_store(lambda: read_control(store))[0].is_stopped:
+            _raise_failure(store)
+            logger.warning("The job is stopped, so no worker was started. To continue it, run `kinetic resume` first.")
+            return
         host = advertised_host or find_advertised_host(config.cluster.store)
         bind_host = host if not advertised_host else "::" if ":" in host else "0.0.0.0"
         domain = failure_domain or f"{socket.gethostname()}/{host}"
