@@ -123,8 +123,10 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
         if not tables:
             raise ConfigError(f"the job file {path} has no settings; omit it to run the built-in demo")
         _resolve_paths(tables, path.absolute().parent)
-    for override in overrides:
-        _apply_override(tables, override)
+    names = {_apply_override(tables, override) for override in overrides}
+    for key, replaced_key in (("epochs", "total_frames"), ("total_frames", "epochs")):
+        if f"training.{key}" in names and f"training.{replaced_key}" not in names and tables["training"][key]:
+            tables["training"].pop(replaced_key, None)
     _resolve_paths(tables, Path.cwd())
     try:
         config = msgspec.convert(tables, JobConfig)
@@ -204,7 +206,8 @@ def list_differences(stored: JobConfig, requested: JobConfig) -> dict[str, str]:
     }
 
 
-def _apply_override(tables: dict[str, Any], override: str) -> None:
+def _apply_override(tables: dict[str, Any], override: str) -> str:
+    """Return the dotted name of the setting."""
     name, separator, text = override.partition("=")
     *parents, key = name.strip().split(".")
     if not separator or not parents:
@@ -218,6 +221,7 @@ def _apply_override(tables: dict[str, Any], override: str) -> None:
         table[key] = text if (*parents, key) in _PATH_SETTINGS else tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
         table[key] = None if text == "none" else text  # a string needs no quotes on the command line
+    return name.strip()
 
 
 def _resolve_paths(tables: dict[str, Any], directory: Path) -> None:

@@ -1,10 +1,15 @@
 from pathlib import Path
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from kinetic.config import JobConfig, list_differences, load_config, parse_size
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, KineticError
+from kinetic.runtime.evaluation import create_initial_parameters
 from kinetic.runtime.job import create_job, require_compatible
+from kinetic.runtime.registration import join_job, resolve_job
+from kinetic.runtime.storage.embedded_store import open_embedded_store
 
 JOB_TEXT = '[model]\nstages = 3\n[data]\npath = "frames"\n[training]\nlearning_rate = 1e-3 # é\n'
 
@@ -120,6 +125,41 @@ def test_setting_that_changes_a_saved_shape_is_refused(override, is_restore):
     previous, job = (create_job(load_config(None, ["model.stages=2", *extra]), []) for extra in ([], [override]))
     with pytest.raises(ConfigError, match=override.partition("=")[0]):
         require_compatible(previous, job, is_restore=is_restore)
+
+
+def test_override_of_the_length_replaces_its_alternative():
+    base = load_config(None, ["training.epochs=5"])
+    training = load_config(None, ["training.total_frames=100"], base=base).training
+    assert (training.epochs, training.total_frames) == (None, 100)
+    assert load_config(None, ["training.total_frames=none"], base=base) == base
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_text"),
+    [
+        ("model.device=cuda", "model.device='cuda' needs model.factory"),
+        ("model.arguments.width=8", "model.arguments needs model.factory"),
+        ("model.initial_weights={}", "is the directory .* expected its model.safetensors"),
+        ("model.initial_weights={}/absent", "Cannot read model.initial_weights"),
+        ("model.initial_weights={}/other.safetensors", "tensor"),
+    ],
+)
+def test_new_job_refuses_what_the_built_in_model_cannot_use(tmp_path, override, expected_text):
+    save_file({"input": np.zeros(3, np.float32)}, tmp_path / "other.safetensors")
+    with pytest.raises(KineticError, match=expected_text):
+        resolve_job(load_config(None, ["model.stages=2", override.format(tmp_path)]), [], None, None)
+
+
+def test_initial_weights_can_neither_be_added_to_a_run_nor_be_left_out_by_one_machine(tmp_path):
+    plain = load_config(None, ["model.stages=2"])
+    job, pretrained = create_job(plain, []), load_config(None, [f"model.initial_weights={tmp_path}/file"], base=plain)
+    save_file(create_initial_parameters(job.config, [], job.model_profile), tmp_path / "file")
+    with pytest.raises(ConfigError, match="this run was started without it"):
+        resolve_job(pretrained, [], job, None)
+    store = open_embedded_store(tmp_path / "store")
+    join_job(store, pretrained, [], None, [])
+    with pytest.raises(ConfigError, match=r"model\.initial_weights is missing"):
+        join_job(store, plain, [], None, [])
 
 
 def test_invalid_choice_lists_the_valid_ones():

@@ -11,9 +11,10 @@ from kinetic.errors import ConfigError
 from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
+from kinetic.runtime.evaluation import create_initial_parameters
 from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials, verify_data
 from kinetic.runtime.process.slots import Slot, SlotFinder
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.store import Store
 
@@ -34,6 +35,8 @@ def _resolve_settings(
     if stored:
         if checkpoint and checkpoint.digest != stored.checkpoint_digest:
             raise ConfigError(f"this run was not started from {checkpoint.directory}; restore it into a new run")
+        if config.model.initial_weights and not stored.config.model.initial_weights:
+            raise ConfigError("model.initial_weights is set, but this run was started without it; start a new run")
         job = create_job(config, import_paths, previous=stored)
         require_compatible(stored, job, is_restore=False)
         if job.plan.stage_count * job.plan.replica_count < stored.plan.durable_copies:
@@ -48,7 +51,7 @@ def _resolve_settings(
             checkpoint_digest=stored.checkpoint_digest,
         )
     if not checkpoint:
-        return create_job(config, import_paths)
+        return _create_new_job(config, import_paths)
     manifest = checkpoint.manifest
     first_microbatch = manifest.microbatch_count if manifest.is_drained else None
     job = create_job(config, import_paths, previous=manifest.job, first_microbatch=first_microbatch)
@@ -61,6 +64,19 @@ def _resolve_settings(
     if job.plan.microbatch_count != manifest.job.plan.microbatch_count:
         logger.warning("%s", _describe_new_schedule(manifest.job, job, manifest.microbatch_count))
     return replace(job, checkpoint_path=str(checkpoint.directory.absolute()), checkpoint_digest=checkpoint.digest)
+
+
+def _create_new_job(config: JobConfig, import_paths: list[str]) -> Job:
+    model = config.model
+    if not model.factory and (model.device != "cpu" or model.arguments):
+        name = "model.arguments" if model.arguments else f"model.device={model.device!r}"
+        raise ConfigError(f"{name} needs model.factory; the built-in model has no arguments, and runs on the CPU")
+    if model.initial_weights and Path(model.initial_weights).is_dir():
+        raise ConfigError(f"model.initial_weights is the directory {model.initial_weights}; expected its {MODEL_NAME}")
+    job = create_job(config, import_paths)
+    if model.initial_weights and not model.factory:  # The built-in model reads them only when it creates an optimizer.
+        create_initial_parameters(job.config, import_paths, job.model_profile)
+    return job
 
 
 def _describe_new_schedule(previous: Job, job: Job, trained_microbatches: int) -> str:
@@ -122,6 +138,8 @@ def join_job(
             return _verify_cluster_data(store, job)
     require_same_credentials(stored, config)
     differences = list_differences(stored.config, job.config)
+    if stored.config.model.initial_weights and not config.model.initial_weights:  # Its stage would start at random.
+        differences["model.initial_weights"] = "model.initial_weights is missing"
     if texts := [text for name, text in differences.items() if not name.startswith(_MACHINE_SETTINGS)]:
         raise ConfigError(
             f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "
