@@ -58,7 +58,7 @@ class _Message:
     gradient: bytes
 
 
-class StageTerms(NamedTuple):
+class StageSums(NamedTuple):
     """One replica's sums of one stage and step."""
 
     update: bytes
@@ -101,7 +101,7 @@ class Chain:
             self.step_optimizer(index, [sums])
         self.step += 1
 
-    def run_passes(self, encoded_weights: Sequence[bytes], offsets: Iterable[int]) -> list[StageTerms]:
+    def run_passes(self, encoded_weights: Sequence[bytes], offsets: Iterable[int]) -> list[StageSums]:
         """Run the microbatches at `offsets` within the step, and the backward passes that are due."""
         weights = [stage.load_weights(data) for stage, data in zip(self.stages, encoded_weights, strict=True)]
         previous_weights, self._weights = self._weights or weights, weights
@@ -117,10 +117,10 @@ class Chain:
                     interim = stage.take_interim(is_remote=False), arrival
             arrival = self._run_backward(index, self._get_delay(index, self.step), is_interim=False)
             feedback = (stage.take_feedback(is_remote=False), arrival) if arrival else None
-            sums.append(StageTerms(stage.take_update(is_remote=False), interim, feedback))
+            sums.append(StageSums(stage.take_update(is_remote=False), interim, feedback))
         return sums[::-1]
 
-    def step_optimizer(self, index: int, replica_sums: Iterable[StageTerms]) -> None:
+    def step_optimizer(self, index: int, replica_sums: Iterable[StageSums]) -> None:
         optimizer = self.optimizers[index]
         for sums in replica_sums:
             if sums.interim:

@@ -48,16 +48,18 @@ def test_chain_learns_under_a_varying_delay(delay):
     assert evaluate_chain(chain)["accuracy"] > 0.75
 
 
-def test_published_weights_extrapolate_the_last_step_and_survive_a_restore():
+@pytest.mark.parametrize("name", ["model/blocks.0.up", "predictor/up"])
+def test_published_weights_extrapolate_the_last_step_and_survive_a_restore(name):
     model = build_model(2, lookahead_steps=2.0, wire_dtype="float32")
     chain = train_chain(model, 20, 2, total_steps=100)
-    optimizer, name = chain.optimizers[0], "model/blocks.0.up"
+    optimizer = chain.optimizers[0]
     previous = copy_state(optimizer)[name].ravel()
     chain.run_step()
     state = copy_state(optimizer)
     current, published = state[name].ravel(), np.frombuffer(optimizer.dump_weights(), np.float32)
     assert np.abs(current - previous).max() > 1e-4
-    np.testing.assert_allclose(published[: current.size], current + 2 * (current - previous), atol=2e-6)
+    offset = state["optimizer/moments"].shape[1] if name == "predictor/up" else 0
+    np.testing.assert_allclose(published[offset:][: current.size], current + 2 * (current - previous), atol=2e-6)
     assert model.create_optimizer(0, state).dump_weights() == optimizer.dump_weights()
 
 
@@ -296,7 +298,7 @@ def test_state_of_version_4_keeps_its_weights_moments_and_bias(has_head):
 
 
 def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient():
-    chain, sums = train_chain(build_model(2, predictor={"hidden_width": 16}), 50, 5, 600), []
+    chain, sums = train_chain(build_model(2, predictor={"hidden_width": 16}, lookahead_steps=0), 50, 5, 600), []
     widened = train_chain(build_model(2), 0, 0, 1)
     widened.optimizers[0] = widened.model.create_optimizer(0, copy_state(chain.optimizers[0]))
     for item in (chain, widened):

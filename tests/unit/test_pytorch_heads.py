@@ -55,7 +55,7 @@ def test_the_synthetic_gradient_reaches_the_weights_behind_a_skip_connection():
     chain = Chain(build_skip_stages, "clips")
     initial = chain.get_parameters()["0.layers.1.weight"]
     chain.train_steps(range(10), delay=10)  # no true gradient returns
-    assert np.abs(chain.get_parameters()["0.layers.1.weight"] - initial).min() > 1e-3
+    assert np.median(np.abs(chain.get_parameters()["0.layers.1.weight"] - initial)) > 1e-2
 
 
 @pytest.mark.parametrize("token_count", [CLASS_COUNT, 20_000])

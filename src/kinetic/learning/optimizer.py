@@ -6,13 +6,13 @@ from dataclasses import astuple, dataclass
 
 import numpy as np
 
-from kinetic import native
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
+from kinetic.learning.lookahead import Lookahead
 from kinetic.learning.rule import SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
@@ -25,12 +25,11 @@ from kinetic.learning.schedule import (
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.sums import EncodedSum, HostGradientSum, view_sums
-from kinetic.learning.wire import allocate_items, check_finite, create_encoded, write_items
+from kinetic.learning.wire import check_finite, create_encoded, write_items
 
 STATE_VERSION = 6
 _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
 _AVERAGES_NAME, _DIVERGENCE_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/divergence", "optimizer/late_flags"
-_LOOKAHEAD_NAME = "optimizer/lookahead_weights"
 _AVERAGE_RATE = 0.02
 _NORM_MIN = 1e-20  # keeps a normalizing factor within float32
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
@@ -110,8 +109,9 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
-        self._lookahead_steps, self._has_lookahead = get_lookahead_steps(training), False
-        self._lookahead_items = allocate_items(layout.size if self._lookahead_steps else 0, training.wire_dtype)
+        lookahead_options = get_lookahead_steps(training), training.wire_dtype
+        self._lookahead = Lookahead(self._weights, *lookahead_options, "optimizer/lookahead_weights")
+        self._head_lookahead = Lookahead(self._head_weights, *lookahead_options, "optimizer/predictor_lookahead")
         self._rule = None
         if head_layout.size:
             self._rule = SyntheticRule(
@@ -188,10 +188,7 @@ class FlatOptimizer:
             )
         step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
         self._updater.apply_gradient(scale, has_gradient if rule_factor else [False] * parameter_count, step_rate)
-        self._has_lookahead = bool(self._lookahead_steps and rule_factor and any(has_gradient))
-        if self._has_lookahead:
-            native.extrapolate_weights(self._weights, self._gradient, self._lookahead_steps)
-            write_items(self._gradient, self._lookahead_items)
+        self._lookahead.observe_step(self._gradient if rule_factor and any(has_gradient) else None)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
@@ -204,8 +201,7 @@ class FlatOptimizer:
         if self._rule:
             state |= self._get_head_views() | self._head_updater.dump_state() | self._rule.dump_state()
             state[_FLAGS_NAME] = np.array(self._late_flags, np.uint8)
-        if self._has_lookahead:
-            state[_LOOKAHEAD_NAME] = self._lookahead_items
+        state |= self._lookahead.dump_state() | self._head_lookahead.dump_state()
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
         return state
@@ -223,11 +219,8 @@ class FlatOptimizer:
 
     def _write_weights(self, items: Array) -> None:
         size = len(self._weights)
-        if self._has_lookahead:
-            items[:size] = self._lookahead_items
-        else:
-            write_items(self._weights, items[:size])
-        write_items(self._head_weights, items[size:-2])
+        self._lookahead.write_weights(items[:size])
+        self._head_lookahead.write_weights(items[size:-2])
         scalars, averages = np.zeros(2, np.float32), self._averages
         if rule := self._rule:
             needs_head = averages.release_factor < 1 or rule.is_head_useful(averages.delay_steps)
@@ -248,6 +241,7 @@ class FlatOptimizer:
         warmup_factor = compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress)
         rate = StepRate(step, warmup_factor * compute_decay_factor(self._training, progress), 1.0)
         self._head_updater.apply_gradient(scale, has_gradient, rate)
+        self._head_lookahead.observe_step(self._head_gradient if any(has_gradient) else None)
 
     def _advance_release(self, step: int, progress: float) -> None:
         """`release_factor` is 0 during the head's warm-up, and then rises to 1 over a period of the same length."""
@@ -297,9 +291,8 @@ class FlatOptimizer:
             raise DataError(f"The saved optimizer state has version {version:g}; expected 4 to {STATE_VERSION}.")
         self._averages = _Averages(*averages)
         self._updater.load_state(state)
-        saved, items = state.get(_LOOKAHEAD_NAME), self._lookahead_items
-        if saved is not None and (saved.shape, saved.dtype) == (items.shape, items.dtype):
-            items[:], self._has_lookahead = saved, True
+        self._lookahead.load_state(state)
+        self._head_lookahead.load_state(state)
         if self._rule and version == 5 and not self._has_saved_head(state):  # the built-in PyTorch head had other sizes
             self._averages.release_factor = 0.0
             self._rule.first_agreement.prior_trust = self._rule.true_agreement.prior_trust = 0.0
