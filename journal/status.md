@@ -52,8 +52,13 @@ resume ended. A first version counted a run's first start as a resume, since the
 | Compare checkpoints only | Rejected: with one every 30 minutes, the 20-minute run that ended at 2.004 had none. |
 | Fail on the training loss unless the held-out loss refutes it | Chosen. The lowest periodic sample is saved with the scores, and the final model is evaluated on that same sample. |
 
-The 2% by which the held-out loss must confirm the rise was not tuned. One case gets only a warning: a collapse after the
-last evaluation that still ends below every earlier one.
+The 2% by which the held-out loss must confirm the rise was not tuned.
+
+That first version only warned of two kinds of collapse. An early evaluation, of a model that was still poor, refuted any later
+rise; now only one from the time of the low training loss does. And a collapse within the last 128 steps has no `loss_excess`, so
+it read as overfitting. An overfitted model scores well on its last training batches and a collapsed one does not, so the
+final model is scored on 32 of them. That score is in evaluation mode, which BatchNorm or a short run's averaged weights can
+raise in a sound run, so it fails a run only together with a second sign.
 
 No fingerprint sees every change of held-out data or of a metric function, so a resumed run scores one kept checkpoint
 again, and all of them if that differs. Retention and early stopping wait for it.

@@ -12,6 +12,7 @@ from torch.nn import functional
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
+from tests.unit.test_pytorch_recipes import reopen_model
 
 global_step = 0
 
@@ -132,6 +133,31 @@ def test_an_optimizer_hook_that_sets_an_attribute_of_the_model_is_refused():
         create_model(build_pipeline)
 
 
+@pytest.mark.parametrize("is_hook", [False, True])
+def test_clipping_by_the_global_norm_is_refused(is_hook):
+    def build_pipeline():
+        model = nn.Sequential(nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT))
+
+        def clip_gradients(*_):
+            nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+
+        class ClippingOptimizer(torch.optim.SGD):
+            def step(self):
+                clip_gradients()
+                super().step()
+
+        def create_optimizer(parameters, learning_rate):
+            optimizer = (torch.optim.SGD if is_hook else ClippingOptimizer)(parameters.values(), learning_rate)
+            if is_hook:
+                optimizer.register_step_pre_hook(clip_gradients)
+            return optimizer
+
+        return Pipeline(list(model), create_optimizer=create_optimizer)
+
+    with pytest.raises(ConfigError, match="No process has the global gradient norm"):
+        create_model(build_pipeline)
+
+
 def count_for_log(layer, values):
     layer.step, layer.cache = layer.step + 1, values
     layer.temperature = 0.99 * layer.temperature + values.mean().item()
@@ -244,7 +270,9 @@ def test_a_loss_may_read_an_auxiliary_term_that_the_last_stage_stores():
             stages, loss=lambda outputs, labels: functional.cross_entropy(outputs, labels) + stages[2].cache
         )
 
-    chain, pipeline = Chain(build_pipeline).train_steps(range(10), delay=1), build_pipeline()
+    chain, pipeline = Chain(build_pipeline), build_pipeline()
+    chain.stages[0] = reopen_model(chain.model, chain.model.profile, is_validated=True).create_stage(0)  # as a worker
+    chain.train_steps(range(10), delay=1)
     model, batch = nn.Sequential(*pipeline.stages), chain.dataset.read_microbatches(range(1))
     model.load_state_dict(convert_to_tensors(chain.get_parameters()))
     expected = pipeline.loss(model(torch.tensor(batch.features)), torch.tensor(batch.labels).long())

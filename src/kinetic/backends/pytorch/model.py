@@ -143,9 +143,9 @@ class PytorchModel:
     def _take_pipeline(self, stages: Container[int] | None) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`, or all."""
         pipeline, self._unused = self._unused, None
-        if pipeline is None and self._chain.uses_stage_tensors:
+        if self._chain.uses_stage_tensors:
             # The heads and the class weights call the loss too. For them, the stored tensors are constants.
-            pipeline = self._build_pipeline(self._training.seed)
+            pipeline = pipeline or self._build_pipeline(self._training.seed)
             run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
         return pipeline or self._build_pipeline(self._training.seed, stages)
 

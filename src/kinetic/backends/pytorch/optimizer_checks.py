@@ -9,6 +9,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.updater import TorchUpdater
+from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 
 
@@ -34,13 +35,18 @@ def list_step_hooks(optimizer: torch.optim.Optimizer) -> list[Any]:
 
 
 def run_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
-    """Make a trial step of each optimizer that has hooks, and refuse one that uses a tensor of `model`."""
+    """Make a trial step of each optimizer that might use a tensor of `model`, and refuse one that does."""
     for optimizer in optimizers:
-        if list_step_hooks(optimizer):
+        if list_step_hooks(optimizer) or _refers_to_model(optimizer, model):
             for parameter in (item for group in optimizer.param_groups for item in group["params"]):
                 parameter.grad = torch.ones_like(parameter)
             with _ModelAccessGuard(model):
                 optimizer.step()
+
+
+def _refers_to_model(optimizer: torch.optim.Optimizer, model: nn.Module) -> bool:
+    model_ids = {*map(id, model.modules()), *map(id, model.parameters())}
+    return any(id(value) in model_ids for _, value in iterate_objects({"step": optimizer.step}))
 
 
 class _ModelAccessGuard(TorchFunctionMode):
@@ -54,6 +60,7 @@ class _ModelAccessGuard(TorchFunctionMode):
             if id(value) in self._names:
                 raise ConfigError(
                     f"a step hook uses {self._names[id(value)]!r} of the model, but the optimizer steps a copy of "
-                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving average"
+                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving "
+                    "average. No process has the global gradient norm: training.clip_norm clips each stage's"
                 )
         return func(*args, **kwargs or {})
