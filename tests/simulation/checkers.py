@@ -98,7 +98,7 @@ class DurabilityChecker:
                 groups.append([])
             groups[-1].append(state)
         steps = accumulate((bool(group and group[0].updates) for group in groups), initial=block.before.step)
-        batches = [[term.batch for state in group for term in state.updates] for group in groups]
+        batches = [[gradient.batch for state in group for gradient in state.updates] for group in groups]
         expected = list(zip(list(steps)[1:], batches, strict=True))
         if expected and expected[-1][0] != newest.step:
             raise Violation("P1", f"the step records of stage {stage} in {commit.id} end at another step")
@@ -122,12 +122,14 @@ class DurabilityChecker:
         for state in states:
             history.states.add(state)
             applied = state.parent.applied if state.parent else 0
-            for term in state.updates:
-                if applied >> term.batch & 1:
-                    raise Violation("P1", f"stage {state.stage} applied batch {term.batch} twice")
-                if term.state.get_weights_state() not in history.states:
-                    raise Violation("P1", f"stage {state.stage} applied batch {term.batch} from rolled-back weights")
-                applied |= 1 << term.batch
+            for gradient in state.updates:
+                if applied >> gradient.batch & 1:
+                    raise Violation("P1", f"stage {state.stage} applied batch {gradient.batch} twice")
+                if gradient.state.get_weights_state() not in history.states:
+                    raise Violation(
+                        "P1", f"stage {state.stage} applied batch {gradient.batch} from rolled-back weights"
+                    )
+                applied |= 1 << gradient.batch
         history.newest, history.applied = newest, newest.applied
         return states
 
@@ -144,16 +146,19 @@ class FeedbackChecker:
     def check_commit(self, stage, commit, records):
         history = self._histories[stage]
         for record, group in records:
-            feedback = [term for state in group for term in state.feedback]
-            expected = [term.batch for term in feedback], [term.batch for state in group for term in state.interim]
+            feedback = [gradient for state in group for gradient in state.feedback]
+            expected = (
+                [gradient.batch for gradient in feedback],
+                [gradient.batch for state in group for gradient in state.interim],
+            )
             if (recorded := (record.fed_back, record.interim)) != expected:
                 raise Violation("P2", f"stage {stage} recorded {recorded}, not {expected}")
             for state in group:
                 self._check_corrections(state)
-            for term, tags in zip(feedback, record.tags, strict=True):
-                self._check_tags(stage, term, list(TAG.iter_unpack(tags)))
-                history.fed_back |= 1 << term.batch
-                history.feedback_step = max(history.feedback_step, term.state.step)
+            for gradient, tags in zip(feedback, record.tags, strict=True):
+                self._check_tags(stage, gradient, list(TAG.iter_unpack(tags)))
+                history.fed_back |= 1 << gradient.batch
+                history.feedback_step = max(history.feedback_step, gradient.state.step)
             if record.applied:
                 if record.used_feedback_step != history.feedback_step:
                     raise Violation("P3", f"step {record.step} of stage {stage} recorded a wrong used_feedback_step")
@@ -166,12 +171,12 @@ class FeedbackChecker:
 
     def check_arrival(self, state, sums, arrival):
         """Compare `arrival` with what the optimizer's `state` holds for the batches of `sums`."""
-        plan, batches = self._plan, create_mask(term.batch for term in sums)
+        plan, batches = self._plan, create_mask(gradient.batch for gradient in sums)
         awaiting = state.had_interim & ~state.had_feedback
-        own_step = sum(term.batch // plan.batches_per_step for term in sums) / len(sums)
+        own_step = sum(gradient.batch // plan.batches_per_step for gradient in sums) / len(sums)
         expected = Arrival(
             batch_count=len(sums),
-            delay_steps=state.step - sum(term.state.step for term in sums) / len(sums),
+            delay_steps=state.step - sum(gradient.state.step for gradient in sums) / len(sums),
             estimate_age_steps=find_open_step(plan, state.applied) - own_step,
             interim_count=(batches & awaiting).bit_count(),
             awaiting_count=awaiting.bit_count(),
@@ -191,31 +196,31 @@ class FeedbackChecker:
     def _check_corrections(self, state):
         parent = state.parent
         counted = parent.fed_back | parent.had_feedback | (parent.had_interim if state.interim else 0)
-        for term in state.feedback or state.interim:
-            if counted >> term.batch & 1:
+        for gradient in state.feedback or state.interim:
+            if counted >> gradient.batch & 1:
                 verb = "counted an interim gradient of" if state.interim else "trained its predictor on"
-                raise Violation("P2", f"stage {state.stage} {verb} batch {term.batch} twice")
-            if term.state.get_weights_state() not in self._histories[state.stage].states:
-                raise Violation("P2", f"stage {state.stage} corrected batch {term.batch} with rolled-back weights")
-            counted |= 1 << term.batch
+                raise Violation("P2", f"stage {state.stage} {verb} batch {gradient.batch} twice")
+            if gradient.state.get_weights_state() not in self._histories[state.stage].states:
+                raise Violation("P2", f"stage {state.stage} corrected batch {gradient.batch} with rolled-back weights")
+            counted |= 1 << gradient.batch
 
-    def _check_tags(self, stage, term, tags):
-        expected = [(state.weights_term, state.step) for state in term.lineage]
+    def _check_tags(self, stage, gradient, tags):
+        expected = [(state.weights_term, state.step) for state in gradient.lineage]
         if tags != expected or len(tags) != self._plan.stage_count - stage:
             raise Violation(
-                "P2", f"the gradient of batch {term.batch} at stage {stage} has tags {tags}, not {expected}"
+                "P2", f"the gradient of batch {gradient.batch} at stage {stage} has tags {tags}, not {expected}"
             )
 
 
 def check_staleness(plan, state, feedback):
-    """P3: no step uses a predictor whose newest true gradient, or a term, is more than K steps old.
+    """P3: no step uses a predictor whose newest true gradient, or an update, is more than K steps old.
 
     `feedback` yields the forward step and the batch of each true gradient that counts.
     """
     if not plan.has_predictor(state.stage):
         return
-    oldest_step = min(term.state.step for term in state.updates)
-    own_step = min(term.batch for term in state.updates) // plan.batches_per_step
+    oldest_step = min(gradient.state.step for gradient in state.updates)
+    own_step = min(gradient.batch for gradient in state.updates) // plan.batches_per_step
     feedback_step = fed_back_step = 0
     for step, batch in chain([(0, 0)], feedback):
         feedback_step, fed_back_step = max(feedback_step, step), max(fed_back_step, batch // plan.batches_per_step)
@@ -230,8 +235,8 @@ def check_staleness(plan, state, feedback):
 def iterate_feedback(state):
     """Yield the forward step and the batch of each true gradient in `state`."""
     while state.parent:
-        for term in state.feedback:
-            yield term.state.step, term.batch
+        for gradient in state.feedback:
+            yield gradient.state.step, gradient.batch
         state = state.parent
     yield state.feedback_step, state.fed_back.bit_length() - 1
 
@@ -273,7 +278,7 @@ class AlignmentChecker:
             raise Violation("alignment", f"stage {state.stage} ran batch {batch} with the weights of step {state.step}")
 
     def check_step(self, state):
-        plan, batches = self._plan, sorted(term.batch for term in state.updates)
+        plan, batches = self._plan, sorted(gradient.batch for gradient in state.updates)
         step = find_open_step(plan, state.parent.applied)
         expected = list(range(step * plan.batches_per_step, min((step + 1) * plan.batches_per_step, plan.batch_count)))
         # Under `delayed` or after 0.2.0, a checkpoint's step can have its quorum early. Its stragglers then step.
@@ -299,7 +304,7 @@ class AlignmentChecker:
         """No gradient comes from older weights. Only a replay after a failure or handover can use newer ones."""
         if batches != [batch for batch in expected if not state.parent.applied >> batch & 1]:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
-        versions = {version for term in state.updates for version in term.lineage or [term.state]}
+        versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
         is_exact = self.is_failure_free and all(
             commit_record.term == 1 for commit_record in self._cluster.commit_records.values()
         )
@@ -414,7 +419,9 @@ class ConsistencyChecker:
         plan = self._cluster.plan
         for state in checkpoint.model_states if plan.rule == "synthetic" else ():
             sums = state.get_weights_state().updates
-            for source in (term.source for term in sums if term.batch >= checkpoint.cut - plan.batches_per_step):
+            for source in (
+                gradient.source for gradient in sums if gradient.batch >= checkpoint.cut - plan.batches_per_step
+            ):
                 while source:
                     lead_steps = (source.state.applied.bit_count() - checkpoint.cut) // plan.batches_per_step
                     if lead_steps > _CUT_REPLAY_STEPS_MAX:

@@ -225,7 +225,7 @@ class FakeReducer:
 
     def merge_sums(self, sums, *, is_feedback):
         self.statistics["sums"] += len(sums) > 1
-        return Blob(tuple(term for blob in sums for term in blob.value), len(sums[0]))
+        return Blob(tuple(gradient for blob in sums for gradient in blob.value), len(sums[0]))
 
 
 class FakeOptimizer:
@@ -254,7 +254,7 @@ class FakeOptimizer:
         if step != parent.step or not updates or not 0 <= progress <= 1:
             raise Violation("P1", f"stage {parent.stage} at step {parent.step} got step={step}, progress={progress}")
         self._on_work(1)
-        applied = parent.applied | create_mask(term.batch for term in updates)
+        applied = parent.applied | create_mask(gradient.batch for gradient in updates)
         self._state = parent.create_child(step=step + 1, weights_term=self._term, applied=applied, updates=updates)
         self._cluster.checkers.check_step(self._state)
 
@@ -273,8 +273,8 @@ class FakeOptimizer:
 
     def _read_corrections(self, sums, arrival, *, is_interim):
         state, sums = self._state, sums.value
-        if not sums or any(term.is_interim != is_interim or not term.lineage for term in sums):
+        if not sums or any(gradient.is_interim != is_interim or not gradient.lineage for gradient in sums):
             raise Violation("P2", f"stage {state.stage} added sums of another kind, with is_interim={is_interim}")
         self._cluster.checkers.feedback.check_arrival(state, sums, arrival)
         self._on_work(0.05)
-        return create_mask(term.batch for term in sums)
+        return create_mask(gradient.batch for gradient in sums)

@@ -358,7 +358,12 @@ def test_lost_leader_costs_one_replay_of_the_batches_in_flight(stage):
     """Its links close before the next term begins, and only that shows whether the unsaved weights survive."""
     shape = {"rule": "delayed", "replica_count": 3, "max_staleness_steps": 20, "microbatch_count": 80}
     cluster = create_cluster(pass_seconds=0.001, step_seconds=0.02, **shape)
-    while sum(host.node.replica.backward_count for host in cluster.get_hosts(stage)) < 10:
+
+    def count_backward_passes():
+        stash_count = sum(host.model.usage["stashes"] for host in cluster.get_hosts(stage))
+        return cluster.checkers.forward_counts[stage] - stash_count
+
+    while count_backward_passes() < 10:
         cluster.scheduler.run_for(0.001)
     cluster.stop_process(cluster.get_leader(stage), is_power_loss=True)
     finish_job(cluster)
