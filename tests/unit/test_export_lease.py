@@ -1,5 +1,6 @@
 import time
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 from kinetic.runtime.access import read_control
 from kinetic.runtime.export_lease import ExportLease
@@ -17,15 +18,23 @@ def test_requests_wait_for_the_exports_that_they_would_displace_and_then_share_a
         assert read_control(store)[0].checkpoint_request == 3
 
 
-def test_lease_blocks_only_while_it_is_renewed(tmp_path):
+def test_lease_blocks_only_while_it_is_renewed(tmp_path, monkeypatch):
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr("kinetic.runtime.export_lease.time", clock)
     with ExitStack() as stack:
         store = stack.enter_context(closing(open_embedded_store(tmp_path)))
-        first, second, third = (stack.enter_context(closing(ExportLease(store, period))) for period in (0.01, 60, 0.25))
+        first, second, third = (stack.enter_context(closing(ExportLease(store, period))) for period in (0.01, 900, 900))
         assert first.issue_request() and second.issue_request()
         for _ in range(6):
             assert not third.issue_request()
-            time.sleep(0.25)
+            records = store.get_records(["exports"])
+            while store.get_records(["exports"]) == records:  # until the thread of `first` has renewed its lease
+                time.sleep(0.01)
+            clock.seconds += 4 * 900
         first._is_closed.set()  # a crash, which leaves the entry in the store
-        while not third.issue_request():
-            time.sleep(0.05)
+        first._thread.join()
+        for _ in range(4):
+            assert not third.issue_request()
+            clock.seconds += 900
+        assert third.issue_request()
         assert read_control(store)[0].checkpoint_request == 3
