@@ -233,3 +233,22 @@ def test_a_scheduler_continues_at_the_same_fraction_of_the_job_with_another_step
     states = Chain(build_pipeline, microbatches_per_step=2, step_count=500).train_steps([249]).dump_states()
     restored = Chain(build_pipeline, states=states, microbatches_per_step=4, step_count=500).train_steps([250])
     assert restored.leaders[0]._updater.optimizers[0].param_groups[0]["lr"] == pytest.approx(0.005)
+
+
+def test_sgd_is_stable_under_the_default_rule_at_a_rate_that_suits_pytorch():
+    def build_pipeline():
+        return Pipeline(
+            [nn.Linear(6, 4)], create_optimizer=lambda parameters, _: torch.optim.SGD(parameters.values(), 0.2)
+        )
+
+    chain, model = Chain(build_pipeline, "regression"), nn.Sequential(*build_pipeline().stages)
+    model.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    optimizer = torch.optim.SGD(model.parameters(), 0.2)
+    for step in range(20):
+        batch = chain.dataset.read_microbatches(range(step, step + 1))
+        optimizer.zero_grad()
+        nn.functional.mse_loss(model(torch.tensor(batch.features)), torch.tensor(batch.labels)).backward()
+        optimizer.step()
+    np.testing.assert_allclose(
+        chain.train_steps(range(20)).get_parameters()["0.weight"], model[0].weight.detach(), atol=1e-5
+    )
