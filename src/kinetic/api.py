@@ -1,5 +1,6 @@
 """The typed Python API, on which every command except `prepare` is built."""
 
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -21,7 +22,7 @@ from kinetic.runtime.job import Job, list_import_paths, read_job
 from kinetic.runtime.network.credentials import create_credentials
 from kinetic.runtime.process.launcher import launch_local_run, read_stored_job, run_cluster_workers
 from kinetic.runtime.registration import resolve_job, resume_job
-from kinetic.runtime.run import Run
+from kinetic.runtime.run import Run, wait_for_run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.files import create_directory, lock_directory
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
@@ -164,10 +165,19 @@ def monitor_run(
     on_start: Callable[[Run], None] = lambda _: None,
     on_update: UpdateHandler = lambda *_: None,
     on_metrics: MetricsHandler | None = None,
+    on_wait: Callable[[str], None] = lambda _: None,
 ) -> Path:
-    """Give a cluster's job the logs, evaluations, checkpoints and result of `train_model`."""
+    """Give a cluster's job the logs, evaluations, checkpoints and result of `train_model`.
+
+    Until the store has the job, `on_wait` gets the reason for waiting once a second, and may raise to cancel.
+    """
     output_directory = Path(output_directory)
-    with Run(job_file) as run:
+
+    def wait_for(reason: str) -> None:
+        on_wait(f"waiting for {reason}")
+        time.sleep(1)
+
+    with wait_for_run(job_file, wait_for) as run:
         if run.access.run_directory:
             raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
         _reject_foreign_result(output_directory, run.job)

@@ -199,11 +199,15 @@ def list_differences(stored: JobConfig, requested: JobConfig) -> dict[str, str]:
     """Describe each setting that differs, by its dotted name. Paths may differ between machines and are left out."""
     stored_tables, requested_tables = msgspec.to_builtins(stored), msgspec.to_builtins(requested)
     return {
-        f"{table}.{key}": f"{table}.{key} is {requested_tables[table][key]!r} but was {value!r}"
+        f"{table}.{key}": f"{table}.{key} is {_format_value(new_value)} but was {_format_value(value)}"
         for table, settings in stored_tables.items()
         for key, value in settings.items()
-        if value != requested_tables[table][key] and (table, key) not in _PATH_SETTINGS
+        if value != (new_value := requested_tables[table][key]) and (table, key) not in _PATH_SETTINGS
     }
+
+
+def _format_value(value: object) -> str:
+    return "unset" if value is None else repr(value)
 
 
 def _apply_override(tables: dict[str, Any], override: str) -> str:

@@ -11,6 +11,10 @@ class ConfigError(KineticError):
     """The job file, an option or the model factory is invalid."""
 
 
+class JobNotStartedError(ConfigError):
+    """The store has no job record, which the first worker creates."""
+
+
 class DataError(KineticError):
     """A manifest, clip, shard or checkpoint is invalid."""
 

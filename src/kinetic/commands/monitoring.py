@@ -9,7 +9,7 @@ import typer
 from typer import Option
 
 from kinetic.commands.cluster import JobArgument
-from kinetic.commands.training import JsonOption, RunArgument, print_result
+from kinetic.commands.training import JsonOption, RunArgument, create_reason_printer, print_result
 from kinetic.errors import StoreUnavailableError
 
 _VIOLATION_EXIT_CODE = 1
@@ -68,7 +68,11 @@ def monitor_command(
     try:
         with ProgressDisplay() as display:
             checkpoint = api.monitor_run(
-                job_file, output_directory, on_start=display.print_summary, on_update=display.show_update
+                job_file,
+                output_directory,
+                on_start=display.print_summary,
+                on_update=display.show_update,
+                on_wait=create_reason_printer(),
             )
     except KeyboardInterrupt:
         typer.echo("The monitor has stopped. Training continues, without periodic checkpoints.", err=True)

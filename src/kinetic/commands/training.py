@@ -1,6 +1,7 @@
 """`kinetic train`, `checkpoint` and `evaluate`."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -57,6 +58,19 @@ def print_result(checkpoint: Path) -> None:
     typer.echo(f"Held-out {format_metrics(read_metrics(checkpoint))}")
 
 
+def create_reason_printer() -> Callable[[str], None]:
+    """Return an `on_wait` function that prints the reason whenever it changes."""
+    previous_reason = None
+
+    def print_reason(reason: str) -> None:
+        nonlocal previous_reason
+        if reason != previous_reason:
+            typer.echo(reason, err=True)
+        previous_reason = reason
+
+    return print_reason
+
+
 def checkpoint_command(
     run: RunArgument,
     output_directory: Annotated[Path, Option("--output", "-o", help="A new or empty directory.")],
@@ -66,16 +80,8 @@ def checkpoint_command(
     """Request, await and export a consistent checkpoint."""
     from kinetic import api
 
-    previous_reason = None
-
-    def print_reason(reason: str) -> None:
-        nonlocal previous_reason
-        if reason != previous_reason:
-            typer.echo(reason, err=True)
-        previous_reason = reason
-
     api.export_checkpoint(
-        run, output_directory, is_final=is_final, timeout_seconds=timeout_seconds, on_wait=print_reason
+        run, output_directory, is_final=is_final, timeout_seconds=timeout_seconds, on_wait=create_reason_printer()
     )
     typer.echo(f"Checkpoint: {output_directory}")
 

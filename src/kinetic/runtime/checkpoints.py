@@ -15,7 +15,7 @@ from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import Commit, CommitRecord
 from kinetic.runtime.export_lease import ExportLease
 from kinetic.runtime.job import Job
-from kinetic.runtime.run import Run
+from kinetic.runtime.run import Run, wait_for_run
 from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, require_unused, write_checkpoint
 from kinetic.runtime.storage.files import sync_directory
 
@@ -45,18 +45,10 @@ def export_checkpoint(
         on_wait(f"waiting for {reason}")
         time.sleep(_POLL_SECONDS)
 
-    with _open_run(location, wait_for) as run:
+    with wait_for_run(location, wait_for) as run:
         with closing(ExportLease(run.store, run.plan.failure_timeout_seconds)) as lease:
             commits, versions = _fetch_cut(run, lease, is_final, wait_for)
         _write_output(output_directory, run.job, commits, versions)
-
-
-def _open_run(location: Path, wait_for: Callable[[str], None]) -> Run:
-    while True:
-        try:
-            return Run(location)
-        except StoreUnavailableError as error:
-            wait_for(f"the store ({error})")
 
 
 def _fetch_cut(

@@ -12,7 +12,7 @@ import numpy as np
 import uvloop
 
 from kinetic.config import JobConfig, load_config
-from kinetic.errors import ConfigError, KineticError
+from kinetic.errors import ConfigError, JobNotStartedError, KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.ledger import decode_ids
@@ -49,7 +49,8 @@ class Run:
         self.store = self.access.open_store()
         job = read_job(self.store)[0]
         if job is None:
-            raise ConfigError(f"no job has been started for {location}")
+            self.store.close()
+            raise JobNotStartedError(f"no job has been started for {location}")
         self.job, self.plan = job, job.plan
         self.config, self.import_paths = job.config, job.import_paths
         if local_config:
@@ -182,6 +183,17 @@ class Run:
                 await network.close()
 
         return uvloop.run(run_all())
+
+
+def wait_for_run(location: Path | str, wait_for: Callable[[str], None]) -> Run:
+    """Open the run once the store answers and has its job. `wait_for` gets the reason, and sleeps or raises."""
+    while True:
+        try:
+            return Run(location)
+        except StoreUnavailableError as error:
+            wait_for(f"the store ({error})")
+        except JobNotStartedError:
+            wait_for("the first worker to start the job")
 
 
 def select_parameters(versions: Iterable[Tensors]) -> Tensors:
