@@ -12,8 +12,9 @@ from kinetic.native.loader import load_kernels
 def pytest_configure():
     # A background shell job ignores SIGINT, and the commands that the tests interrupt would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    # As in a `kinetic` command. Otherwise each pytest worker starts a spinning thread for every core.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Otherwise each pytest worker and each launcher's evaluation starts a spinning thread for every core.
+    for name in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
+        os.environ.setdefault(name, "1")
     hypothesis.settings.load_profile("ci")  # fixed examples and no deadline
 
 

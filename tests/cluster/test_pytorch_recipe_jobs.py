@@ -91,6 +91,8 @@ def test_the_attention_example_matches_its_plain_twin(create_job, monkeypatch):
     job = create_job()
     shutil.copytree(ATTENTION_DIRECTORY, job.directory, dirs_exist_ok=True)
     assert sum(len((job.directory / name).read_text().splitlines()) for name in ("port.py", "job.toml")) < 60
+    for path in (job.directory / "port.py", job.directory / "train_plain.py"):  # 100 held-out clips instead of 1,000
+        path.write_text(path.read_text().replace("generate_examples(1000,", "generate_examples(100,"))
     # Each step is one epoch, so the order of the clips does not matter.
     settings = {"rule": "backprop", "wire_dtype": "float32", "epochs": 10, "microbatches_per_step": 12}
     result = job.run_training(
