@@ -126,6 +126,16 @@ def test_goodput_leaves_out_the_time_in_which_the_run_was_starting(run, watcher)
     assert rates == {None, 10}
 
 
+def test_status_between_two_commits_of_a_large_stage_has_no_rate(tmp_path, monkeypatch):
+    with SyntheticRun(tmp_path / "run", commit_seconds=30) as run, Run(run.directory) as client:
+        watcher = Watcher(run, client)
+        clock = SimpleNamespace(monotonic=lambda: watcher.seconds, sleep=watcher.advance_clock)
+        monkeypatch.setattr(observer, "time", clock)
+        status = api.get_status(run.directory, with_rates=True)
+    assert status.state == "running" and watcher.seconds < 15
+    assert status.microbatches_per_second is None and status.stages[0].microbatches_per_second is None
+
+
 def test_two_stages_are_never_both_called_the_busiest(run):
     run.change_load(0, [0, 1], utilization=0.9)
     run.change_load(3, [0, 1], utilization=0.5)

@@ -14,10 +14,12 @@ _ROUND_TRIP_WINDOW_SECONDS = 10.0
 class RateMeter:
     """Measures the rate of a count that rises in jumps, whether they are milliseconds or minutes apart.
 
-    The window covers the last `_WINDOW_SECONDS`, and at least two whole intervals between changes.
+    The window covers the last `_WINDOW_SECONDS`, and at least two whole intervals between changes. Until it has
+    one, there is no rate for twice `period_seconds`, the expected interval.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, period_seconds: float = 0.0) -> None:
+        self._first_window_seconds = max(_WINDOW_SECONDS, 2 * period_seconds)
         self._changes: deque[tuple[float, int]] = deque()  # the first count, and each different one, with its time
         self._started_at = 0.0
 
@@ -36,7 +38,9 @@ class RateMeter:
             changes.popleft()
         (first_at, first_count), (last_at, _) = changes[0], changes[-1]
         has_interval = first_at != self._started_at
-        if now - first_at < _OBSERVATION_SECONDS_MIN or not (has_interval or now - first_at >= _WINDOW_SECONDS):
+        if now - first_at < _OBSERVATION_SECONDS_MIN or not (
+            has_interval or now - first_at >= self._first_window_seconds
+        ):
             return None
         if len(changes) == 1 or now - last_at > max(
             _OVERDUE_SECONDS_MIN, 2 * (last_at - first_at) / (len(changes) - 1)

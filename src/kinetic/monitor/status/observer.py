@@ -30,7 +30,7 @@ from kinetic.runtime.run import Run
 from kinetic.runtime.storage.files import is_directory_locked
 
 _POLL_SECONDS = 0.1
-_PROGRESS_WAIT_SECONDS = 10.0  # of a single observation
+_PROGRESS_WAIT_SECONDS, _RATE_WAIT_SECONDS = 10.0, 5.5  # of a single observation
 _WORKER_REFRESH_SECONDS = 10.0
 
 _RunPhase = Literal["running", "complete", "stopped", "failed", "dead"]
@@ -48,8 +48,9 @@ class Observer:
         self._workers_read_at = float("-inf")
 
     def _reset_meters(self) -> None:
-        self._stage_meters = [(RateMeter(), RateMeter()) for _ in range(self._job.plan.stage_count)]
-        self._goodput_meter = RateMeter()
+        plan = self._job.plan
+        self._stage_meters = [(RateMeter(plan.commit_seconds), RateMeter()) for _ in range(plan.stage_count)]
+        self._goodput_meter = RateMeter(plan.commit_seconds)
         self._idle_meter = IdleMeter()
         self._round_trip_meter = RoundTripMeter()
         self._diagnoser = Diagnoser()
@@ -59,13 +60,15 @@ class Observer:
 
         One read cannot tell a live commit record from the last one that a dead stage wrote.
         """
+        rate_deadline = time.monotonic() + _RATE_WAIT_SECONDS
         while True:
+            awaits_rates = with_rates and time.monotonic() < rate_deadline
             status = self.read_status()
             is_decided = self._revisions.keys() <= self._advanced_stages | self._stale_commit_records.keys()
             rates = [status.microbatches_per_second, *(stage.microbatches_per_second for stage in status.stages)]
             awaits_progress = status.state == "running" and not self._idle_meter.has_progressed
             is_decided &= not awaits_progress or status.idle_seconds > _PROGRESS_WAIT_SECONDS
-            is_settled = is_decided and not (with_rates and status.is_training and None in rates)
+            is_settled = is_decided and not (awaits_rates and status.is_training and None in rates)
             if is_settled or not (status.is_training or status.state == "starting"):
                 return status
             time.sleep(_POLL_SECONDS)
@@ -117,7 +120,7 @@ class Observer:
             else (state, reason)
         )
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
-            self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter()
+            self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter(plan.commit_seconds)
         first_reports = commit_records[0].replicas if 0 in commit_records else ()
         histograms = {report.member.worker_id: report.round_trips for report in first_reports}
         round_trips = self._round_trip_meter.measure_histogram(started_at, histograms)
