@@ -90,7 +90,7 @@ value, but on this machine the injector leaves a plain NumPy loop 96% of its nom
 
 ## Design choices
 
-24 x 1 under moving lag, 1.7M frames. [sizing.md](../docs/sizing.md#reduction) compares leader, tree and sharded reduction.
+24 x 1 under moving lag, 1.7M frames. [sizing.md](../docs/sizing.md#replicas) compares leader, tree and sharded reduction.
 
 | Change | Seconds to 0.799 | Frames/s | Final loss |
 | --- | --- | --- | --- |

@@ -258,7 +258,7 @@ frames that are saved at every stage.
   sizes the loss follows the steps. Single-process backpropagation reaches 0.967 on 20 million frames in steps of 1,024.
 - **Goodput at 48 x 5 is below 0.2.0's**, which was 1,157 on other machines of this kind. The cause is not known.
 - **The first stage runs about 35 s ahead**, until its buffer is full. A checkpoint waits for that backlog, and a failover
-  replays part of it. A lower K or `buffer_bytes` shortens it ([sizing.md](sizing.md)).
+  replays part of it. A lower K or `buffer_bytes` shortens it ([sizing.md](../docs/sizing.md)).
 
 ### Method
 
