@@ -4,6 +4,7 @@ import hashlib
 import json
 import math
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -50,9 +51,10 @@ def run_command(*arguments):
 def assert_refusal(result, *expected_texts):
     """Assert that the command printed one error message with all of `expected_texts`, and no traceback."""
     assert result.returncode == 1, result.stderr
-    assert result.stderr.startswith("Error: ") and result.stderr.count("\n") == 1, result.stderr
+    message = re.sub(r"^Reading one epoch, in about .*\n", "", result.stderr)  # printed if the first read was slow
+    assert message.startswith("Error: ") and message.count("\n") == 1, result.stderr
     for text in expected_texts:
-        assert text in result.stderr
+        assert text in message
 
 
 def wait_until(predicate, describe_state=lambda: ""):
