@@ -218,16 +218,18 @@ class Stepper:
         is_near_limit = self._has_predictor and self.staleness_steps + plan.window_steps >= plan.max_staleness_steps
         allows_overlap = plan.has_overlap and not is_near_limit and step_limit * plan.batches_per_step not in self.cuts
 
-        def create_weights() -> tuple[bool, bytes]:
+        def create_weights() -> tuple[dict[str, float], bytes]:
             if apply_update:
                 apply_update()
-            return self.optimizer.get_metrics().get("trust", 1.0) >= _TRUST_MIN, self.optimizer.dump_weights()
+            return self.optimizer.get_metrics(), self.optimizer.dump_weights()
 
-        def publish_weights(result: tuple[bool, bytes]) -> None:
+        def publish_weights(result: tuple[dict[str, float], bytes]) -> None:
+            self.metrics, data = result  # a run is judged by the metrics that accompany its last commit
+            has_trust = self.metrics.get("trust", 1.0) >= _TRUST_MIN
             seconds = self._host.now - self._queued_at.popleft()
             if apply_update:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
-            weights = Weights(weights_term, step, step_limit, allows_overlap, result[0], self.is_stale, result[1])
+            weights = Weights(weights_term, step, step_limit, allows_overlap, has_trust, self.is_stale, data)
             if plan.replica_count > 1:
                 weights.ledgers = [encode_ids(ids) for ids in (self.applied, *self.accepted[1:])]
             self._publish(weights)
