@@ -35,9 +35,15 @@ def is_silence_noticed(job, commit_records, stopped_stage=STOPPED_STAGE):
     )
 
 
-def has_stage_caught_up_or_filled_its_buffer(commit_records, stage):
+def count_closed_steps(plan, batches):
+    return (len(batches) - plan.quorum) // plan.batches_per_step + 1
+
+
+def has_stage_caught_up_or_filled_its_buffer(plan, commit_records, stage):
+    """Two stages can leave different batches in their open steps, but never enough to close one."""
     first_applied, applied = (decode_ids(commit_records[index].commit.state.applied) for index in (0, stage))
-    return first_applied <= applied or "buffer" in list_pauses(commit_records[stage])
+    has_caught_up = count_closed_steps(plan, applied) == count_closed_steps(plan, applied | first_applied)
+    return has_caught_up or "buffer" in list_pauses(commit_records[stage])
 
 
 def has_source_stopped(job):
@@ -73,7 +79,9 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stop
             job.wait_for_commit_records(lambda commit_records: "buffer" in list_upstream_pauses(commit_records))
             wait_until(lambda: has_source_stopped(job), job.describe_state)
             job.wait_for_commit_records(
-                lambda commit_records: has_stage_caught_up_or_filled_its_buffer(commit_records, stopped_stage - 1)
+                lambda commit_records: has_stage_caught_up_or_filled_its_buffer(
+                    job.run.plan, commit_records, stopped_stage - 1
+                )
             )
             stages = job.get_status()["stages"]
             full_stage = next(stage for stage in stages if stage["limit"] != "window")
