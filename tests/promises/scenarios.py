@@ -23,8 +23,8 @@ import statistics
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +33,7 @@ import psutil
 from benchmarks.lag import LagInterval, inject_lag
 from kinetic import api
 from kinetic.protocol.ledger import contains_prefix, decode_ids
+from kinetic.protocol.records import WorkerRecord
 from kinetic.runtime.run import Run
 from tests.promises import check
 from tests.promises.jobs import inject_random_fault, interrupt_workers, launch_job, list_overrides, list_pids
@@ -107,19 +108,31 @@ def measure_step_rates(run: Run, duration_s: float, function: Callable[[float], 
     return [round((new - old) / duration_s) for old, new in zip(before, list_saved_steps(run), strict=True)]
 
 
-def cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
-    pids, first_step = list_pids(run, FAULTY_STAGE), list_saved_steps(run)[0]
+@contextmanager
+def stop_faulty_stage(run: Run) -> Iterator[None]:
+    pids = list_pids(run, FAULTY_STAGE)
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
-    rates = [measure_step_rates(run, duration_s / 3) for _ in range(3)]
-    reasons = [f"{stage.state}: {stage.reason}" for stage in api.get_status(run.location).stages]
-    step_count = list_saved_steps(run)[0] - first_step
-    batch_count = len(decode_ids(run.read_commit_records()[0].commit.state.applied))
+    yield
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
-    drain_s = wait_until(
+
+
+def wait_for_drain(run: Run) -> float:
+    """Return the seconds until as many batches are complete as the first stage has saved by now."""
+    batch_count = len(decode_ids(run.read_commit_records()[0].commit.state.applied))
+    return wait_until(
         lambda: contains_prefix(decode_ids(run.read_commit_records()[0].commit.state.complete), batch_count)
     )
+
+
+def cut_off_stage(run: Run, duration_s: float, fault: AbstractContextManager[None]) -> dict[str, Any]:
+    first_step = list_saved_steps(run)[0]
+    with fault:
+        rates = [measure_step_rates(run, duration_s / 3) for _ in range(3)]
+        reasons = [f"{stage.state}: {stage.reason}" for stage in api.get_status(run.location).stages]
+        step_count = list_saved_steps(run)[0] - first_step
+    drain_s = wait_for_drain(run)
     return {"step_rates_by_third": rates, "first_stage_steps": step_count, "status": reasons, "drain_s": drain_s}
 
 
@@ -141,7 +154,7 @@ def slow_and_cut_off_stage(run: Run, duration_s: float) -> dict[str, Any]:
     inject_lag([LagInterval(0.0, math.inf, tuple(pids), 4.0)], pids, time.time(), phase_s)
     result["round_trip_steps_while_draining"] = measure_round_trips(run, WARM_UP_S)
     result["round_trip_steps_after"] = measure_round_trips(run, WARM_UP_S)
-    return result | cut_off_stage(run, phase_s)
+    return result | cut_off_stage(run, phase_s, stop_faulty_stage(run))
 
 
 def measure_longest_gap(run: Run, duration_s: float) -> float:
@@ -207,9 +220,8 @@ def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, An
     return {"loan_count": loan_count, "step_rates_after": measure_step_rates(run, WARM_UP_S)}
 
 
-def empty_disks(run: Run, worker_ids: set[str]) -> None:
-    """Kill the workers, delete their directories, and wait until every stage has new copies of its saved version."""
-    workers = [worker for worker_id, worker in run.read_workers().items() if worker_id in worker_ids]
+def destroy_workers(workers: list[WorkerRecord]) -> None:
+    """Kill the workers and delete their directories."""
     processes = [psutil.Process(worker.pid) for worker in workers]
     for process in processes:
         process.suspend()
@@ -218,6 +230,11 @@ def empty_disks(run: Run, worker_ids: set[str]) -> None:
         shutil.rmtree(worker.data_dir)
     for process in processes:
         process.kill()
+
+
+def empty_disks(run: Run, worker_ids: set[str]) -> None:
+    """Destroy the workers, and wait until every stage has new copies of its saved version."""
+    destroy_workers([worker for worker_id, worker in run.read_workers().items() if worker_id in worker_ids])
     wait_until(lambda: has_replaced_workers(run, worker_ids))
 
 
@@ -304,7 +321,7 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
         wait_until(lambda: is_whole(run))
         result: dict[str, Any] = {"step_rates_before": measure_step_rates(run, WARM_UP_S)}
         if name.startswith("cutoff"):
-            result |= cut_off_stage(run, duration_s)
+            result |= cut_off_stage(run, duration_s, stop_faulty_stage(run))
         elif name == "deaths":
             result |= kill_replicas(run)
         elif name == "window":
@@ -319,20 +336,23 @@ def run_scenario(name: str, output_directory: Path, duration_s: float, overrides
             result |= lose_disks(run, duration_s)
         else:
             result |= slow_replica(run, int(name == "slow_follower"), duration_s)
-    audit = api.audit_run(output_directory / "run")
-    result |= {"audit_violation_count": audit.violation_count, "is_audit_verified": audit.is_verified}
-    return result
+    return result | audit_job(output_directory / "run")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", choices=SCENARIO_SETTINGS, metavar="SCENARIO")
+def audit_job(location: Path) -> dict[str, Any]:
+    audit = api.audit_run(location)
+    return {"audit_violation_count": audit.violation_count, "is_audit_verified": audit.is_verified}
+
+
+def run_command_line(description: str, names: Iterable[str], run_function: Callable[..., dict[str, Any]]) -> None:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", choices=names, metavar="SCENARIO")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--duration-s", type=float, default=90.0, help="of a cut-off, a slowdown or the random faults")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     check.add_limit_arguments(parser)
     options = parser.parse_args()
-    result = run_scenario(options.scenario, options.output, options.duration_s, options.set)
+    result = run_function(options.scenario, options.output, options.duration_s, options.set)
     for name, value in result.items():
         print(f"{name}: {json.dumps(value)}")
     exit_code = check.write_report(options.output / "record", check.parse_limits(options))
@@ -340,4 +360,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_command_line(__doc__, SCENARIO_SETTINGS, run_scenario)
