@@ -120,13 +120,18 @@ def inject_network_fault(
     return [first_name, second_name, *filter(None, [action])]
 
 
+def print_fault(started_at: float, names: list[str]) -> None:
+    """The times are Unix times, as in the observer's record and the workers' logs."""
+    print(f"from {started_at:.1f} to {time.time():.1f}: {', '.join(names)}", flush=True)
+
+
 def inject_random_faults(run: Run, network: Network, duration_s: float) -> dict[str, Any]:
     generator, deadline = random.Random(run.config.training.seed), time.monotonic() + duration_s
     fault_counts: Counter[str] = Counter()
     recoveries_s = []
     while time.monotonic() < deadline:
         started_at, names = time.time(), inject_network_fault(run, network, generator, PROCESS_ACTIONS)
-        print(f"from {started_at:.1f} to {time.time():.1f}: {', '.join(names)}", flush=True)
+        print_fault(started_at, names)
         fault_counts.update(names)
         recoveries_s.append(wait_for_recovery(run))
     return {"fault_counts": fault_counts, "recoveries_s": recoveries_s}
@@ -135,12 +140,13 @@ def inject_random_faults(run: Run, network: Network, duration_s: float) -> dict[
 def inject_each_fault(run: Run, network: Network) -> dict[str, Any]:
     generator, result = random.Random(run.config.training.seed), {}
     for name in list_faults(network, run.read_commit_records(), FAULTY_STAGE, generator):
-        gap_s = None  # if the observer cannot read the store either
+        started_at, gap_s = time.time(), None  # it stays None if the client cannot read the store either
         inject_fault = list_faults(network, retry_store_request(run.read_commit_records), FAULTY_STAGE, generator)[name]
         with inject_fault(), suppress(StoreUnavailableError):
             gap_s = scenarios.measure_longest_gap(run, 1.5 * FAULT_S_MAX)
+        print_fault(started_at, [name])
         result[name] = {"gap_s": gap_s, "recovery_s": wait_for_recovery(run)}
-        scenarios.wait_for_drain(run)
+        retry_store_request(partial(scenarios.wait_for_drain, run))
     return result
 
 
