@@ -23,9 +23,9 @@ during the run.
 The short ramp made a PyTorch U-Net 7% worse, so stages that ignore their head at first keep 1,500 steps. The limit on the
 head's rate was measured only for small heads, so it is `1.6 / sqrt(parameters)`, and stays at 0.01 from 25,600 parameters on.
 
-## SOAP: not adopted
+## SOAP: not adopted at first
 
-[alternatives/soap.py](alternatives/soap.py) is AdamW in the eigenbases of each matrix's gradient covariances. It adds 0.18 ms to
+[learning-soap.md](learning-soap.md) reverses this decision. SOAP is AdamW in the eigenbases of each matrix's gradient covariances. It adds 0.18 ms to
 a step at width 32, and 0.45 ms at width 64, on the leader, which every follower waits for. The same runs, with betas (0.9, 0.99):
 
 | Optimizer | Depth | Pendulum | Processor seconds |

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from benchmarks.quality.harness import Chain, get_lagging_stage, parse_delay
@@ -21,7 +22,7 @@ from benchmarks.quality.parallel import Replica
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
 from kinetic.errors import DivergenceError, NonFiniteError
-from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings, resolve_optimizer
 
 EVALUATION_COUNT = 36
 CURVE_FRAMES = 4096
@@ -69,7 +70,8 @@ def train_chain(experiment: Experiment, speech_path: str | None) -> dict[str, An
         experiment.task, speech_path, experiment.seed, experiment.rows, experiment.steps * experiment.microbatches
     )
     shape = ModelSettings(stages=experiment.stages, width=experiment.width)
-    model = create_model(shape, experiment.training, experiment.predictor, dataset)
+    training = replace(experiment.training, microbatches_per_step=experiment.microbatches)
+    model = create_model(shape, resolve_optimizer(shape, training, experiment.rows), experiment.predictor, dataset)
     lagging_stage = get_lagging_stage(experiment.delay, experiment.stages)
     interim_stage = lagging_stage - 1 if lagging_stage and experiment.interim else None
     get_delay = parse_delay(experiment.delay, experiment.stages, experiment.steps)

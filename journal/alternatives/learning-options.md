@@ -20,6 +20,3 @@ These last ran at commit 480e38d, in `backends/dense/stage.py`.
 | `predictor.transport_weight` | Added `weight * mean(s^2) * (output - input)` to the synthetic gradient s | It made long runs unstable ([learning-stability.md](../learning-stability.md)). |
 | `predictor.feedback_fraction` | Sent true gradients for the leading rows of each batch only | 0.25 raised the loss by 40% on tasks that need depth ([sampled-feedback.md](../sampled-feedback.md)). |
 | The early pass | Kept the results of an early gradient for its repetition as a true one | A true gradient is now sent once. |
-
-[soap.py](soap.py) was never released. It replaces `AdamW` in `FlatOptimizer`, for the stage and its head
-([learning-large-steps.md](../learning-large-steps.md)).

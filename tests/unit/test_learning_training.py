@@ -78,8 +78,10 @@ def test_regression_targets_are_learned():
 
 
 @pytest.mark.parametrize("interim_stage", [None, 1])
-def test_restored_optimizers_continue_identically(interim_stage):
-    expected, restored = (train_chain(build_model(3), 50, 7, 200, interim_stage) for _ in range(2))
+@pytest.mark.parametrize("optimizer_name", ["adamw", "soap"])
+def test_restored_optimizers_continue_identically(interim_stage, optimizer_name):
+    model = build_model(3, optimizer=optimizer_name)
+    expected, restored = (train_chain(model, 50, 7, 200, interim_stage) for _ in range(2))
     restored.optimizers = [
         restored.model.create_optimizer(index, copy_state(optimizer))
         for index, optimizer in enumerate(restored.optimizers)
@@ -335,3 +337,14 @@ def test_default_wire_type_keeps_branch_outputs_that_are_far_smaller_than_the_re
         for wire_dtype in (TrainingSettings().wire_dtype, "float32")
     )
     assert np.linalg.norm(change_WR - expected_WR) < 0.05 * np.linalg.norm(expected_WR)
+
+
+@pytest.mark.parametrize(
+    ("rule", "learning_rate", "output_rate"),
+    [("synthetic", 1e-3, 8e-3), ("synthetic", 0.01, 0.024), ("synthetic", 0.1, 0.1), ("backprop", 1e-3, 1e-3)],
+)
+def test_the_output_layer_has_a_higher_rate_under_the_synthetic_rule(rule, learning_rate, output_rate):
+    model = build_model(2, rule=rule, learning_rate=learning_rate, warmup_steps=0, weight_decay=0)
+    initial, stepped = (train_chain(model, step_count, 0, 100).get_parameters() for step_count in (0, 1))
+    changes = [np.median(np.abs(stepped[name] - initial[name])) for name in ("output", "blocks.1.down")]
+    assert changes == pytest.approx([output_rate, learning_rate], rel=0.01)

@@ -97,6 +97,7 @@ def list_valid_calls():
         "add_matrix": (matrix(), matrix()),
         "copy_columns": (matrix(), 0, matrix(), 0, 6),
         "project_features": (matrix(), matrix(), matrix(), np.ones((dense.WORKSPACE_ROW_COUNT, 36), np.float32), 6),
+        "compute_soap_change": (matrix(), matrix(), matrix(), vector(), *[0.5] * 5),
         "decode_bfloat16": (bits, vector()),
         "dequantize_int8": (np.ones((6, 6), np.int8), vector(), matrix()),
         "quantize_int8": (matrix(), np.ones((6, 6), np.int8), vector()),

@@ -25,6 +25,10 @@ def create_model(
     """
     if model.factory is None:
         return DenseModel(model, training, predictor, dataset)
+    if training.optimizer == "soap":
+        raise ConfigError(
+            'training.optimizer = "soap" needs the built-in model; with model.factory, set Pipeline.create_optimizer.'
+        )
     # PyTorch is optional and takes over 200 MiB a process, so only a job with a factory imports it.
     if not importlib.util.find_spec("torch"):
         raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")

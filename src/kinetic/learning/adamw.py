@@ -1,7 +1,7 @@
 """AdamW on a flat buffer, and the interface through which another optimizer can replace it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -32,7 +32,10 @@ class Updater(Protocol):
 
 
 class AdamW:
-    """An `Updater`. Parameters with fewer than two dimensions are exempt from weight decay."""
+    """An `Updater`. Parameters with fewer than two dimensions are exempt from weight decay.
+
+    `rate_factors` multiply the learning rates of the parameters that they name, but not their weight decay.
+    """
 
     is_scale_invariant = True
 
@@ -46,11 +49,13 @@ class AdamW:
         betas: tuple[float, float],
         weight_decay: float,
         prefix: str = "optimizer/",
+        rate_factors: Mapping[str, float] | None = None,
     ) -> None:
         self._learning_rate, self._betas, self._prefix = learning_rate, betas, prefix
         self._moments = np.zeros((2, layout.size), np.float32)  # without their factors of 1 - beta
         self._views = list(zip(*map(layout.list_vectors, (weights, *self._moments, gradient)), strict=True))
         self._decays = [weight_decay * (len(shape) > 1) for shape in layout.shapes.values()]
+        self._rate_factors = [(rate_factors or {}).get(name, 1.0) for name in layout.shapes]
         self._counts = [0.0] * len(self._views)  # of each parameter's steps
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
@@ -58,7 +63,7 @@ class AdamW:
         for index, is_used in enumerate(has_gradient):
             if is_used:
                 self._counts[index] += 1
-                self._step_parameter(index, self._views[index][0], scale, learning_rate, self._decays[index])
+                self._step_parameter(index, scale, learning_rate, self._decays[index])
             else:
                 self._views[index][-1].fill(0)
 
@@ -70,9 +75,13 @@ class AdamW:
         copy_tensors(state, arrays)
         self._counts = arrays[f"{self._prefix}counts"].tolist()
 
-    def _step_parameter(self, index: int, weights: Array, scale: float, learning_rate: float, decay: float) -> None:
+    def _step_parameter(self, index: int, scale: float, learning_rate: float, decay: float) -> None:
+        coefficients = self._get_coefficients(index, learning_rate)
+        native.step_adamw(*self._views[index], scale, *coefficients, learning_rate * decay)
+
+    def _get_coefficients(self, index: int, learning_rate: float) -> tuple[float, float, float, float]:
+        """Return `beta1`, `beta2`, `epsilon` and `step_size` of `native.step_adamw`."""
         (beta1, beta2), count = self._betas, self._counts[index]
         second_correction = math.sqrt((1 - beta2**count) / (1 - beta2))
-        step_size = learning_rate * second_correction * (1 - beta1) / (1 - beta1**count)
-        coefficients = scale, beta1, beta2, EPSILON * second_correction, step_size, learning_rate * decay
-        native.step_adamw(weights, *self._views[index][1:], *coefficients)
+        step_size = self._rate_factors[index] * learning_rate * second_correction * (1 - beta1) / (1 - beta1**count)
+        return beta1, beta2, EPSILON * second_correction, step_size

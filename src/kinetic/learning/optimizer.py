@@ -1,8 +1,9 @@
 """The `StageOptimizer` of any stage whose parameters form one flat float32 buffer."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import astuple, dataclass
+from functools import partial
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from kinetic.learning.schedule import (
     get_lookahead_steps,
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
+from kinetic.learning.soap import SYNTHETIC_MEAN_SHARE, Soap, remove_rotations
 from kinetic.learning.sums import EncodedSum, HostGradientSum, view_sums
 from kinetic.learning.wire import check_finite, create_encoded, write_items
 
@@ -50,6 +52,7 @@ class StageParameters:
     is_held: bool  # whether the stage ignores its head during the head's warm-up
     is_normalized: bool  # whether a scale-invariant optimizer gets gradients divided by their usual norm
     late_gain: float = 0.0  # the extra weight of late gradients beside a trusted head, at short delays
+    rate_factors: Mapping[str, float] | None = None  # see `AdamW`
 
 
 @dataclass(slots=True)
@@ -96,13 +99,14 @@ class FlatOptimizer:
         if create_updater:
             self._updater = create_updater(self._weights, self._gradient)
         else:
-            self._updater = AdamW(
+            self._updater = _select_updater(training, has_rule=bool(head_layout.size))(
                 *(layout, self._weights, self._gradient),
                 learning_rate=training.learning_rate,
                 betas=training.betas,
                 weight_decay=training.weight_decay,
+                rate_factors=stage.rate_factors,
             )
-        self._head_updater = AdamW(
+        self._head_updater = _select_updater(training, has_rule=False)(
             *(head_layout, self._head_weights, self._head_gradient),
             learning_rate=get_head_rate(training, settings, head_layout.size),
             betas=(0.9, 0.99),
@@ -290,6 +294,9 @@ class FlatOptimizer:
         elif version != STATE_VERSION:
             raise DataError(f"The saved optimizer state has version {version:g}; expected 4 to {STATE_VERSION}.")
         self._averages = _Averages(*averages)
+        if self._training.optimizer != "soap":
+            state = remove_rotations(state, self._stage.layout, "optimizer/")
+            state = remove_rotations(state, self._stage.head_layout, "optimizer/predictor_")
         self._updater.load_state(state)
         self._lookahead.load_state(state)
         self._head_lookahead.load_state(state)
@@ -330,6 +337,10 @@ class FlatOptimizer:
 def estimate_state_bytes(parameter_count: int) -> int:
     """Return an upper bound of `dump_state` with AdamW, for the parameters of a stage and its head together."""
     return 4 * _STATE_COPIES_MAX * parameter_count + (1 << 16)
+
+
+def _select_updater(training: TrainingSettings, *, has_rule: bool) -> Callable[..., AdamW]:
+    return partial(Soap, mean_share=has_rule * SYNTHETIC_MEAN_SHARE) if training.optimizer == "soap" else AdamW
 
 
 def _view_finite_sums(data: bytes) -> EncodedSum:

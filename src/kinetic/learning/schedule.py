@@ -9,6 +9,7 @@ WARMUP_PROGRESS_MAX = 0.1
 HEAD_WARMUP_STEPS = 200
 LOOKAHEAD_STEPS = 4.0
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
+_OUTPUT_RATE_MAX = 0.024
 _SMALL_HEAD_RATE_SCALE = 1.6  # below 25,600 parameters, the limit rises with the inverse of the width
 
 
@@ -41,6 +42,17 @@ def get_head_rate(training: TrainingSettings, predictor: PredictorSettings, para
         return predictor.learning_rate_ratio * training.learning_rate
     rate_max = max(_HEAD_RATE_MAX, _SMALL_HEAD_RATE_SCALE / math.sqrt(max(1, parameter_count)))
     return min(rate_max, max(_HEAD_RATE_MIN, _HEAD_RATE_RATIO * training.learning_rate))
+
+
+def get_output_rate_factor(training: TrainingSettings) -> float:
+    """Return the factor on the learning rate of the built-in model's output layer.
+
+    That layer must follow the residual stream as fast as the heads do. Otherwise its error dominates the true
+    gradients, and every stage corrects that same error at once (journal/learning-soap.md).
+    """
+    if training.rule != "synthetic":
+        return 1.0
+    return min(_HEAD_RATE_RATIO, max(1.0, _OUTPUT_RATE_MAX / training.learning_rate))
 
 
 def get_lookahead_steps(training: TrainingSettings) -> float:

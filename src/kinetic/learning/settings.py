@@ -3,10 +3,13 @@
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
 Rule = Literal["synthetic", "backprop", "delayed"]
+# A step of SOAP takes as long as the passes of about 500 frames, and every replica waits for it.
+SOAP_STEP_FRAMES_MIN = 8192
 
 
 class ModelSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,6 +28,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: Annotated[float, Meta(gt=0, le=10)] = 2e-3
     seed: Annotated[int, Meta(ge=0, lt=2**32)] = 0
     rule: Rule = "synthetic"
+    optimizer: Literal["adamw", "soap"] | None = None  # None: see `resolve_optimizer`
     betas: tuple[Fraction, Fraction] = (0.9, 0.999)  # decay rates of AdamW's first and second moments
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.1  # decoupled; parameters of one dimension are exempt
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
@@ -49,3 +53,9 @@ class PredictorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The weight of true gradients. 0 ignores them and trusts every head, as a control in comparisons.
     bias_weight: Annotated[float, Meta(ge=0, le=1)] = 1.0
     drift_monitor: bool = True  # stop the run with `DivergenceError` if the last stage's training loss diverges
+
+
+def resolve_optimizer(model: ModelSettings, training: TrainingSettings, microbatch_frames: int) -> TrainingSettings:
+    """Set `training.optimizer` if it is None: "soap" for large steps of the built-in model, and otherwise "adamw"."""
+    is_large = microbatch_frames * training.microbatches_per_step >= SOAP_STEP_FRAMES_MIN
+    return replace(training, optimizer=training.optimizer or ("soap" if is_large and not model.factory else "adamw"))

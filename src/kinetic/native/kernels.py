@@ -450,6 +450,35 @@ def step_adamw(
         gradient[index] = change
 
 
+def compute_soap_change(
+    first: MutableMatrix,
+    second: MutableMatrix,
+    gradient: MutableMatrix,
+    scratch: MutableVector,
+    beta1: float,
+    beta2: float,
+    epsilon: float,
+    step_size: float,
+    mean_share: float,
+) -> None:
+    """Like `step_adamw` without weights, but `mean_share` of the divisor's square is the column mean of `second`."""
+    row_count, column_count = gradient.shape
+    if not first.shape == second.shape == gradient.shape or len(scratch) != column_count:
+        raise ValueError
+    for column in range(column_count):
+        scratch[column] = _ZERO
+    for row in range(row_count):
+        for column in range(column_count):
+            value = gradient[row, column]
+            first[row, column] = _flush_small(beta1 * first[row, column] + value)
+            second[row, column] = _flush_small(beta2 * second[row, column] + value * value)
+            scratch[column] += second[row, column] * (mean_share / np.float32(row_count))
+    for row in range(row_count):
+        for column in range(column_count):
+            square = (_ONE - mean_share) * second[row, column] + scratch[column]
+            gradient[row, column] = -step_size * first[row, column] / (np.sqrt(square) + epsilon)
+
+
 def extrapolate_weights(weights: Vector, change: MutableVector, distance: float) -> None:
     """Overwrite `change` with `weights + distance * change`."""
     if len(weights) != len(change):

@@ -18,6 +18,7 @@ from kinetic.data.sample import DataSample
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer
 from kinetic.learning.reduction import FlatReducer
+from kinetic.learning.settings import resolve_optimizer
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY, READABLE_FORMAT_VERSIONS
 from kinetic.resources import count_cores
@@ -87,7 +88,8 @@ def create_job_model(
 ) -> Model:
     if config.model.factory or config.data.factory:  # `dataset` imports its factory on first use
         sys.path[:0] = [path for path in import_paths if path not in sys.path]
-    return create_model(config.model, config.training, config.predictor, dataset, profile, is_validated=is_validated)
+    training = resolve_optimizer(config.model, config.training, config.data.microbatch_frames)
+    return create_model(config.model, training, config.predictor, dataset, profile, is_validated=is_validated)
 
 
 def create_job_reducer(config: JobConfig) -> SumReducer:

@@ -14,10 +14,13 @@ from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, estimate_state_bytes
+from kinetic.learning.schedule import get_output_rate_factor
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.learning.soap import estimate_rotation_bytes
 
 # A pass makes about 3 multiply-adds for each parameter and frame: 6 ms at 50 GFLOP/s. A step takes about 10 ns each.
 _BRIEF_PRODUCT_MAX, _BRIEF_PARAMETER_COUNT_MAX = 50_000_000, 500_000
+_BRIEF_SOAP_PARAMETER_COUNT_MAX = 50_000
 
 
 class DenseModel:
@@ -33,14 +36,17 @@ class DenseModel:
 
     @property
     def profile(self) -> ModelProfile:
-        return ModelProfile(state_bytes=estimate_state_bytes(max(map(self.count_parameters, range(self.stage_count)))))
+        return ModelProfile(state_bytes=max(map(self._estimate_state_bytes, range(self.stage_count))))
 
     def count_parameters(self, stage: int) -> int:
         return self._create_layout(stage).size + self._create_head_layout(stage).size
 
     def is_brief(self, stage: int, frame_count: int) -> bool:
         parameter_count = self.count_parameters(stage)
-        return parameter_count <= _BRIEF_PARAMETER_COUNT_MAX and parameter_count * frame_count <= _BRIEF_PRODUCT_MAX
+        count_max = (
+            _BRIEF_SOAP_PARAMETER_COUNT_MAX if self._training.optimizer == "soap" else _BRIEF_PARAMETER_COUNT_MAX
+        )
+        return parameter_count <= count_max and parameter_count * frame_count <= _BRIEF_PRODUCT_MAX
 
     def create_stage(self, stage: int) -> DenseStage:
         dataset = self._dataset if stage == 0 else None
@@ -59,6 +65,7 @@ class DenseModel:
             has_random_weights=self._model.initial_weights is None,
             is_held=self._model.initial_weights is not None,  # new heads and a new chain share their output matrix
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
+            rate_factors={"output": get_output_rate_factor(self._training)} if self.stage_count > 1 else None,
         )
         if state and head_layout.size and not self._predictor.hidden_width:
             state = head.widen_saved_head(state, head_layout, self._training.seed)
@@ -84,6 +91,11 @@ class DenseModel:
         if not row_count:
             raise DataError("The held-out set has no frames.")
         return {name: total / row_count for name, total in totals.items()}
+
+    def _estimate_state_bytes(self, stage: int) -> int:
+        layouts = self._create_layout(stage), self._create_head_layout(stage)
+        rotation_bytes = sum(map(estimate_rotation_bytes, layouts)) if self._training.optimizer == "soap" else 0
+        return estimate_state_bytes(self.count_parameters(stage)) + rotation_bytes
 
     def _create_layout(self, stage: int) -> Layout:
         dataset = self._dataset

@@ -1,0 +1,1 @@
+# Old weights, the output layer and SOAP
