@@ -1,0 +1,44 @@
+# Test reliability
+
+## Problem
+
+CI failed in `test_replay.py`, which usually passes. One such test in 135 cluster tests is enough to
+refuse a release.
+
+## Method
+
+| Method | What it found |
+|---|---|
+| Reading each assertion for the wait that guarantees it | The races against a job's end, the lease test, the last step of a term |
+| Logging the operands of passing comparisons (pytest's `enable_assertion_pass_hook`), and the step at each kill | How close those races were |
+| The cluster tests in random order, on 2 cores and with up to 10 pytest workers on 6 cores | Stale metrics, the pushback wait, the attention timeout |
+| A random delay of up to 4 s after each wait in the test process | Nothing in 114 tests, after the other fixes |
+| 40 simulator seeds under two values of `PYTHONHASHSEED` | Nothing: the traces are equal |
+
+## Causes
+
+| Test | Cause | Fix |
+|---|---|---|
+| Replay | It waited on `state.interim`, an encoded bitmap that is true when empty. | Decoding it was not enough: 1 of 25 stops began at K, built no backlog, and would have timed out. The test stops the stage until an interim gradient is saved. |
+| Verdict | **A product fault.** A leader refreshed its metrics every two heartbeats, so the last commit could carry a loss from 0.5 s earlier. A model that collapsed in its last 40 steps then exited with 0. | The leader keeps the metrics of every step. |
+| Six finite fault jobs | The kills raced the job's end. None failed, but one came at step 343 of 501 on a loaded machine. | `Job.block_completion`; see below. |
+| Pushback | It waited until a stage had applied every batch of the first stage. With a step quorum, both can rest at one step with different batches. | It waits until those batches could close no further step. |
+| Attention example | Two evaluations of 1,000 single clips, with an OpenMP thread for each contended core, passed the 180 s timeout. | 100 clips, and one thread in all tests. |
+| Export lease | A renewal thread that stalled for 1 s would have failed it. | A controlled clock. |
+
+## Keeping a finite job from finishing
+
+| Option | Verdict |
+|---|---|
+| Longer jobs | Used before. It costs time on slow machines and still races on fast ones. |
+| A small `max_unsaved_steps` | The rate then follows the disk's, and there is little to roll back. |
+| A fixed step at which the job waits | A test that waits for progress there never ends. |
+| A limit of 0.9 t / (t + 5 s) of the steps | Chosen. It always rises and never reaches the end. Where it binds, steps come in bursts, so a kill may find no batch in transit. |
+
+Only the last was built.
+
+## CI time
+
+The wheel and git URL checks took 138 s after the tests. They now run during the main installation, and everything
+before the tests takes 198 s on 2 cores. Each pytest worker had its own `PYTHONPYCACHEPREFIX` and so compiled PyTorch's
+bytecode again; that and the thread limit were not timed by themselves.
