@@ -24,6 +24,7 @@ refuse a release.
 | Six finite fault jobs | The kills raced the job's end. None failed, but one came at step 343 of 501 on a loaded machine. | `Job.block_completion`; see below. |
 | Pushback | It waited until a stage had applied every batch of the first stage. With a step quorum, both can rest at one step with different batches. | It waits until those batches could close no further step. |
 | Attention example | Two evaluations of 1,000 single clips, with an OpenMP thread for each contended core, passed the 180 s timeout. | 100 clips, and one thread in all tests. |
+| Contention | The injector stopped on a fixed 10 ms schedule. On 2 busy cores the resumed process preempted it, and ran 45% of the time instead of 5%. The test took 16-79 s and once timed out. | Each stop is sized by the measured run before it: 13-17 s in 8 runs on the same cores. |
 | Export lease | A renewal thread that stalled for 1 s would have failed it. | A controlled clock. |
 
 ## Keeping a finite job from finishing

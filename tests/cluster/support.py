@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import math
 import os
 import re
 import signal
@@ -17,7 +16,6 @@ from functools import cached_property
 import numpy as np
 import psutil
 
-from benchmarks.lag import LagInterval, inject_lag
 from kinetic import api
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.ledger import decode_ids
@@ -41,6 +39,8 @@ DEFAULT_SETTINGS = {
 # Limits the rate to a few steps for each commit, which leaves processor time for the commands that a test runs.
 THROTTLED = {"limits.max_unsaved_steps": 8, "limits.max_staleness_steps": 64}
 OBSERVER_PERIODS_S = {"commit_records": 0.1, "versions": 1.0}
+LAG_PERIOD_SECONDS = 0.01
+LAG_STOP_SECONDS_MAX = 0.2  # well below the failure timeout
 
 
 def run_command(*arguments):
@@ -280,13 +280,25 @@ class Job:
 
 @contextmanager
 def slow_processes(pids, factor):
-    """Let the processes run for 1 / `factor` of the time while the context is open."""
-    slots = [(0, index) for index in range(len(pids))]
-    schedule, is_stopping = [LagInterval(0.0, math.inf, tuple(slots), factor)], threading.Event()
+    """Let the processes run for 1 / `factor` of the time while the context is open.
+
+    Each stop is sized by the measured run before it, because a resumed process can preempt this thread for far longer.
+    """
+    is_stopping = threading.Event()
+
+    def send_signal(number):
+        for pid in pids:
+            os.kill(pid, number)
 
     def repeat_lag():
+        run_seconds = LAG_PERIOD_SECONDS / factor
         while not is_stopping.is_set():
-            inject_lag(schedule, dict(zip(slots, pids, strict=True)), time.time(), 0.5)
+            send_signal(signal.SIGSTOP)
+            time.sleep(min((factor - 1) * run_seconds, LAG_STOP_SECONDS_MAX))
+            resumed_at = time.monotonic()
+            send_signal(signal.SIGCONT)
+            time.sleep(LAG_PERIOD_SECONDS / factor)
+            run_seconds = time.monotonic() - resumed_at
 
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(repeat_lag)
