@@ -2,7 +2,8 @@
 
 import pytest
 
-from kinetic.protocol.messages import Sync
+from kinetic.protocol.messages import Kind, Sync
+from kinetic.protocol.stage.stepper import Stepper
 from kinetic.runtime.process.watchdog import Watchdog
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
@@ -135,3 +136,22 @@ def test_replays_that_overtake_the_ledger_view_restart_few_further_batches():
     restart_count = count_restarts()
     run_for(cluster, 5)
     assert 0 < count_restarts() <= 1.1 * restart_count  # a repeated update must still be refused
+
+
+def test_refused_feedback_is_repeated_once_k_binds_although_the_next_stage_cannot_save(monkeypatch):
+    cluster = start_training(create_cluster(stage_count=2, max_staleness_steps=3, microbatch_count=1000))
+    history, accept_contribution = cluster.checkers.histories[0], Stepper.accept_contribution
+
+    def refuse_feedback(stepper, message, on_added):
+        return message.kind != Kind.FEEDBACK and accept_contribution(stepper, message, on_added)
+
+    with monkeypatch.context() as commit_patch:
+        leader = next(filter(None, (host.node.leader for host in cluster.get_hosts(1))))
+        commit_patch.setattr(leader, "_is_commit_due", lambda stepper: False)
+        with monkeypatch.context() as refusal_patch:
+            refusal_patch.setattr(Stepper, "accept_contribution", refuse_feedback)
+            cluster.scheduler.run_for(2)
+        paused_step = history.newest.step
+        cluster.scheduler.run_for(3)
+        assert history.newest.step > paused_step + 10
+    finish_job(cluster)

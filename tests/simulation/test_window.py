@@ -139,3 +139,16 @@ def fill_buffers_after_failed_spills(seed):
 
 def test_failed_spill_pushes_back():
     fill_buffers_after_failed_spills(0)
+
+
+@pytest.mark.parametrize("stage", [2, 3])
+def test_stage_that_is_slowed_while_it_runs_only_replays_lags(stage, monkeypatch):
+    cluster = start_training(create_cluster(stage_count=4, replica_count=1, **ENDLESS))
+    monkeypatch.setattr(cluster.get_hosts(1)[0].node.leader, "_is_commit_due", lambda stepper: False)
+    cluster.scheduler.run_for(20)
+    Faults(cluster).restart_machine(cluster.machines[1], 0.1, is_power_loss=False)
+    cluster.scheduler.run_for(4)
+    set_slowdown(cluster, stage, 10)
+    cluster.scheduler.run_for(3)
+    assert cluster.commit_records[stage].is_lagging
+    assert count_saved_steps(cluster, 4, stage=1) > 30

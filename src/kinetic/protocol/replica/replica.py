@@ -219,9 +219,9 @@ class Replica:
             return None
         if not self._has_space(version):
             return "buffer"
-        if version.message.needs_feedback:
-            return "staleness"
-        return "window" if oldest and not self._is_in_window(oldest, version) else None
+        if oldest and not self._is_in_window(oldest, version):  # `needs_feedback` stays set until the next step
+            return "window"
+        return "staleness" if version.message.needs_feedback else None
 
     def _get_silence_seconds(self) -> float:
         return 0.0 if self._is_last else self._outbox.get_silence_seconds()
@@ -343,13 +343,15 @@ class Replica:
         accumulate = self._updates_on_forward and contributor.claim_batch(Kind.UPDATE, attempt)
         is_shedding = accumulate and not attempt.has_interim and self._is_shedding()
         self._meter.start_pass()
-        on_result = partial(self._finish_forward, attempt, version, not (is_shedding or is_replay))
+        on_result = partial(self._finish_forward, attempt, version, is_replay=is_replay, is_shedding=is_shedding)
         self._passes.run_forward(attempt, version, accumulate, is_shedding, on_result)
 
-    def _finish_forward(self, attempt: Attempt, version: Version, is_whole: bool, result: ForwardResult) -> None:
+    def _finish_forward(
+        self, attempt: Attempt, version: Version, result: ForwardResult, *, is_replay: bool, is_shedding: bool
+    ) -> None:
         meter, stash = self._meter, result[2]
         times = meter.headless_forward if stash is not None and stash.is_head_unused else meter.forward
-        meter.finish_pass(times if is_whole else None)
+        meter.finish_pass(None if is_shedding else meter.replay if is_replay else times)
         self.forward_count += 1
         if self._updates_on_forward:
             self._added_at = self._host.now

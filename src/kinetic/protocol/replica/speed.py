@@ -59,7 +59,8 @@ class SpeedMeter:
         self._host, self._average_seconds = context.host, context.plan.heartbeat_seconds
         self.forward, self.backward = PassTimes(), PassTimes()
         self.headless_forward = PassTimes()  # see `Stash.is_head_unused`
-        self._kinds = self.forward, self.headless_forward, self.backward
+        self.replay = PassTimes()  # forward passes that add no update
+        self._kinds = self.forward, self.headless_forward, self.backward, self.replay
         self._has_backward = context.stage < context.plan.stage_count - 1
         self.slowdown = self._finished_slowdown = self.usual_contention = 1.0
         self.capacity = self.longest_seconds = self.pass_share = self.overhead_share = 0.0
@@ -100,6 +101,8 @@ class SpeedMeter:
         self.usual_contention = upstream_contention if contention >= LAG_SLOWDOWN * upstream_contention else contention
         for times in kinds:
             times.take_sample(pass_retention, contention / self.usual_contention)
+        # Replays are rare, so most may have run under lag. They take no longer than a whole pass.
+        self.replay.usual_seconds = min(self.replay.usual_seconds, self.forward.usual_seconds or math.inf)
         values = elapsed_seconds, self._pass_seconds, overhead_seconds - self._overhead_seconds
         self._sums = sums = [retention * total + value for total, value in zip(self._sums, values, strict=True)]
         if sums[0]:
