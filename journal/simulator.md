@@ -17,8 +17,39 @@ python -m tests.simulation.scale 4x4 48x20         # traffic against size, then 
 pytest tests/simulation                            # 300 seeds, planted bugs and scripted cases
 ```
 
-The next section covers the engine with routing tables, windows, provisional gradients and lending. The sections from
+[The next section](#twenty-thousand-seeds) has the current results. The one after it covers commit 128208e, the engine with routing tables, windows, provisional gradients and lending. The sections from
 [Decisions](#decisions) on describe the aligned engine of commit 480e38d.
+
+## Twenty thousand seeds
+
+| Seed, and commit | Cause | Fix |
+|---|---|---|
+| 5202 at 128208e | Noise took a stage that was 5 times slower below the one threshold | It lags until it is below 1.5 ([lag-detection.md](lag-detection.md)) |
+| 6918 at 128208e | After a leader's loss, batches ran with weights that were then rolled back: when their sums' link closed, when the lost replica's batches were rerouted, and when an assignment preceded the first sync | Sums stay pending until the next sync; no forward pass while the leader is overdue; assignments wait for the sync. A scripted case of 40 batches went from up to 114 passes to 95 with the first part, and 80 with all |
+| 11286 and 16213 at 128208e | With more replicas than batches in a step, the table gave each its batches in bursts, and each burst got a whole window | Replicas take turns, and one without a recent batch does not overlap |
+| 20396 and 3145, later | One replica's noise at the end of its warm-up made a healthy stage borrow | A stage's replicas count together, and one pass must be 3 times slower to mark an onset |
+
+Any change of the protocol reshuffles the seeds, so the first three causes have scripted cases that fail without their fixes.
+
+RESULTS
+
+A seed takes about 0.45 s of processor time. The profile is flat: most of it is the real protocol's ticks and messages, and the
+invariants take 3%. The simulator was not made faster, since that would mean skipping ticks.
+
+**A hung first pass** had been listed as a stall. It was one only in the simulator, which had no supervisor: on real workers the
+watchdog restarted a hung first, second or third pass in 5 of 5 runs. A scripted case now runs the real watchdog. Until a pass has ended,
+no other replica takes the batches sooner, since a first pass may compile for a minute. A worker that hung while it built its model did stall
+for ever, and now restarts after 400 failure timeouts.
+
+| Allowance in a run without failures | Now |
+|---|---|
+| A slow stage has a healthy period | Also run without one, if it is contended |
+| Two terms for each guest | Removed |
+| A missed cut for each overdue replica | Removed |
+| A second pass of each batch after a handover, as at 480e38d | Removed ([moving-lag.md](moving-lag.md#a-move-of-the-lag)) |
+| A second pass for each overdue replica | Kept; 18 of 3,646 runs need it. A pass longer than F and 4 times all before it cannot be told from a hung one |
+| One missed cut under `delayed` with several replicas | Kept; 2 of those runs need it, and the exporter asks again. Holding the first stage until the cut is complete could deadlock after a failover, so it was not built |
+| A second pass with one replica and a small buffer, after a restore or with uneven batches | Kept, since the buffer may no longer exceed its limit |
 
 ## Routing tables, windows, provisional gradients and lending
 
@@ -125,8 +156,8 @@ Held-out loss on real workers, 4 x 2 with a fault every 10 s, over that of the s
 
 - One full buffer pauses its stage, and shares follow speed. On real workers under contention, the other replica of two held
   7 to 90% as much, so an outage can use less than the stage's total buffer.
-- If the very first pass of a stage hangs and no other replica gets a batch, no duration is known and nothing is overdue.
-- A slowdown that covers half of a replica's passes becomes its usual speed, and the window closes.
+- If the very first pass of a stage hangs and no other replica gets a batch, nothing is overdue, and only the watchdog ends it.
+- A slowdown without contention that covers half of a replica's passes becomes its usual speed, and the window closes.
 
 ## Decisions
 
