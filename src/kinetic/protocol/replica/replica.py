@@ -33,8 +33,6 @@ from kinetic.protocol.routing import Routing
 
 # True gradients arrive in a burst after an outage. At this many for each forward pass it drains, and steps continue.
 _BACKWARD_RATIO = 1.5
-_DEFERRED_BACKWARD_RATIO = 3.0  # the same for those that the stage has deferred, which are only seconds old
-_EARLY_LAG_TIMEOUTS = 2  # the failure timeouts after which a lag no longer counts as one that may soon end
 _CUT_REPLAY_STEPS_MAX = 50  # a batch that is replayed with weights this much newer no longer announces its cut
 
 
@@ -69,10 +67,8 @@ class Replica:
         self._added_at = context.host.now  # the end of the last pass that added to the update
         self.time_share = 1.0  # see `ReplicaReport`
         self._had_lag_downstream, self._lag_change_quota = False, 0
-        self._backward_quota = self._early_lag_deadline = 0.0
-        self._backward_ratio = _BACKWARD_RATIO
+        self._backward_quota = 0.0
         self._replay_quota = 0
-        self._gradient_step = math.inf  # of the batch whose true gradient arrived last
         self.forward_count = self._interim_count = self._restart_count = self._replay_count = 0
         self._round_trips: Counter[int] = Counter()
 
@@ -140,8 +136,6 @@ class Replica:
         self._meter.take_sample(version.message.step if version else None, upstream_contention)
         self._is_leader_silent, self._lag_change_quota = is_leader_silent, 2  # one change each way
         self._outbox.handle_tick()
-        if not self._is_lagging():
-            self._early_lag_deadline = self._host.now + _EARLY_LAG_TIMEOUTS * self._plan.failure_timeout_seconds
         self._announce_route()
         if isinstance(self.inbox, HopInbox):
             self.inbox.send_acknowledgements()
@@ -152,10 +146,7 @@ class Replica:
         if self._meter.is_running or not (self._has_started or (version and self._start_chain(version))):
             return
         attempt = self._select_forward(version) if version else None
-        has_feedback = bool(self._returnable) and not self._is_deferring(attempt, version)
-        if not has_feedback:
-            self._backward_ratio = _DEFERRED_BACKWARD_RATIO if self._returnable else _BACKWARD_RATIO
-        has_backward = has_feedback or bool(self._interim)
+        has_backward = bool(self._interim or self._returnable)
         is_adding = has_backward
         if self._updates_on_forward:  # a replay adds nothing, so the open update does not wait for it
             is_adding = attempt is not None and not self._is_replay(attempt.batch)
@@ -170,7 +161,6 @@ class Replica:
         is_mid_step = self._updates_on_forward and is_adding and contributor.has_open_update
         is_backward_due = (bool(self._interim) or self._backward_quota >= 1) and not is_mid_step
         if attempt and version and not (has_backward and (is_backward_due or _is_early(attempt, version))):
-            self._backward_quota = self._backward_quota + self._backward_ratio if has_feedback else 0.0
             self._start_forward(attempt, version)
         elif has_backward:
             self._start_backward()
@@ -260,30 +250,10 @@ class Replica:
             return True
         return not (self._has_space(version) if self._updates_on_forward else self._buffer.attempts)
 
-    def _is_lagging(self) -> bool:
-        return self.is_slow and self._sync is not None and self._sync.is_lagging
-
     def _is_shedding(self) -> bool:
         """A lagging stage skips its synthetic passes and steps from late gradients, provided that those arrive."""
-        return self._is_lagging() and self._has_predictor and not self._outbox.has_lag_downstream
-
-    def _has_forward_priority(self, version: Version) -> bool:
-        """Early in a lag, a stage that cannot borrow workers spends its time on forward passes."""
-        is_early = self._is_lagging() and self._host.now < self._early_lag_deadline
-        return is_early and self._plan.replica_count == 1 and version.message.is_trusted
-
-    def _is_deferring(self, attempt: Attempt | None, version: Version | None) -> bool:
-        """Return whether true gradients wait for `attempt`, or without one, for the weights of the next batch."""
-        if not (version and self._has_forward_priority(version) and self._is_shedding()):
-            return False
-        weights, oldest = version.message, self.inbox.get_oldest()
-        is_stepping = oldest is not None and oldest.step == weights.step_limit and self._has_space(version)
-        return (attempt is not None or is_stepping) and not (weights.needs_feedback or self._buffer.is_backlogged)
-
-    def _has_backlog_downstream(self, step: int) -> bool:
-        """Return whether the later stages hold more than twice their windows of the steps before `step`."""
-        held_steps = step - self._outbox.get_backlog_steps(step) - self._gradient_step
-        return held_steps > 2 * self._plan.window_steps * (self._plan.stage_count - self._context.stage)
+        is_lagging = self.is_slow and self._sync is not None and self._sync.is_lagging
+        return is_lagging and self._has_predictor and not self._outbox.has_lag_downstream
 
     def _has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
         return self._buffer.has_space(None if self._is_last else version, attempt_count)
@@ -298,8 +268,6 @@ class Replica:
                 return False
         if _is_early(attempt, version) and not self._outbox.admits_overlap(attempt.step):
             return False
-        if self._has_forward_priority(version) and self._has_backlog_downstream(attempt.step):
-            return True  # it will set the chain's rate once that backlog has drained, so it does not wait for that
         return self._outbox.admits_step(attempt.step)
 
     def _can_forward(self, attempt: Attempt, version: Version) -> bool:
@@ -342,6 +310,7 @@ class Replica:
             attempt.has_interim = self._outbox.get_backlog_steps(attempt.step) >= plan.interim_backlog_steps
         accumulate = self._updates_on_forward and contributor.claim_batch(Kind.UPDATE, attempt)
         is_shedding = accumulate and not attempt.has_interim and self._is_shedding()
+        self._backward_quota = self._backward_quota + _BACKWARD_RATIO if self._returnable else 0.0
         self._meter.start_pass()
         on_result = partial(self._finish_forward, attempt, version, is_replay=is_replay, is_shedding=is_shedding)
         self._passes.run_forward(attempt, version, accumulate, is_shedding, on_result)
@@ -380,7 +349,6 @@ class Replica:
             attempt.gradient = message.gradient
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
             self._returnable.append(attempt)
-            self._gradient_step = attempt.step
         elif not attempt.has_interim:  # an interim gradient stops at the previous backlogged boundary
             attempt.has_interim = True
             self._interim.append((attempt, message.gradient))
