@@ -22,7 +22,7 @@ refuse a release.
 | Replay | It waited on `state.interim`, an encoded bitmap that is true when empty. | Decoding it was not enough: 1 of 25 stops began at K, built no backlog, and would have timed out. The test stops the stage until an interim gradient is saved. |
 | Verdict | **A product fault.** A leader refreshed its metrics every two heartbeats, so the last commit could carry a loss from 0.5 s earlier. A model that collapsed in its last 40 steps then exited with 0. | The leader keeps the metrics of every step. |
 | Six finite fault jobs | The kills raced the job's end. None failed, but one came at step 343 of 501 on a loaded machine. | `Job.block_completion`; see below. |
-| Pushback | It waited until a stage had applied every batch of the first stage. With a step quorum, both can rest at one step with different batches. | It waits until those batches could close no further step. |
+| Pushback | It waited until a stage had applied every batch of the first stage. With a step quorum, both can rest at one step with different batches. | It waits until those batches could close no further step. That alone failed again after 40 passes: a full buffer also evicts applied batches for replays, so those are subtracted. |
 | Attention example | Two evaluations of 1,000 single clips, with an OpenMP thread for each contended core, passed the 180 s timeout. | 100 clips, and one thread in all tests. |
 | Contention | The injector stopped on a fixed 10 ms schedule. On 2 busy cores the resumed process preempted it, and ran 45% of the time instead of 5%. The test took 16-79 s and once timed out. | Each stop is sized by the measured run before it: 13-17 s in 8 runs on the same cores. |
 | Export lease | A renewal thread that stalled for 1 s would have failed it. | A controlled clock. |

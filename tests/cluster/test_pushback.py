@@ -35,14 +35,17 @@ def is_silence_noticed(job, commit_records, stopped_stage=STOPPED_STAGE):
     )
 
 
-def count_closed_steps(plan, batches):
-    return (len(batches) - plan.quorum) // plan.batches_per_step + 1
+def count_closed_steps(plan, batch_count):
+    return (batch_count - plan.quorum) // plan.batches_per_step + 1
 
 
 def has_stage_caught_up_or_filled_its_buffer(plan, commit_records, stage):
-    """Two stages can leave different batches in their open steps, but never enough to close one."""
+    """Of the first stage's batches, `stage` may lack those of its open step, and those that a full buffer evicted."""
     first_applied, applied = (decode_ids(commit_records[index].commit.state.applied) for index in (0, stage))
-    has_caught_up = count_closed_steps(plan, applied) == count_closed_steps(plan, applied | first_applied)
+    full_replicas = [replica for replica in commit_records[0].replicas if replica.pause == "buffer"]
+    evicted_count_max = sum(min(replica.restart_count, replica.inbox_batches) for replica in full_replicas)
+    expected_step_count = count_closed_steps(plan, len(applied | first_applied) - evicted_count_max)
+    has_caught_up = count_closed_steps(plan, len(applied)) >= expected_step_count
     return has_caught_up or "buffer" in list_pauses(commit_records[stage])
 
 
