@@ -43,3 +43,5 @@ Only the last was built.
 The wheel and git URL checks took 138 s after the tests. They now run during the main installation, and everything
 before the tests takes 198 s on 2 cores. Each pytest worker had its own `PYTHONPYCACHEPREFIX` and so compiled PyTorch's
 bytecode again; that and the thread limit were not timed by themselves.
+
+The whole of `.ci/run` took 940 s, 670 s of them in the tests, on 21 cores of a 32-core machine at a load average of 140.
