@@ -120,3 +120,9 @@ Variants of that head in one process, with gradients 3 steps late, two seeds. Ba
 The first had the lowest loss of its own and trained the worst encoder, probably because it does not need the positions
 that the real decoder needs. The frame head stays because it fits any layout. The head was chosen on this one generated
 task, with at most 10 tokens a clip; long utterances and transducers are unmeasured.
+
+## The rate of the wav2vec2 example
+
+After the heads got a look-ahead, one run at 2e-4 collapsed to blanks, as plain PyTorch does in one seed of three. One run cannot
+say whether that change matters. Halving the rate avoided a collapse in two seeds, but was worse under both rules and widened the
+gap, so the example keeps 2e-4. [Its README](../examples/wav2vec2/README.md#quality-against-backpropagation) has the losses.
