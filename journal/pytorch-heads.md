@@ -77,3 +77,15 @@ All Transformer layers of wav2vec2 in 4 stages, on clean single digits, ended at
 reached 0.301. In the harness, at one step less of delay, seeds 1 and 2 gave 0.239 and 0.345 against backpropagation's 0.353 and 0.369, so that gap
 is noise. Applying each late gradient in one step, instead of half of the waiting ones, gave 0.402 and 0.383 here and gained 7% on
 Whisper's 50 steps. It was not kept.
+
+**Wrong guess: that the gap was noise.** More seeds showed that the test of the cosine had made this job worse. Its heads are released
+after 14 steps with a cosine near 0, then train in one step of 8, and are never followed. A pretrained stage now treats its head as useful
+for its first 200 steps, and follows it by its trust. A job of 2,000 steps or more holds its head that long anyway, and is unchanged.
+
+| Rule | Harness, seeds 0 to 6: mean (range) | Running workers, seeds 0, 1, 2 | Whisper digits on workers, mean of three: 50; 200 steps |
+|---|---|---|---|
+| Backpropagation | 0.223 (0.158 to 0.335) | 0.203, 0.193, 0.335 | 1.087; 0.176 |
+| The cosine's test from the release | 0.314 (0.204 to 0.419) | 0.527, 0.228, 0.507 | 0.914; 0.125 |
+| **From step 200** | 0.243 (0.190 to 0.282) | 0.443, 0.178, 0.273 | 0.855; 0.135 |
+
+Those steps take about a fifth more processor time. One run of three on workers is still outside backpropagation's range.

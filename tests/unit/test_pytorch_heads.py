@@ -6,6 +6,7 @@ import torch
 from torch import nn
 
 from kinetic.backends.pytorch.stage import HEAD_SAMPLE_STEPS
+from kinetic.learning.schedule import HEAD_WARMUP_STEPS
 from kinetic.learning.sums import view_sums
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, create_model
@@ -93,12 +94,14 @@ def test_an_untrusted_head_runs_on_a_sample_of_the_steps_and_the_stage_still_lea
             build_linear_stages(), create_head=lambda _: Function(predict_constant, nn.Linear(8, CLASS_COUNT))
         )
 
-    chain = Chain(build_pipeline, microbatches_per_step=1).train_steps(range(40), delay=1)
+    chain = Chain(build_pipeline, microbatches_per_step=1).train_steps(range(HEAD_WARMUP_STEPS), delay=1)
+    assert len(calls) >= HEAD_WARMUP_STEPS
     before = chain.get_parameters()
     calls.clear()
-    after = chain.train_steps(range(40, 40 + 3 * HEAD_SAMPLE_STEPS), delay=1).get_parameters()
+    step_count = HEAD_WARMUP_STEPS + 3 * HEAD_SAMPLE_STEPS
+    after = chain.train_steps(range(HEAD_WARMUP_STEPS, step_count), delay=1).get_parameters()
     assert len(calls) == 3
-    assert after["0.1.num_batches_tracked"] == 40 + 3 * HEAD_SAMPLE_STEPS
+    assert after["0.1.num_batches_tracked"] == step_count
     assert np.abs(after["0.0.weight"] - before["0.0.weight"]).max() > 0.02
 
 

@@ -227,7 +227,7 @@ class FlatOptimizer:
         self._head_lookahead.write_weights(items[size:-2])
         scalars, averages = np.zeros(2, np.float32), self._averages
         if rule := self._rule:
-            needs_head = averages.release_factor < 1 or rule.is_head_useful(averages.delay_steps)
+            needs_head = averages.release_factor < 1 or self._is_head_useful(rule)
             scalars[:] = needs_head, needs_head * rule.interim_trust * self._get_trust_factor(rule)
         write_items(scalars, items[-2:])
 
@@ -256,8 +256,13 @@ class FlatOptimizer:
 
     def _get_trust_factor(self, rule: SyntheticRule) -> float:
         """A weak head degrades pretrained weights, so those follow it only while it is better than late gradients."""
-        is_followed = self._stage.has_random_weights or rule.is_head_useful(self._averages.delay_steps)
+        is_followed = self._stage.has_random_weights or self._is_head_useful(rule)
         return is_followed * self._averages.release_factor
+
+    def _is_head_useful(self, rule: SyntheticRule) -> bool:
+        """A short fine-tuning job releases its heads untrained, and one that only samples would never catch up."""
+        is_untrained = not self._stage.has_random_weights and self._averages.update_count < HEAD_WARMUP_STEPS
+        return is_untrained or rule.is_head_useful(self._averages.delay_steps)
 
     def _scale_gradient(
         self, updater: Updater, gradient: Array, usual_norm: float, step_count: float
