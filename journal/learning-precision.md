@@ -18,3 +18,6 @@ The further steps are backpropagation on 2,048 rows at a rate of 0.00002. An int
 int16 has the bytes of bfloat16 and float16, a smaller absolute error than either, and no limit on the range. float16 was not run. The rounding
 of a gradient is noise that the rows of a step average out, so gradients stay in int8. No setting is left to choose, and
 `training.quantize_boundaries`, which was never released, is removed.
+
+Training partly adapts to the rounding. From random weights, 16 stages of width 32 end at 0.0618 with int8 and 0.0606 with int16 after 24,000 steps, and at 0.0779
+and 0.0763 after 6,000 (proxies A and S of [learning-soap.md](learning-soap.md)). A whole run of 48 stages at such a loss was not repeated.
