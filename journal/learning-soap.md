@@ -26,7 +26,7 @@ The small teacher is the depth task with 8 features and 16 classes, on which a s
 | int16 activations ([learning-precision.md](learning-precision.md)) | 0.357 | | 0.104 | 0.108 | 0.0606 |
 | A look-ahead for the head (3 steps in W and S) | 0.313 | 0.290 | 0.092 | 0.092 | 0.0553 |
 | A higher rate for the output layer | | 0.275 | | 0.087 | |
-| **SOAP** (in W without the previous change) | **0.251** | **0.236** | | **0.071** | **@A** |
+| **SOAP** (in W without the previous change) | **0.251** | **0.236** | | **0.071** | **0.0434** |
 | Control: the second row without old weights (A: the third) | 0.273 | | 0.076 | 0.083 | 0.0485 |
 | ... and with a delay of 1 step | | | 0.077 | | |
 | Backpropagation on the same steps: AdamW; SOAP | 0.241; 0.180 | 0.214; 0.188 (input axis only) | 0.075; 0.057 | 0.074; 0.052 | |
@@ -112,3 +112,22 @@ the step is serial time: 1.3 ms beside the 60 ms of the 960-machine run's steps.
 
 T was the wrong proxy: its model is too small to get below 0.28, and it had no old weights. Runs of 48 stages and 1,200 steps all ended on a plateau of
 0.66 to 0.90, and separated nothing.
+
+## On running workers
+
+[learning.md](../docs/learning.md#large-steps) has the result: 48 x 2 on ten times the frames ends at 0.180, which is 8% below backpropagation with AdamW and 14%
+above it with SOAP. **The goal is missed against the better baseline.** The workers' settings were not tuned. A first start was stopped after 90 s, because
+96 workers on 8 cores were lent back and forth every second, so the run has `move_workers = false`.
+
+| Baseline on 10 million frames | Rows, rate, weight decay: loss |
+|---|---|
+| AdamW | 512, 0.002, 0.1: 0.196; 512, 0.0013, 0.1: 0.199; 1,024, 0.003, 0.2: 0.209; 1,024, 0.005, 0.1: 0.213 |
+| SOAP | 1,024, 0.003, 0.15: 0.158; 1,024, 0.003, 0.06: 0.160; 2,048, 0.006, 0.15: 0.166 |
+
+The changes lower the proxies' losses by 30 to 34%. The same factor would take the 960-machine run from 0.132 to about 0.09, still above 0.0705.
+
+The held-out loss is as noisy as before: 6 of 36 evaluations rose by over 5%. Backpropagation rose by up to 24% in S and L, so we attribute that to the learning rate
+and the small sample. Evaluating an average of the weights was not tried.
+
+A run with SOAP and 9 failovers was recomputed bit for bit by `tests.replay`. Stages of widths 1, 2 and 4 end at 2.25, 1.74 and 1.38 with SOAP, and at 2.12, 1.81 and 1.39
+with AdamW (1,500 steps of 16 rows). A stage of 21 million parameters made 12 steps; its large matrices are not rotated.
