@@ -25,13 +25,13 @@ The small teacher is the depth task with 8 features and 16 classes, on which a s
 | As on 960 machines | | | | | 0.0618 |
 | int16 activations ([learning-precision.md](learning-precision.md)) | 0.357 | | 0.104 | 0.108 | 0.0606 |
 | A look-ahead for the head (3 steps in W and S) | 0.313 | 0.290 | 0.092 | 0.092 | 0.0553 |
-| A higher rate for the output layer | | 0.275 | | 0.087 | |
+| A higher rate for the output layer | | 0.275 | | 0.087 | 0.0520 |
 | **SOAP** (in W without the previous change) | **0.251** | **0.236** | | **0.071** | **0.0434** |
 | Control: the second row without old weights (A: the third) | 0.273 | | 0.076 | 0.083 | 0.0485 |
-| ... and with a delay of 1 step | | | 0.077 | | |
+| Control: a delay of 1 step (S: of the previous row; A: of the fourth) | | | 0.077 | | 0.0544 |
 | Backpropagation on the same steps: AdamW; SOAP | 0.241; 0.180 | 0.214; 0.188 (input axis only) | 0.075; 0.057 | 0.074; 0.052 | |
 
-**Wrong guess:** that the delay of true gradients is the main cause. It costs nothing in S, and 6 to 11% in T. Old weights cost 30 to 36%.
+**Wrong guess:** that the delay of true gradients is the main cause. It costs nothing in S and A, and 6 to 11% in T. Old weights cost 30 to 36%.
 The large run's share of old weights was not recorded.
 
 ## The head's look-ahead
