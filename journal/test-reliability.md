@@ -45,3 +45,4 @@ before the tests takes 198 s on 2 cores. Each pytest worker had its own `PYTHONP
 bytecode again; that and the thread limit were not timed by themselves.
 
 The whole of `.ci/run` took 940 s, 670 s of them in the tests, on 21 cores of a 32-core machine at a load average of 140.
+On all 32 cores, at a load average of 80 to 140, it took 589 s, 397 s of them in the tests.
