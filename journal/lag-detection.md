@@ -26,6 +26,9 @@ stage would make every larger one lag.
 A stage now lags until it is below 1.5 times its usual time. With one threshold, noisy passes closed the window in front of a stage that
 was 5 times slower.
 
+Replays were not timed, so a stage that was slowed while it ran only replays never lagged. They are now a kind of their own, whose usual
+time is at most a whole pass's.
+
 ## Results
 
 - The simulator's slow-stage run of 480e38d is back for contended machines, with its length and its allowance of 1 s.

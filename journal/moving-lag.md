@@ -42,7 +42,7 @@ The lag-free rate is about 360 batches a second.
 
 At 8 x 20 with 40 batches a step and three lags of 30 s, one seed, the rate rose from 594 to 674. At 6 x 4 with lags of 2 s, waiting for
 links took the share of the lag-free rate from 51% to 61%, and the early handover took it back to 52%. Handling a message takes no
-time in the simulator, so it understates both a slow leader's cost and that of new TLS links.
+time in the simulator, so it understates both a slow leader's cost and that of new TLS links. The early handover lost on real workers too.
 
 **Substitutes.** A sender gave a batch to a substitute if its receiver's link was not ready, and used the receiver's credit. When guests
 joined, the whole backlog therefore went to the slow replicas: an inbox grew from 18 to 80 batches, which took 5 s. A batch now waits up
