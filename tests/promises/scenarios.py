@@ -140,7 +140,8 @@ def measure_round_trips(run: Run, duration_s: float) -> list[int]:
     """Return the median and the largest age, in steps, of the first stage's oldest batch without a true gradient."""
     samples, deadline = [], time.monotonic() + duration_s
     while time.monotonic() < deadline:
-        samples.append(max(replica.oldest_feedback_steps for replica in run.read_commit_records()[0].replicas))
+        if replicas := run.read_commit_records()[0].replicas:  # a new term's first record lists none
+            samples.append(max(replica.oldest_feedback_steps for replica in replicas))
         time.sleep(run.plan.heartbeat_seconds)
     return [statistics.median_low(samples), max(samples)]
 
