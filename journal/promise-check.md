@@ -382,3 +382,83 @@ with lending on. The page is fixed.
 | A damaged block leaves steps 0 to 2 unverified, not 1 to 2 | As strict: the audit claims less |
 
 The simulator's seeds draw other scenarios than at 480e38d, because it has more kinds of faults.
+
+## The check of exactly-once feedback, with real partitions
+
+By a model that had written none of the source. Up to five jobs shared 5 cores, at a load average of 75 to 140 on 32. The first
+pass ran at 36637d8 and shortly after it. **The repeat ran at 8c6814b**, and its figures are in `docs/guarantees.md`. The one later
+source change that it saw, 7e976b7, affects pretrained stages' trust and was not run. Not checked: separate machines, power loss,
+clock skew, a partitioned client, and a cut-off at 4,000 microbatches a second.
+
+### What is promised, beyond the earlier tables
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A batch's true gradient reaches each predictor once, also after a failure or a handover | P2 | Observer; `tests.replay`, which compares the ledgers with the optimizer's real calls |
+| A tag names the weights that were used. Only a later stage's may be rolled back, within `max_unsaved_steps` | P2 | `tests.replay`; the observer |
+| A sum that is sent again counts once, and never from rolled-back weights | P1, P2 | `mixed`, `tests.replay --lag`; mutations in the simulator |
+| A stage that is cut off, twice as slow as usual or contended lags, and the window then opens | P4 | `partitions cutoff*`, `window`, `test_window.py` |
+| `status` names the limit that holds a stage | P3, P4 | The cut-offs; by reading the records |
+| Safety depends on no timeout; a leader without the store or its followers is replaced | Recovery | `partitions deaths` and `random`, `tests.replay --partitions` |
+
+`tests.promises.partitions` relays packets between TUN devices in one process, because this kernel has no `netem`.
+
+### Findings
+
+No record of either pass shows a violation or a stall. Both faults were found by reading the records of runs that had passed,
+where a gap was longer than its fault. The observer itself checks neither the window nor the reason in `status`.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| **A stage that was slowed while it ran only replays did not lag**, so the window bound in front of it, against P4 | `mixed` with PyTorch: stage 0 waited on its window for about 12 s. Replays were not timed. Reproduced in the simulator | Fixed in 8b4bc26, with a test |
+| After a pause at K, a stage that waited on its window was shown as running, without a reason | 5 x 1: no step for 15 s. `needs_feedback` stays set until the next step, and hid the window | Fixed before the repeat, which did not run that case again |
+| No test covered the restart of lost feedback once K binds | Without that line all 281 simulator tests passed, and so did 600 seeds with K of 1 to 5. Four other mutations of the new code failed within 20 seeds | `test_stalls.py` has a test that fails without it |
+
+Costs that break no promise:
+
+- A leader without the store keeps stepping until it is replaced, after 8 to 10.5 s. Those steps are rolled back, after
+  earlier stages have counted their gradients. Up to 5.0% of a run's gradients had a rolled-back tag (4.4% in the repeat).
+- While faults keep a backlog alive, a checkpoint waits for it. One request timed out after 120 s and named the stage; another took 121 s.
+- An isolated leader cost 2.5 to 3.1 s in the first pass and 3.1 to 3.5 s in the repeat, against a target of 3 s. A killed follower
+  cost up to 1.3 s against 1 s, but the gap without a fault reached 1.0 s. A quiet machine was not available.
+
+### The first pass
+
+| `partitions random` | Pairs of network faults | Highest staleness | Checkpoints | Longest recovery |
+|---|---|---|---|---|
+| 3 x 3 | 20 | 997 | 3 | 8.9 s |
+| K = 4 | 20 | 4 | 12 | 3.3 s |
+| 3 x 3 with 1 MiB buffers, which filled to 1.0 MiB | 13 | 49 | 6 | 9.5 s |
+| 5 x 1 | 13 | 2,000 | 6 | 17.7 s, while a backlog drained |
+| 2 x 5 of width 512, tree reduction | 10 | 45 | 4 | 10.8 s |
+| PyTorch | 13 | 154 | 4 | 20.2 s |
+| `backprop`; `delayed` | 13; 15 | | 14; 9 | 5.3 s; 7.3 s |
+
+Three `mixed` runs, two of `partitions deaths`, a 90 s cut-off and two replays passed too. Two runs ended in errors of the scripts,
+which were fixed before they ran again: a read during an etcd election, and in the repeat a sample of a new term's empty replica list.
+
+The loss under faults was measured on four seeds, for lack of cores: +0.6% in the median and +0.7% at worst, with 11 to 27 faults a
+run. The ten seeds before these changes gave +0.1% and +1.2%, with 11 faults a run on average, from a median loss of 1.383.
+
+### Review of the changed fault tests, from 128208e
+
+| Change | Verdict |
+|---|---|
+| The simulator, the observer and the audit fail on a second true gradient | Stricter, as at 480e38d |
+| They accept a later stage's tag of rolled-back weights, and such a gradient counts against K | **Looser by design, and stays so.** The tag must be exact, within `max_unsaved_steps`, and saved at its own stage |
+| Four planted bugs, three audit tests and one export assertion about confirmations are deleted | The mechanism is gone. `skip_feedback_ledger_check` now requires the stricter message |
+| The audit allows feedback while a stage has a leader but no commit | Looser by the same design; a complete batch still requires the commit |
+| The invariant on lost sums covers updates only | Looser, since lost feedback now waits. The progress check and the new test cover its two restarts |
+| `test_lag.py` bounds feedback by the passes that the stopped stage ran, not by its saved step | Looser by the same design; exact for the new promise |
+| `test_lag.py` and `restart_the_first_stage_at_its_limit` lose their warm-ups | Stricter |
+| The slow-stage seeds also run with lag from the start | Stricter. Still narrower than 480e38d: that stage is always contended, and lending is off |
+| Without a failure: no extra terms for guests, no missed cut for an overdue replica, no repeated pass for a handover | Stricter. Still looser than 480e38d by one repeat for each overdue replica and one missed cut under `delayed` |
+| `refuse_sums_while_leaving` also refuses updates | A coarser planted bug, against a stricter limit |
+| `test_replay.py` stops a stage until an interim gradient is saved | Stricter: the old wait was always true |
+| Six finite jobs cannot finish before their last fault | The tests were wrong, since they raced the job's end. Same faults and assertions; **the timing differs where the rate limit binds**. Not tried against a planted bug |
+| The sensitivity check skips a term's last step; the lease test has a controlled clock | As strict; stricter |
+| `slow_processes` sizes each stop by the measured run (2632831) | As strict: the same assertions, and a slowdown nearer the stated factor |
+| The pushback test lets a stage lack the batches of its open step | Looser by less than a step; the old wait required more than a quorum promises |
+| It also subtracts a bound on evicted batches (bf86e9c) | **Looser, and stays so**: by a few steps, and only if a full replica of stage 0 has restarted attempts |
+| A refusal may follow one notice; two test models count passes in a buffer; the watchdog returns a reason | As strict |
+| Tests seed the global generators, and Hypothesis uses fixed examples | Narrower over many runs; no simulator seed changed |
