@@ -274,6 +274,13 @@ def test_stages_that_wait_for_a_loading_stage_are_not_unresponsive(run):
     assert {(stage.state, stage.stage_at_fault) for stage in status.stages} == {("starting", 3)}
 
 
+@pytest.mark.parametrize(("term", "expected_state"), [(1, "starting"), (2, "stalled")])
+def test_stage_without_weights_stalls_a_started_run_only_after_a_failover(run, term, expected_state):
+    run.change_commit_record(1, term=term)
+    run.change_replicas(1, pause="leader")
+    assert read_status(run).state == expected_state
+
+
 def test_stage_that_has_saved_everything_is_not_paused(run):
     run.change_commit_record(0, step=190)
     run.change_state(0, applied=encode_ids(BitMap(range(1000))))

@@ -88,6 +88,7 @@ def diagnose_run(
     job: Job,
     stages: Sequence[StageStatus],
     commit_records: Mapping[int, CommitRecord],
+    resumed_terms: Mapping[int, int],
     bottleneck: Bottleneck,
     idle_seconds: float,
 ) -> tuple[RunState, str | None]:
@@ -98,8 +99,11 @@ def diagnose_run(
         for stage, commit_record in commit_records.items()
         for report in commit_record.replicas
     )
-    if blocked_states := {stage.state for stage in stages if is_blocked(stage)}:
-        is_starting = not has_started and "starting" in blocked_states
+    if blocked := [stage for stage in stages if is_blocked(stage)]:
+        # A stage's first heartbeat can be read together with a newer one of the last stage.
+        first_terms = {stage for stage, item in commit_records.items() if item.term == resumed_terms.get(stage, 0) + 1}
+        is_starting = all(stage.state == "starting" and stage.stage in first_terms for stage in blocked)
+        is_starting |= not has_started and any(stage.state == "starting" for stage in blocked)
         return "starting" if is_starting else "stalled", f"stage {bottleneck.stage} {bottleneck.predicate}"
     if not has_started:
         return "starting", "no batch has reached the last stage yet"

@@ -115,7 +115,7 @@ class Observer:
             else None
         )
         run_state, reason = (
-            diagnose_run(self._job, stages, live_commit_records, bottleneck, idle_seconds)
+            diagnose_run(self._job, stages, live_commit_records, control.resumed_terms, bottleneck, idle_seconds)
             if bottleneck
             else (state, reason)
         )
