@@ -46,3 +46,10 @@ bytecode again; that and the thread limit were not timed by themselves.
 
 The whole of `.ci/run` took 940 s, 670 s of them in the tests, on 21 cores of a 32-core machine at a load average of 140.
 On all 32 cores, at a load average of 80 to 140, it took 589 s, 397 s of them in the tests.
+
+## Two failures on an idle machine
+
+| Test | Cause | Fix |
+|---|---|---|
+| The dashboard's resume events | A stage's first heartbeat was read with a newer one of the last stage, so `status` called the run stalled. | In the product: a stage that is starting in its first term makes the run "starting". |
+| Long passes with two replicas | The router gave a slow replica no further batch, so only 3 of the 4 long passes were injected. | Another replica makes the missing ones, and all four cases require the full count. |

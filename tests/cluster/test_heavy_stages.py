@@ -24,12 +24,18 @@ LOG_PATH = Path(__file__).with_name("faults.txt")
 
 
 class Layer(nn.Linear):
-    sleep_seconds, holds_gil, runs_out_of_memory, call_count = 0, False, False, 0
+    sleep_seconds, holds_gil, runs_out_of_memory, call_count, long_pass_count = 0, False, False, 0, 0
+
+    def is_long_pass(self):
+        # A slow or lent replica may get no further batch, so another one makes its remaining long passes.
+        if self.call_count in (50, 51):
+            return LOG_PATH.read_text().split()[::2].count(str(self.out_features)) < self.long_pass_count
+        return self.call_count in (20, 21)
 
     def forward(self, values):
         self.call_count += self.training
         is_out_of_memory = self.runs_out_of_memory and self.call_count == 20 and not LOG_PATH.exists()
-        if is_out_of_memory or (self.sleep_seconds and self.training and self.call_count in (20, 21)):
+        if is_out_of_memory or (self.sleep_seconds and self.training and self.is_long_pass()):
             with LOG_PATH.open("a") as log:
                 print(self.out_features, os.getpid(), file=log)
             if is_out_of_memory:
@@ -45,8 +51,9 @@ class LazyOptimizer(torch.optim.SGD):
         super().step()
 
 
-def build_model(sleep_seconds=0, holds_gil=False, runs_out_of_memory=False):
+def build_model(sleep_seconds=0, holds_gil=False, runs_out_of_memory=False, long_pass_count=0):
     stages = [Layer(8, 16), Layer(16, 4)]
+    stages[0].long_pass_count = stages[1].long_pass_count = long_pass_count
     stages[0].sleep_seconds = stages[1].sleep_seconds = sleep_seconds
     stages[0].holds_gil = stages[1].holds_gil = holds_gil
     stages[1].runs_out_of_memory = runs_out_of_memory
@@ -86,14 +93,13 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
 ):
     settings = {"model.arguments.sleep_seconds": 2.5, "cluster.failure_timeout_seconds": 1.5}
     settings |= {"model.arguments.holds_gil": holds_gil, "cluster.replicas": replica_count}
-    job = create_heavy_job(settings, 200)
+    job = create_heavy_job(settings | {"model.arguments.long_pass_count": 2 * replica_count}, 200)
     result = job.run_training()
     assert result.returncode == 0, result.stderr
     fields = (job.directory / "faults.txt").read_text().split()
     long_passes, pids = fields[::2], set(map(int, fields[1::2]))
     assert pids <= {worker.pid for worker in job.run.read_workers().values()}, "a worker was restarted"
-    # A lent follower makes two more. After a silent pass, a replica may get no batch before the job ends.
-    assert min(map(long_passes.count, ("16", "4"))) >= (replica_count + 1 if holds_gil else 2 * replica_count)
+    assert min(map(long_passes.count, ("16", "4"))) >= 2 * replica_count  # a lent follower makes two more
     for commit_record in job.run.read_commit_records().values():
         assert (commit_record.commit.id.term, commit_record.commit.state.step) == (1, 200 // 4)
     job.assert_audit_passes()
