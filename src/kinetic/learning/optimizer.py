@@ -352,5 +352,5 @@ def _view_finite_sums(data: bytes) -> EncodedSum:
     sums = view_sums(data)
     square_sum, loss_sum = check_finite(sums.items, "the gradient sum"), sums.statistics.loss_sum
     if square_sum > _SQUARE_SUM_MAX or not math.isfinite(sum(sums.statistics)):
-        raise NonFiniteError(f"The summed sums have norm {math.sqrt(square_sum):.3g} and loss {loss_sum:.3g}.")
+        raise NonFiniteError(f"The gradient sum has norm {math.sqrt(square_sum):.3g} and loss {loss_sum:.3g}.")
     return sums
