@@ -23,8 +23,8 @@ def test_job_of_version_1_opens_without_removed_settings_and_with_a_tree_for_sha
 
 
 def test_job_of_a_later_release_is_refused():
-    with pytest.raises(DataError, match="format version 4; this release reads versions 1 to 3"):
-        decode_job(msgspec.json.encode(create_fields() | {"format_version": 4}))
+    with pytest.raises(DataError, match="format version 5; this release reads versions 1 to 4"):
+        decode_job(msgspec.json.encode(create_fields() | {"format_version": 5}))
 
 
 def test_stored_job_keeps_its_automatic_settings():

@@ -8,8 +8,8 @@ from msgspec import Struct, field
 from kinetic.protocol.ledger import EMPTY_IDS
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
-FORMAT_VERSION = 3
-READABLE_FORMAT_VERSIONS = (1, 2, 3)
+FORMAT_VERSION = 4
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
 
 JOB_KEY = "job"
 CONTROL_KEY = "control"

@@ -16,7 +16,7 @@ import msgspec
 
 from kinetic.runtime.network.framing import PeerError
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 HANDSHAKE_FRAME_BYTES_MAX = 1024
 _NONCE_BYTES = 16
 
