@@ -14,10 +14,10 @@ def open_disk(directory, record_bytes=1 << 20):
     return Disk(directory, "worker", "host", record_bytes)
 
 
-def write_version(disk, number, *, term=1, stage=0, confirmed=None, pins=()):
+def write_version(disk, number, *, term=1, stage=0, confirmed=None, pins=(), sources=()):
     """Write a version file and a block that both hold `number`."""
     data = b"%0100d" % number
-    disk.write_version(CopyRequest(stage, CommitId(term, number), "", (), data, confirmed, tuple(pins)), data)
+    disk.write_version(CopyRequest(stage, CommitId(term, number), "", sources, data, confirmed, tuple(pins)), data)
 
 
 def read_version(disk, number, *, term=1, stage=0):
@@ -39,7 +39,7 @@ def test_hard_link_backup_is_never_modified(tmp_path):
         write_version(disk, number)
     shutil.copytree(tmp_path / "live", tmp_path / "backup", copy_function=os.link)
     expected = {path: path.read_bytes() for path in (tmp_path / "backup").rglob("*") if path.is_file()}
-    disk.write_version(CopyRequest(0, CommitId(1, 3), "", (), b"", None, ()), b"the same id again")
+    disk.write_version(CopyRequest(0, CommitId(1, 3), "", ("source",), b"", None, ()), b"the same id again")
     for number in range(4, 12):
         write_version(disk, number, confirmed=CommitId(1, number - 1))
     assert {path: path.read_bytes() for path in expected} == expected
@@ -84,7 +84,7 @@ def test_only_unpinned_versions_before_the_confirmed_one_are_deleted(
     for number in range(1, 31):
         write_version(disk, number)
     disk = open_disk(tmp_path)
-    write_version(disk, 1, term=2, confirmed=CommitId(1, 25), pins=[CommitId(1, 3)])
+    write_version(disk, 1, term=2, confirmed=CommitId(1, 25), pins=[CommitId(1, 3)], sources=("source",))
     kept = {number for number in range(1, 31) if read_version(disk, number)}
     assert kept == {3, *range(oldest_kept, 31)}
     assert read_version(disk, 1, term=2) == read_version(disk, 1, stage=1) == 1

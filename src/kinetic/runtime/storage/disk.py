@@ -2,9 +2,11 @@
 
 identity.json                    the run and worker ids
 versions/STAGE/TERM-NUMBER.safetensors
+commit-records/STAGE             see `commit_record_files`
 records/SEGMENT.log              a header, then blocks, each preceded by its length
 """
 
+import errno
 import hashlib
 import os
 import secrets
@@ -21,6 +23,7 @@ from msgspec import Struct
 from kinetic.errors import ConfigError
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId
+from kinetic.protocol.rollback import NO_COMMIT_ID, find_acknowledged_id
 from kinetic.protocol.version_format import select_obsolete_files
 from kinetic.runtime.storage.files import PARTIAL_SUFFIX, create_directory, create_partial_path, write_all, write_file
 
@@ -128,6 +131,19 @@ class Disk(DiskReader):
                 path.unlink()
         for path in directory.glob(f"versions/*/*{_VERSION_SUFFIX}"):
             self._files.setdefault(int(path.parent.name), set()).add(CommitId(*map(int, path.stem.split("-"))))
+        self._acknowledged_ids = {stage: find_acknowledged_id(files) for stage, files in self._files.items()}
+
+    def get_acknowledged_id(self, stage: int) -> CommitId:
+        """Return the newest commit of `stage` that this disk knows to be acknowledged. It does not block."""
+        return self._acknowledged_ids.get(stage, NO_COMMIT_ID)
+
+    def require_newest_commit(self, stage: int, commit_id: CommitId) -> None:
+        """Refuse a leader that continues from `commit_id` although a later commit was acknowledged."""
+        if commit_id < (newest_id := self.get_acknowledged_id(stage)):
+            raise OSError(
+                f"the later commit {newest_id.term}-{newest_id.number} of stage {stage} was acknowledged, so the "
+                "leader was replaced or the store is older than the disks"
+            )
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
         """Return an unused path in an existing directory. A file that is left there is deleted at the next start."""
@@ -136,8 +152,19 @@ class Disk(DiskReader):
         return create_partial_path(path)
 
     def prepare_version(self, request: CopyRequest) -> Path:
-        """Delete the files that `request` makes obsolete, and return the path for its file."""
+        """Delete the files that `request` makes obsolete, and return the path for its file.
+
+        Only a further copy of an acknowledged version may take the name of a file with other bytes, which is damaged.
+        """
+        path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
+        if not request.sources:
+            if request.id != self.get_acknowledged_id(request.stage):  # else it is a late copy of that commit
+                self.require_newest_commit(request.stage, confirmed_id)
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                if hashlib.file_digest(file, "sha256").hexdigest() != request.sha256:
+                    raise FileExistsError(errno.EEXIST, "Another version has this commit id", str(path))
         with self._files_lock:
+            self._acknowledged_ids[request.stage] = max(confirmed_id, self.get_acknowledged_id(request.stage))
             files = self._files.setdefault(request.stage, set())
             obsolete_ids = select_obsolete_files(files, request.confirmed, request.pins) if request.confirmed else []
             if obsolete_ids:  # small files may be superseded faster than a client can fetch one
@@ -146,7 +173,6 @@ class Disk(DiskReader):
             files.difference_update(obsolete_ids)
         for commit_id in obsolete_ids:
             self.get_version_path(request.stage, commit_id).unlink(missing_ok=True)
-        path = self.get_version_path(request.stage, request.id)
         create_directory(path.parent)
         return path
 

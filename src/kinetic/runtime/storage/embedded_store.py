@@ -15,6 +15,7 @@ Layout: `v1/key-<quoted key>/<revision>` holds a value, and `<revision>.<random>
    directory itself, so it never returns a revision that a power loss could undo.
 """
 
+import copy
 import os
 import secrets
 import shutil
@@ -25,40 +26,41 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from kinetic.errors import StoreUnavailableError
-from kinetic.runtime.storage.files import create_directory, sync_directory
-from kinetic.runtime.storage.store import Record, Store
+from kinetic.runtime.storage.files import create_directory, open_directory, sync_directory
+from kinetic.runtime.storage.store import Guard, GuardedStore, GuardError, Record
 
 _FORMAT_DIRECTORY = "v1"
 _KEY_PREFIX = "key-"
 _READ_ATTEMPTS_MAX = 1000
 
 
-def open_embedded_store(path: Path) -> Store:
+def open_embedded_store(path: Path) -> GuardedStore:
     """Open the store in the directory `path`, creating it if necessary. The file system must support hard links."""
     return RevisionFileStore(path)
 
 
 class RevisionFileStore:
     def __init__(self, path: Path) -> None:
-        self._root = path.absolute() / _FORMAT_DIRECTORY
+        self._path = path.absolute()
+        self._root = self._path / _FORMAT_DIRECTORY
         with self._translate_errors():
             create_directory(self._root)
 
-    def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
-        with self._translate_errors():
-            return {key: record for key in keys if (record := self._read_record(key)) is not None}
+    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]:
+        with self._check_guard(guard) as store:
+            return {key: record for key in keys if (record := store._read_record(key)) is not None}
 
-    def list_records(self, prefix: str) -> dict[str, Record]:
+    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]:
         name_prefix = _encode_key(prefix)
-        with self._translate_errors():
-            names = sorted(name for name in _list_names(self._root) if name.startswith(name_prefix))
-        return self.get_records([unquote(name.removeprefix(_KEY_PREFIX)) for name in names])
+        with self._check_guard(guard) as store:
+            names = sorted(name for name in _list_names(store._root) if name.startswith(name_prefix))
+            return store.get_records([unquote(name.removeprefix(_KEY_PREFIX)) for name in names])
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        directory = self._root / _encode_key(key)
-        with self._translate_errors():
+    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None:
+        with self._check_guard(guard) as store:
+            directory = store._root / _encode_key(key)
             if expected_revision == 0:
-                is_published = self._create_key(directory, value)
+                is_published = store._create_key(directory, value)
             else:
                 is_published = _publish_successor(directory, expected_revision, value)
             if not is_published:
@@ -74,6 +76,21 @@ class RevisionFileStore:
     def close(self) -> None:
         """Do nothing: no file stays open between calls."""
 
+    @contextmanager
+    def _check_guard(self, guard: Guard | None) -> Iterator["RevisionFileStore"]:
+        """Yield the store in which `guard` held, even if another one is moved to its path during the request."""
+        with self._translate_errors():
+            if guard is None:
+                yield self
+                return
+            with open_directory(self._root) as root:
+                store = copy.copy(self)
+                store._root = root
+                record = store._read_record(guard.key)
+                if not record or not record.value.startswith(guard.value_prefix):
+                    raise GuardError
+                yield store
+
     def _read_record(self, key: str) -> Record | None:
         directory = self._root / _encode_key(key)
         for _ in range(_READ_ATTEMPTS_MAX):
@@ -88,7 +105,7 @@ class RevisionFileStore:
                 if os.fstat(file.fileno()).st_nlink > 1:
                     _sync_publication(directory, revision)
                 return Record(file.readall(), revision)
-        raise StoreUnavailableError(f"The store directory {directory} contains no readable revision of key {key!r}.")
+        raise StoreUnavailableError(f"The store in {self._path} contains no readable revision of key {key!r}.")
 
     def _create_key(self, directory: Path, value: bytes) -> bool:
         staging_directory = self._root / f"staging-{secrets.token_hex(8)}"
@@ -110,7 +127,7 @@ class RevisionFileStore:
         try:
             yield
         except OSError as error:
-            raise StoreUnavailableError(f"Cannot access the store in {self._root.parent}: {error}") from error
+            raise StoreUnavailableError(f"Cannot access the store in {self._path}: {error}") from error
 
 
 def _encode_key(key: str) -> str:

@@ -20,7 +20,7 @@ import urllib3
 
 from kinetic.errors import ConfigError, StoreUnavailableError
 from kinetic.runtime.network.addresses import format_address, parse_store_url
-from kinetic.runtime.storage.store import Record
+from kinetic.runtime.storage.store import Guard, GuardError, Record
 
 # Kinetic reads no old revision. These serve other programs that watch the same etcd.
 RETAINED_REVISION_COUNT = 30_000
@@ -113,34 +113,35 @@ class EtcdStore:
             ssl_context=_create_tls_context(ca_file, certificate_file, key_file) if store_url.uses_tls else None,
         )
 
-    def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
+    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]:
         records: dict[str, Record] = {}
         for start in range(0, len(keys), _TRANSACTION_OPERATIONS_MAX):
             chunk = keys[start : start + _TRANSACTION_OPERATIONS_MAX]
-            request = {"success": [{"request_range": {"key": self._encode_key(key)}} for key in chunk]}
-            for response in self._call_cluster("kv/txn", request, is_idempotent=True)["responses"]:
-                records |= self._decode_records(response["response_range"])
+            records |= self._read_ranges([{"key": self._encode_key(key)} for key in chunk], guard)
         return records
 
-    def list_records(self, prefix: str) -> dict[str, Record]:
+    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]:
         start = self._key_prefix + prefix.encode()
         # The byte 0xFF does not occur in UTF-8, so it sorts after every key that has the prefix.
         request = {"key": b64encode(start).decode(), "range_end": b64encode(start + b"\xff").decode()}
-        return self._decode_records(self._call_cluster("kv/range", request, is_idempotent=True))
+        return self._read_ranges([request], guard)
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
+    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None:
         if self._is_compaction_due:
             self._is_compaction_due = False  # After a `ConfigError`, the caller can still record the job's failure.
             with suppress(StoreUnavailableError):
                 self.compact_history()
         encoded_key = self._encode_key(key)
         # The gateway ignores unknown field names, so a misspelling here would make the write unconditional.
+        comparison = {"key": encoded_key, "target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
         request = {
-            "compare": [{"key": encoded_key, "target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}],
+            "compare": [comparison, *self._encode_guard(guard)],
             "success": [{"request_put": {"key": encoded_key, "value": b64encode(value).decode()}}],
         }
         response = self._call_cluster("kv/txn", request, is_idempotent=False)
         if not response.get("succeeded"):
+            if guard:  # raises if it was the guard's comparison that failed
+                self._read_ranges([{"key": encoded_key, "count_only": True}], guard)
             return None
         revision = int(response["header"]["revision"])
         self._is_compaction_due |= revision % COMPACTION_INTERVAL_REVISIONS == 0
@@ -182,6 +183,30 @@ class EtcdStore:
 
     def _encode_key(self, key: str) -> str:
         return b64encode(self._key_prefix + key.encode()).decode()
+
+    def _encode_guard(self, guard: Guard | None) -> list[_Json]:
+        """etcd compares values bytewise, and every comparison of an absent key's value fails."""
+        if guard is None:
+            return []
+        return [
+            {
+                "key": self._encode_key(guard.key),
+                "target": "VALUE",
+                "result": result,
+                "value": b64encode(bound).decode(),
+            }
+            for result, bound in (("GREATER", guard.value_prefix), ("LESS", guard.value_prefix + b"\xff"))
+        ]
+
+    def _read_ranges(self, ranges: list[_Json], guard: Guard | None) -> dict[str, Record]:
+        request = {"compare": self._encode_guard(guard), "success": [{"request_range": item} for item in ranges]}
+        response = self._call_cluster("kv/txn", request, is_idempotent=True)
+        if not response.get("succeeded"):
+            raise GuardError
+        records: dict[str, Record] = {}
+        for item in response["responses"]:
+            records |= self._decode_records(item["response_range"])
+        return records
 
     def _decode_records(self, range_response: _Json) -> dict[str, Record]:
         return {

@@ -6,6 +6,8 @@ import os
 import secrets
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from io import FileIO
 from pathlib import Path
 from typing import IO, Self
@@ -32,6 +34,28 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
+
+
+@contextmanager
+def open_directory(directory: Path) -> Iterator[Path]:
+    """Yield a path, for this process only, that names the same inode even if `directory` is moved or replaced."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        with resolve_error_paths():
+            yield Path(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def resolve_error_paths() -> Iterator[None]:
+    """Make an `OSError` name its file's real path instead of one below a path of `open_directory`."""
+    try:
+        yield
+    except OSError as error:
+        if isinstance(error.filename, str | Path):
+            error.filename = os.path.realpath(error.filename)
+        raise
 
 
 def write_back_range(descriptor: int, offset: int) -> None:

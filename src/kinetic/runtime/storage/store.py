@@ -9,6 +9,17 @@ class Record(NamedTuple):
     revision: int  # positive, and larger after every write of the key
 
 
+class Guard(NamedTuple):
+    """A precondition of a request: `key` exists, and its value is UTF-8 text with the proper prefix `value_prefix`."""
+
+    key: str
+    value_prefix: bytes
+
+
+class GuardError(Exception):
+    """A request's `Guard` does not hold, so the request had no effect."""
+
+
 class Store(Protocol):
     """Blocking and thread-safe. Every method raises `StoreUnavailableError` when the store does not answer."""
 
@@ -30,3 +41,13 @@ class Store(Protocol):
         """
 
     def close(self) -> None: ...
+
+
+class GuardedStore(Store, Protocol):
+    """A `Store` whose requests raise `GuardError` unless `guard` holds in the store that executes them."""
+
+    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]: ...
+
+    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]: ...
+
+    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None: ...

@@ -46,6 +46,7 @@ class VersionWritten(_Message):
 class OpenVersion(_Message):
     stage: int
     id: CommitId
+    is_newest: bool = False  # a leader will continue from it, so a disk that knows a later commit refuses
 
 
 class VersionOpened(_Message):
@@ -149,9 +150,9 @@ class Channel:
             raise TransferError(f"expected {message_type.__name__}, got {type(message).__name__}")
         return message
 
-    async def open_version(self, stage: int, commit_id: CommitId) -> int:
+    async def open_version(self, stage: int, commit_id: CommitId, *, is_newest: bool = False) -> int:
         """Return the size of the peer's file, which can then be pulled even if the peer deletes it."""
-        self.send(OpenVersion(stage, commit_id))
+        self.send(OpenVersion(stage, commit_id, is_newest))
         return (await self.receive(VersionOpened)).byte_count
 
     async def pull_chunks(self, byte_count: int) -> AsyncIterator[bytes]:
@@ -176,20 +177,23 @@ def require_checksum(actual: str, expected: str) -> None:
         raise TransferError(f"the file is damaged: its SHA-256 is {actual}, expected {expected}")
 
 
-async def fetch_version(network: Network, stage: int, commit: Commit, addresses: Sequence[str]) -> Tensors | str:
+async def fetch_version(
+    network: Network, stage: int, commit: Commit, addresses: Sequence[str], *, is_newest: bool = False
+) -> Tensors | str:
     """Return the verified tensors from the first of `addresses` that has them, or the reason why none does."""
     reasons = []
     for address in addresses:
         try:
             with open_channel(network, address) as channel:
-                return await _pull_tensors(channel, stage, commit)
+                byte_count = await channel.open_version(stage, commit.id, is_newest=is_newest)
+                return await _pull_tensors(channel, byte_count, commit)
         except TransferError as error:
             reasons.append(f"{address}: {error}")
     return "; ".join(reasons) or "no worker with a copy is known"
 
 
-async def _pull_tensors(channel: Channel, stage: int, commit: Commit) -> Tensors:
-    buffer, digest = allocate_buffer(await channel.open_version(stage, commit.id)), hashlib.sha256()
+async def _pull_tensors(channel: Channel, byte_count: int, commit: Commit) -> Tensors:
+    buffer, digest = allocate_buffer(byte_count), hashlib.sha256()
 
     def store_chunk(offset: int, data: bytes) -> None:
         buffer[offset : offset + len(data)] = data

@@ -19,7 +19,7 @@ from kinetic.runtime.network.links import SocketLink
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.storage import transfer
 from kinetic.runtime.storage.disk import Disk
-from kinetic.runtime.storage.files import WRITE_BACK_BYTES, FileWriter, link_file, write_back_range
+from kinetic.runtime.storage.files import WRITE_BACK_BYTES, FileWriter, link_file, resolve_error_paths, write_back_range
 from kinetic.runtime.storage.snapshot import Snapshot, SourceFile
 from kinetic.runtime.storage.transfer import CHUNK_BYTES, Channel, TransferError, open_channel, require_checksum
 
@@ -114,7 +114,7 @@ class VersionService:
 
     async def load_version(self, stage: int, commit: Commit, addresses: Sequence[str]) -> Tensors | str:
         own_first = sorted(addresses, key=lambda address: address != self._network.address)
-        return await transfer.fetch_version(self._network, stage, commit, own_first)
+        return await transfer.fetch_version(self._network, stage, commit, own_first, is_newest=True)
 
     def _get_snapshot_content(self, request: CopyRequest) -> bytes | SourceFile:
         if not self._snapshot or (self._snapshot.stage, self._snapshot.id) != (request.stage, request.id):
@@ -211,6 +211,8 @@ class VersionService:
                 await self._pull_version(channel, message.request, message.byte_count)
             channel.send(transfer.VersionWritten(self._disk.worker_id, self._disk.host))
         elif isinstance(message, transfer.OpenVersion):
+            if message.is_newest:
+                self._disk.require_newest_commit(message.stage, message.id)
             source = await self._call_disk(SourceFile.open, self._disk.get_version_path(message.stage, message.id))
             try:
                 channel.send(transfer.VersionOpened(source.byte_count))
@@ -274,7 +276,8 @@ class VersionService:
             for _ in range(_TIMEOUT_SLICE_COUNT):
                 await asyncio.wait([result], timeout=self._timeout_seconds / _TIMEOUT_SLICE_COUNT)
                 if result.done():
-                    return result.result()
+                    with resolve_error_paths():
+                        return result.result()
         finally:
             result.cancel()
         raise self._mark_overdue(future)

@@ -1,0 +1,56 @@
+"""A disk refuses the versions of a leader that has continued from an old or an empty store."""
+
+import pytest
+
+from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.records import CommitId
+from kinetic.protocol.version_format import compute_checksum
+from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.files import open_directory
+
+
+def open_disk(directory):
+    return Disk(directory, "worker", "host", 1 << 20)
+
+
+def write_version(disk, commit_id, confirmed_id, data=b"saved"):
+    confirmed = confirmed_id and CommitId(*confirmed_id)
+    disk.write_version(CopyRequest(0, CommitId(*commit_id), compute_checksum(data), (), data, confirmed, ()), data)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_version_file_is_never_replaced_by_another_version(tmp_path):
+    disk = open_disk(tmp_path)
+    for _ in range(2):  # A leader repeats a request whose reply was lost.
+        write_version(disk, (1, 1), None)
+    expected = read_files(tmp_path)
+    with pytest.raises(FileExistsError):
+        write_version(disk, (1, 1), None, b"other")
+    assert read_files(tmp_path) == expected
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("confirmed_id", [None, (1, 2)])
+def test_commit_that_drops_an_acknowledged_version_is_refused(tmp_path, confirmed_id, is_reopened):
+    disk = open_disk(tmp_path)
+    write_version(disk, (1, 4), (1, 3))
+    write_version(disk, (1, 3), (1, 2))  # a late copy
+    disk, expected = open_disk(tmp_path) if is_reopened else disk, read_files(tmp_path)
+    with pytest.raises(OSError, match="the later commit 1-3 of stage 0 was acknowledged"):
+        write_version(disk, (2, 1), confirmed_id)
+    assert read_files(tmp_path) == expected
+    write_version(disk, (2, 1), (1, 3))
+
+
+def test_disk_follows_its_directory_and_leaves_the_replacement_unchanged(tmp_path):
+    (tmp_path / "data").mkdir()
+    with open_directory(tmp_path / "data") as directory:
+        disk = open_disk(directory)
+        (tmp_path / "data").rename(tmp_path / "moved")
+        (tmp_path / "data").mkdir()
+        write_version(disk, (1, 1), None)
+    assert not read_files(tmp_path / "data")
+    assert open_disk(tmp_path / "moved").get_version_path(0, CommitId(1, 1)).read_bytes() == b"saved"
