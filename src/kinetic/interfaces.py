@@ -197,6 +197,8 @@ class ModelProfile(Struct, frozen=True):
     parameter_counts: list[int] | None = None  # the results of `Model.count_parameters`
     state_bytes: int = 0  # an estimated upper bound of the largest `StageOptimizer.dump_state` result
     chain: dict[str, Any] | None = None  # the fields of a `ChainProfile` of the PyTorch back end
+    signatures: bytes | None = None  # the encoded `StageSignature` of each stage of a PyTorch model
+    has_verified_signatures: bool = False  # false if the run has saved versions that predate its `signatures`
 
 
 class Model(Protocol):

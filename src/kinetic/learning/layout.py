@@ -42,6 +42,13 @@ class Layout:
         copy_tensors(tensors, self.split_buffer(buffer, prefix))
         return buffer
 
+    def convert_buffer(self, buffer: Array, source: "Layout") -> Array:
+        """Rearrange the last axis of `buffer` from the layout `source`. Parameters that it lacks get zeros."""
+        result = np.zeros((*buffer.shape[:-1], self.size), buffer.dtype)
+        for name, _ in self.shapes.items() & source.shapes.items():
+            result[..., self.slices[name]] = buffer[..., source.slices[name]]
+        return result
+
 
 def copy_tensors(tensors: Mapping[str, Array], destinations: Mapping[str, Array]) -> None:
     """Fill each destination from the saved tensor of its name, or raise `DataError`."""

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kinetic.backends.models import create_model
+from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
 from kinetic.data.datasets import digest_dataset, open_dataset, pin_dataset, sample_dataset, validate_dataset
 from kinetic.data.digest import DataDigest, count_changed_blocks
@@ -209,11 +210,27 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
     if not differences and (previous.data_fingerprint != job.data_fingerprint or has_other_values):
         source = job.config.data.path or job.config.data.factory or "the generator"
         differences = [f"the data at {source} differs from the data that was trained on"]
+    if not differences and (changes := _compare_models(previous, job, is_restore)):
+        differences = [f"the model does not fit the saved state: {changes}"]
     if differences:
         action = "restore the checkpoint" if is_restore else "resume the run"
         is_restorable = all(text.startswith(_RUN_SETTINGS) for text in differences)
         remedy = " To continue with these settings, start a new run with --from CHECKPOINT." if is_restorable else ""
         raise ConfigError(f"cannot {action}: {'; '.join(differences)}. Nothing was changed.{remedy}")
+
+
+def _compare_models(previous: Job, job: Job, is_restore: bool) -> str:
+    old, new = previous.model_profile, job.model_profile
+    if old.has_verified_signatures:
+        return describe_profile_changes(old, new, allows_freezing=True)
+    if is_restore or previous.format_version < 3:  # A restore loads each stage, and older heads had other sizes.
+        return ""
+    pairs = zip(old.parameter_counts or [], new.parameter_counts or [], strict=False)
+    return "; ".join(
+        f"stage {stage} has {new_count:,} trainable parameters instead of {old_count:,}"
+        for stage, (old_count, new_count) in enumerate(pairs)
+        if new_count != old_count
+    )
 
 
 def list_import_paths(job_file: Path | None) -> list[str]:

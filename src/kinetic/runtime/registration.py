@@ -6,13 +6,23 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, list_differences
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, DataError
 from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
 from kinetic.runtime.evaluation import create_initial_parameters
-from kinetic.runtime.job import Job, create_job, read_job, require_compatible, require_same_credentials, verify_data
+from kinetic.runtime.job import (
+    Job,
+    create_job,
+    create_job_model,
+    open_job_dataset,
+    read_job,
+    require_compatible,
+    require_same_credentials,
+    verify_data,
+)
 from kinetic.runtime.process.slots import Slot, SlotFinder
 from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.runtime.storage.disk import read_identity
@@ -61,9 +71,25 @@ def _resolve_settings(
             f"{checkpoint.directory} has trained on {manifest.microbatch_count} microbatches, and the job has only "
             f"{job.plan.microbatch_count}; raise training.total_frames or training.epochs"
         )
+    job = _verify_saved_state(job, checkpoint)
     if job.plan.microbatch_count != manifest.job.plan.microbatch_count:
         logger.warning("%s", _describe_new_schedule(manifest.job, job, manifest.microbatch_count))
     return replace(job, checkpoint_path=str(checkpoint.directory.absolute()), checkpoint_digest=checkpoint.digest)
+
+
+def _verify_saved_state(job: Job, checkpoint: Checkpoint) -> Job:
+    """Load each stage of a PyTorch model as its leader will."""
+    if not job.config.model.factory:
+        return job
+    dataset = open_job_dataset(job.config)
+    model = create_job_model(job.config, dataset, job.import_paths, job.model_profile, is_validated=True)
+    for stage in range(model.stage_count):
+        try:
+            model.create_optimizer(stage, checkpoint.get_stage(stage)[1])
+        except DataError as error:
+            reason = str(error).removesuffix(".")
+            raise ConfigError(f"cannot restore the checkpoint: {reason}. Nothing was changed.") from error
+    return replace(job, model_profile=replace(job.model_profile, has_verified_signatures=True))
 
 
 def _create_new_job(config: JobConfig, import_paths: list[str]) -> Job:
@@ -140,6 +166,8 @@ def join_job(
     differences = list_differences(stored.config, job.config)
     if stored.config.model.initial_weights and not config.model.initial_weights:  # Its stage would start at random.
         differences["model.initial_weights"] = "model.initial_weights is missing"
+    if changes := describe_profile_changes(stored.model_profile, job.model_profile, allows_freezing=False):
+        differences["model.factory"] = changes
     if texts := [text for name, text in differences.items() if not name.startswith(_MACHINE_SETTINGS)]:
         raise ConfigError(
             f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "

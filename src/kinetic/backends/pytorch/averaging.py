@@ -6,6 +6,7 @@ the optimizer's state.
 
 import torch
 
+from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
@@ -13,8 +14,14 @@ _TRAINED_NAME = "optimizer/trained_weights"
 
 
 def restore_trained_weights(state: Tensors, layout: Layout) -> Tensors:
-    """Return `state` with the trained weights under `model/`."""
-    return state | layout.split_buffer(state[_TRAINED_NAME], "model/") if _TRAINED_NAME in state else state
+    """Return `state` with the trained weights under `model/`. `layout` is that of the saved vectors."""
+    if _TRAINED_NAME not in state:
+        return state
+    if (size := len(state[_TRAINED_NAME])) != layout.size:
+        raise DataError(
+            f"the saved state has {size:,} trained weights without their names, but the stage trains {layout.size:,}"
+        )
+    return state | layout.split_buffer(state[_TRAINED_NAME], "model/")
 
 
 class WeightAverage:

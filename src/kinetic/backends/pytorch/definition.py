@@ -7,8 +7,27 @@ from torch import nn
 
 from kinetic.backends.pytorch.buffers import FixedState
 from kinetic.backends.pytorch.heads import Head
+from kinetic.backends.pytorch.naming import select_tensors, select_trainable
 from kinetic.backends.pytorch.parameters import create_layout
+from kinetic.backends.signature import StageSignature, TensorSignature
 from kinetic.learning.layout import Array, Layout
+
+
+def create_signature(module: nn.Module, names: Mapping[str, list[str]], head: Head | None) -> StageSignature:
+    """`names` has the saved names of each tensor of `module`, in the order of the flat vectors."""
+    tensors = select_tensors(module, names) | (head.tensors if head else {})
+    first_names = {id(tensor): name for name, tensor in reversed(tensors.items())}
+    return StageSignature(
+        {
+            name: TensorSignature(
+                str(tensor.dtype).removeprefix("torch."),
+                tuple(tensor.shape),
+                tensor.requires_grad,
+                first_names[id(tensor)],
+            )
+            for name, tensor in tensors.items()
+        }
+    )
 
 
 class StageDefinition:
@@ -31,11 +50,7 @@ class StageDefinition:
         self.index, self.module, self.head, self.device = index, module, head, device
         self.head_layout = head.layout if head else Layout({})
         self.aliases = {alias: first for first, *others in names.values() for alias in others}
-        self.trainable = {
-            names[local_name][0]: parameter
-            for local_name, parameter in module.named_parameters()
-            if parameter.requires_grad
-        }
+        self.trainable, self.signature = select_trainable(module, names), create_signature(module, names, head)
         self.layout = create_layout(self.trainable)
         self.initial_weights: Array | None = self.layout.join_tensors(
             {name: parameter.detach().numpy() for name, parameter in self.trainable.items()}

@@ -1,6 +1,6 @@
 """Heads of PyTorch stages: small substitutes for all later stages, whose loss gives the synthetic gradient."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import torch
 from torch import Tensor, nn
@@ -10,6 +10,7 @@ from kinetic.backends.pytorch.buffers import allow_single_frame_batches
 from kinetic.backends.pytorch.frame_head import FrameHead
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
+from kinetic.backends.pytorch.naming import HEAD_PREFIX, name_head_tensors, select_tensors, select_trainable, sort_names
 from kinetic.backends.pytorch.parameters import FlatParameters, compute_gradients, create_layout
 from kinetic.backends.pytorch.seeding import seed_generators
 
@@ -17,9 +18,12 @@ from kinetic.backends.pytorch.seeding import seed_generators
 class Head:
     """A `FrameHead` or the user's module, with the loss. Its buffers are local to each replica and are not saved."""
 
-    def __init__(self, module: nn.Module, loss: Loss, device: torch.device) -> None:
+    def __init__(self, module: nn.Module, loss: Loss, device: torch.device, order: Iterable[str]) -> None:
+        """`order` has the saved names in the order of the job's flat vectors."""
         self._module, self._loss, self._device = module, loss, device
-        parameters = {name: parameter for name, parameter in module.named_parameters() if parameter.requires_grad}
+        names = sort_names(name_head_tensors(module), order)
+        self.tensors = select_tensors(module, names)
+        parameters = {name.removeprefix(HEAD_PREFIX): item for name, item in select_trainable(module, names).items()}
         self.layout = create_layout(parameters)
         self.initial_weights = self.layout.join_tensors(
             {name: parameter.numpy(force=True) for name, parameter in parameters.items()}

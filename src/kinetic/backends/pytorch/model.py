@@ -14,7 +14,7 @@ from torch import nn
 
 from kinetic.backends.pytorch import checks
 from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
-from kinetic.backends.pytorch.definition import StageDefinition
+from kinetic.backends.pytorch.definition import StageDefinition, create_signature
 from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import (
@@ -33,6 +33,7 @@ from kinetic.backends.pytorch.loss_checks import check_loss
 from kinetic.backends.pytorch.losses import FrameHeadLoss, Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.metrics import MetricTotals
+from kinetic.backends.pytorch.naming import select_trainable, sort_names
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.optimizer_checks import check_updater
 from kinetic.backends.pytorch.parameters import create_layout
@@ -45,6 +46,7 @@ from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.state_checks import StateChecker
 from kinetic.backends.pytorch.updater import TorchUpdater
+from kinetic.backends.signature import decode_signatures, describe_model_changes, encode_signatures
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.layout import Array
@@ -70,6 +72,7 @@ class PytorchModel:
     ) -> None:
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
         self.profile = profile or ModelProfile()
+        self._signatures = decode_signatures(self.profile.signatures)
         self._definitions: dict[int, StageDefinition] = {}
         self._evaluator: PipelineEvaluator | None = None
         self._unused: Pipeline | None = None
@@ -98,7 +101,8 @@ class PytorchModel:
         self._validate_pipeline(self._unused, batches, runs)
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)
-        self.profile = replace(self.profile, has_random_weights=is_random)
+        is_verified = profile is None or profile.has_verified_signatures
+        self.profile = replace(self.profile, has_random_weights=is_random, has_verified_signatures=is_verified)
 
     def count_parameters(self, stage: int) -> int:
         assert self.profile.parameter_counts is not None
@@ -192,14 +196,25 @@ class PytorchModel:
         return self._create_definition(self._build_pipeline(self._training.seed, {stage}), stage)
 
     def _create_definition(self, pipeline: Pipeline, stage: int) -> StageDefinition:
-        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)[stage]
+        names = self._name_tensors(pipeline)[stage]
         head, rebuild = self._create_head(pipeline, stage), partial(self._rebuild_stage, stage)
-        return StageDefinition(stage, pipeline.stages[stage], names, head, self._devices[stage], rebuild)
+        definition = StageDefinition(stage, pipeline.stages[stage], names, head, self._devices[stage], rebuild)
+        if changes := describe_model_changes(self._signatures, {stage: definition.signature}, allows_freezing=False):
+            raise ConfigError(f"model.factory returns another model than when the job was started: {changes}")
+        return definition
+
+    def _name_tensors(self, pipeline: Pipeline) -> list[dict[str, list[str]]]:
+        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+        return [sort_names(item, self._get_tensor_order(stage)) for stage, item in enumerate(names)]
+
+    def _get_tensor_order(self, stage: int) -> Iterable[str]:
+        return self._signatures[stage].tensors if stage < len(self._signatures) else ()
 
     def _create_head(self, pipeline: Pipeline, stage: int) -> Head | None:
         if self._training.rule != "synthetic" or stage == self.stage_count - 1:
             return None
         chain, device, seed = self._chain, self._devices[stage], self._training.seed
+        create_head = partial(Head, device=device, order=self._get_tensor_order(stage))
         options: dict[str, Any] = {
             "hidden_width": self._predictor.hidden_width,
             "parameter_budget": compute_parameter_budget(pipeline.stages[stage]),
@@ -208,11 +223,11 @@ class PytorchModel:
         with seed_generators(derive_seed(seed, stage), CPU):
             if pipeline.create_head is not None:
                 module = _call_head_factory(pipeline.create_head, stage, get_unsplit_model(pipeline))
-                return Head(module, Loss(pipeline, chain), device)
+                return create_head(module, Loss(pipeline, chain))
             if is_encoder_stage(chain, stage):
-                return Head(EncoderHead(chain.head_inputs[stage], **options), EncoderHeadLoss(pipeline, chain), device)
+                return create_head(EncoderHead(chain.head_inputs[stage], **options), EncoderHeadLoss(pipeline, chain))
             module = FrameHead(chain.head_inputs[stage], chain.output_shape, **options)
-            return Head(module, FrameHeadLoss(pipeline, chain), device)
+            return create_head(module, FrameHeadLoss(pipeline, chain))
 
     def _get_updater_factory(
         self, parameters: Mapping[str, nn.Parameter]
@@ -234,20 +249,24 @@ class PytorchModel:
         """Run the loss, the heads and the optimizer factory once, and complete the profile."""
         if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
             raise ConfigError(f"{self._model.factory} returned a model without trainable parameters")
-        names = name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
+        names, signatures, head_sizes = self._name_tensors(pipeline), [], []
         if self._training.microbatches_per_step > 1:
             require_linear_hooks(get_unsplit_model(pipeline))
         with seed_generators(self._training.seed, CPU):
             loss_module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
             with checks.borrow_module(loss_module, self._devices[-1]):
                 runs = self._check_loss(pipeline, batches, runs)
-                head_sizes = [self._check_head(pipeline, stage, runs) for stage in range(self.stage_count)]
+                for stage, module in enumerate(pipeline.stages):
+                    head = self._check_head(pipeline, stage, runs)
+                    head_sizes.append(head.layout.size if head else 0)
+                    signatures.append(create_signature(module, names[stage], head))
                 loss_module.to(self._devices[-1])
         state_bytes, counts = 0, []
         for stage, (module, head_size) in enumerate(zip(pipeline.stages, head_sizes, strict=True)):
-            parameters = module.named_parameters()
-            trainable = {names[stage][name][0]: value for name, value in parameters if value.requires_grad}
+            trainable = select_trainable(module, names[stage])
             layout = create_layout(trainable)
+            previous_names = [name for item in self._signatures[stage : stage + 1] for name in item.optimizers]
+            optimizer_names = ["built-in AdamW"] if layout.size else previous_names
             if create_updater := self._get_updater_factory(trainable):
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
                     # The zero pages of these buffers are never touched, so they take no memory.
@@ -256,11 +275,14 @@ class PytorchModel:
                     self._state_checker.check_step_hooks(pipeline, updater.optimizers, batches[range(1)], runs[0])
                 if any(isinstance(item, torch.optim.SGD | torch.optim.ASGD) for item in updater.optimizers):
                     self.profile = replace(self.profile, chain=msgspec.to_builtins(replace(self._chain, uses_sgd=True)))
+                optimizer_names = [type(item).__name__ for item in updater.optimizers]
+            signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
         self.profile = replace(self.profile, parameter_counts=counts, state_bytes=state_bytes)
+        self.profile, self._signatures = replace(self.profile, signatures=encode_signatures(signatures)), signatures
 
     def _check_loss(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
@@ -290,14 +312,13 @@ class PytorchModel:
             )
         return runs
 
-    def _check_head(self, pipeline: Pipeline, stage: int, runs: list[DryRun]) -> int:
-        """Return the head's parameter count."""
+    def _check_head(self, pipeline: Pipeline, stage: int, runs: list[DryRun]) -> Head | None:
         with report_user_errors(f"the predictor of stage {stage}"):
             if (head := self._create_head(pipeline, stage)) is None:
-                return 0
+                return None
             for outputs, targets, *_ in runs:
                 head.predict_gradients([tensor.to(self._devices[stage]) for tensor in outputs[stage]], targets, 0)
-            return head.layout.size
+            return head
 
 
 def _call_head_factory(create_head: HeadFactory, stage: int, model: nn.Module) -> nn.Module:

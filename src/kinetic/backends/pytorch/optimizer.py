@@ -10,6 +10,7 @@ from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer_state import count_saved_optimizers
 from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
+from kinetic.backends.pytorch.state_layout import convert_vectors, dump_layouts, read_layouts, require_known_tensors
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
@@ -31,13 +32,10 @@ class PytorchOptimizer(FlatOptimizer):
         has_random_weights: bool,
         average_decay: float | None,
     ) -> None:
-        self._aliases = definition.aliases
-        self._buffers = LeaderBuffers(definition.fixed_state, state)
+        self._aliases, self._layouts = definition.aliases, dump_layouts(definition)
+        trained_state = state and _match_state(state, definition, has_updater=create_updater is not None)
+        self._buffers = LeaderBuffers(definition.fixed_state, trained_state)
         self._side_sums, self._skipped = SideSums(), SkippedClips()
-        if state is not None and (count_saved_optimizers(state) > 0) != (create_updater is not None):
-            raise DataError(
-                "Pipeline.create_optimizer or create_scheduler was added or removed since the optimizer state was saved"
-            )
         if state is not None and SKIPPED_CLIPS_NAME in state:
             self._skipped = msgspec.msgpack.decode(state[SKIPPED_CLIPS_NAME].tobytes(), type=SkippedClips)
         if state is not None:
@@ -54,7 +52,6 @@ class PytorchOptimizer(FlatOptimizer):
             is_normalized=training.rule == "synthetic",
             late_gain=3.0,  # a head of single frames is a biased model of most real networks (journal/pytorch-heads.md)
         )
-        trained_state = state and restore_trained_weights(state, definition.layout)
         super().__init__(parameters, training, predictor, trained_state, create_updater)
         self._weight_average = (
             WeightAverage(definition.layout, self._weights, average_decay, state) if average_decay else None
@@ -84,10 +81,21 @@ class PytorchOptimizer(FlatOptimizer):
         state |= {f"model/{alias}": state[f"model/{name}"] for alias, name in self._aliases.items()}
         if self._skipped.count:
             state[SKIPPED_CLIPS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._skipped), np.uint8)
-        return state
+        return state | self._layouts
 
     def get_metrics(self) -> dict[str, float]:
         return super().get_metrics() | ({"unalignable_clips": self._skipped.count} if self._skipped.count else {})
 
     def get_notice(self) -> str | None:
         return self._skipped.describe_clips()
+
+
+def _match_state(state: Tensors, definition: StageDefinition, *, has_updater: bool) -> Tensors:
+    """Return `state` with the trained weights under `model/`, and with the layouts of `definition`."""
+    require_known_tensors(state, definition)
+    saved_layout, _ = read_layouts(state, definition)
+    if saved_layout.size and definition.layout.size and (count_saved_optimizers(state) > 0) != has_updater:
+        raise DataError(
+            "Pipeline.create_optimizer or create_scheduler was added or removed since the optimizer state was saved"
+        )
+    return convert_vectors(restore_trained_weights(state, saved_layout), definition)

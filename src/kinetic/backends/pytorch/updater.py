@@ -95,7 +95,9 @@ class TorchUpdater:
         return {name: values for state in self._states for name, values in state.dump_state().items()}
 
     def load_state(self, state: Tensors) -> None:
-        if (saved_count := count_saved_optimizers(state)) != len(self._states):
+        if not (saved_count := count_saved_optimizers(state)):  # the stage was frozen
+            return
+        if saved_count != len(self._states):
             raise DataError(f"the saved state is for {saved_count} optimizers, but the stage has {len(self._states)}")
         for optimizer_state in self._states:
             optimizer_state.load_state(state)

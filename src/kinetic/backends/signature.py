@@ -1,0 +1,65 @@
+"""What each stage of a PyTorch model saves. The job record keeps it, so that every process matches tensors by name."""
+
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+
+import msgspec
+from msgspec import Struct
+
+from kinetic.interfaces import ModelProfile
+
+_DIFFERENCE_COUNT_MAX = 8
+
+
+class TensorSignature(Struct, frozen=True, array_like=True):
+    dtype: str
+    shape: tuple[int, ...]
+    is_trainable: bool
+    first_name: str  # the same for all names of a tied tensor
+
+
+class StageSignature(Struct, frozen=True):
+    tensors: dict[str, TensorSignature]  # of the stage and its head; flat vectors have this order
+    optimizers: list[str] = []  # the class names; empty if the stage has never had a trainable parameter
+
+
+def encode_signatures(signatures: Sequence[StageSignature]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(signatures))  # the job record must fit one request to etcd
+
+
+def decode_signatures(data: bytes | None) -> list[StageSignature]:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=list[StageSignature]) if data else []
+
+
+def describe_profile_changes(saved: ModelProfile, current: ModelProfile, *, allows_freezing: bool) -> str:
+    signatures = dict(enumerate(decode_signatures(current.signatures)))
+    return describe_model_changes(decode_signatures(saved.signatures), signatures, allows_freezing=allows_freezing)
+
+
+def describe_model_changes(
+    saved: Sequence[StageSignature], current: Mapping[int, StageSignature], *, allows_freezing: bool
+) -> str:
+    """Return how the stages in `current` differ from `saved`, or an empty string."""
+    differences = [
+        f"stage {stage} {text}"
+        for stage, signature in enumerate(saved)
+        if stage in current
+        for text in _iterate_differences(signature, current[stage], allows_freezing)
+    ]
+    omitted_count = len(differences[_DIFFERENCE_COUNT_MAX:])
+    return "; ".join(differences[:_DIFFERENCE_COUNT_MAX]) + (f"; and {omitted_count} more" if omitted_count else "")
+
+
+def _iterate_differences(saved: StageSignature, current: StageSignature, allows_freezing: bool) -> Iterator[str]:
+    for name, old in saved.tensors.items():
+        if (new := current.tensors.get(name)) is None:
+            yield f"no longer has the tensor {name!r}"
+        elif (new.dtype, new.shape) != (old.dtype, old.shape):
+            yield f"has {name!r} as {new.dtype} {new.shape} instead of {old.dtype} {old.shape}"
+        elif new.first_name != old.first_name:
+            yield f"has tied or untied {name!r}"
+        elif new.is_trainable != old.is_trainable and not allows_freezing:
+            yield f"has {name!r} with requires_grad={new.is_trainable} instead of {old.is_trainable}"
+    yield from (f"has a new tensor {name!r}" for name in current.tensors if name not in saved.tensors)
+    if saved.optimizers and current.optimizers and saved.optimizers != current.optimizers:
+        yield f"has the optimizer {' and '.join(current.optimizers)} instead of {' and '.join(saved.optimizers)}"
