@@ -24,6 +24,12 @@ def compile_kernels():
     load_kernels()
 
 
+@pytest.fixture(autouse=True, scope="session")
+def isolate_state_directory(tmp_path_factory):
+    """Keep the jobs of the tests out of the user's allowlist of functions."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture(autouse=True)
 def seed_global_generators():
     """Make a test's random values independent of the tests that ran before it in the same process."""

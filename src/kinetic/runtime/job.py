@@ -1,7 +1,6 @@
 """The job record: a job's resolved settings, checked once and kept in the store."""
 
 import secrets
-import sys
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +25,7 @@ from kinetic.resources import count_cores
 from kinetic.runtime.network.credentials import compute_authority_digest
 from kinetic.runtime.planning import create_plan, size_buffer
 from kinetic.runtime.storage.store import Store
+from kinetic.runtime.user_modules import activate_import_paths
 
 _SNAPSHOT_BYTES_PER_SECOND, _COMMIT_BYTES_PER_SECOND = 250e6, 20e6  # low estimates, which only bound a worker's exit
 # Settings that saved versions or ledgers depend on, and that a restore from a checkpoint must keep.
@@ -88,7 +88,7 @@ def create_job_model(
     is_validated: bool = False,
 ) -> Model:
     if config.model.factory or config.data.factory:  # `dataset` imports its factory on first use
-        sys.path[:0] = [path for path in import_paths if path not in sys.path]
+        activate_import_paths(import_paths)
     training = resolve_optimizer(config.model, config.training, config.data.microbatch_frames)
     return create_model(config.model, training, config.predictor, dataset, profile, is_validated=is_validated)
 

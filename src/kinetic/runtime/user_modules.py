@@ -1,0 +1,121 @@
+"""Makes this process import the same user modules for a job as a newly started worker does."""
+
+import importlib
+import inspect
+import site
+import sys
+import sysconfig
+import threading
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+_LIBRARY_PREFIXES = tuple(
+    f"{directory}/"
+    for directory in (
+        sysconfig.get_path("stdlib"),
+        *site.getsitepackages(),
+        site.getusersitepackages(),
+        Path(__file__).parents[1],
+    )
+)
+
+
+class ModuleSource(NamedTuple):
+    import_path: Path  # the entry of `sys.path` that provides the module
+    file: Path
+
+
+def find_module_source(module_name: str, import_paths: Iterable[str]) -> ModuleSource | None:
+    """Return the first source file of `module_name` in `import_paths`, without importing its parent packages."""
+    relative_path = module_name.replace(".", "/")
+    for import_path in (Path(path).absolute() for path in import_paths):
+        for file in (import_path / relative_path / "__init__.py", import_path / f"{relative_path}.py"):
+            if _get_change_time(file) is not None:
+                return ModuleSource(import_path, file)
+    return None
+
+
+def _get_change_time(file: Path) -> float | None:
+    try:
+        return file.stat().st_ctime
+    except OSError:  # The import system also skips a directory that it cannot read.
+        return None
+
+
+def _list_user_modules() -> dict[str, ModuleSource]:
+    """Return the loaded modules that were imported by their name from outside the installed libraries."""
+    sources = {}
+    for name, module in sys.modules.copy().items():
+        file = inspect.getattr_static(module, "__file__", None)  # `getattr` would load a lazy module
+        if isinstance(file, str) and not file.startswith(_LIBRARY_PREFIXES) and name != "__main__":
+            module_path, suffix = file.removesuffix(".py").removesuffix("/__init__"), f"/{name.replace('.', '/')}"
+            if module_path.endswith(suffix):
+                sources[name] = ModuleSource(Path(module_path.removesuffix(suffix) or "/"), Path(file))
+    return sources
+
+
+class _ImportState:
+    """`sys.path` and `sys.modules` are global, so they serve the job that was activated last."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._import_paths: list[str] = []
+        self._initial_packages: set[str] | None = None  # the top-level names that were loaded before the first job
+        self._edits_checked_at = psutil.Process().create_time()
+
+    def activate_paths(self, import_paths: list[str], reload_edited: bool) -> None:
+        with self._lock:
+            previous_paths, self._import_paths = self._import_paths, list(import_paths)
+            remaining_paths = sys.path.copy()
+            for path in filter(remaining_paths.__contains__, previous_paths):
+                remaining_paths.remove(path)
+            sys.path[:] = import_paths + remaining_paths
+            if reload_edited or import_paths != previous_paths:
+                importlib.invalidate_caches()
+                self._unload_stale_modules(set(map(Path, previous_paths)), reload_edited)
+
+    def _unload_stale_modules(self, previous_paths: set[Path], reload_edited: bool) -> None:
+        """Modules refer to each other, so a stale one also unloads its directory's modules and the previous job's."""
+        sources = _list_user_modules()
+        if self._initial_packages is None:
+            self._initial_packages = {name.partition(".")[0] for name in sources}
+        stale_paths = previous_paths - {Path(path).absolute() for path in sys.path}
+        for name, source in sources.items():
+            is_edited = reload_edited and (_get_change_time(source.file) or 0) > self._edits_checked_at
+            if is_edited or _is_shadowed(name, source):
+                stale_paths.add(source.import_path)
+        if reload_edited:
+            self._edits_checked_at = time.time()
+        if any(source.import_path in stale_paths for source in sources.values()):
+            for name, source in sources.items():
+                is_initial = name.partition(".")[0] in self._initial_packages
+                if source.import_path in stale_paths or (source.import_path in previous_paths and not is_initial):
+                    _unload_module(name)
+
+
+def _is_shadowed(module_name: str, source: ModuleSource) -> bool:
+    expected = find_module_source(module_name, sys.path)
+    return expected is not None and expected.file != source.file and expected.file.resolve() != source.file.resolve()
+
+
+def _unload_module(module_name: str) -> None:
+    """Also unload its parents: a namespace package has no file, but keeps its submodules as attributes."""
+    while module_name:
+        sys.modules.pop(module_name, None)
+        module_name = module_name.rpartition(".")[0]
+
+
+_STATE = _ImportState()
+
+
+def activate_import_paths(import_paths: list[str], *, reload_edited: bool = False) -> None:
+    """Put `import_paths` first in `sys.path`, in place of the previous job's, and unload the modules that they shadow.
+
+    `reload_edited` also unloads modules whose files have changed. Set it at the start of a command, and not during a
+    run, whose workers keep the code that they have imported.
+    """
+    _STATE.activate_paths(import_paths, reload_edited)
