@@ -1,6 +1,6 @@
-"""Write interrupted runs and checkpoints of commit 480e38d to an archive, for test_compatibility.py.
+"""Write interrupted runs and checkpoints of commit 41aa943 to an archive, for test_compatibility.py.
 
-PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/480e38d.tar.xz
+PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/41aa943.tar.xz
 
 RELEASE is a checkout of that commit. Earlier revisions of this file wrote the other archives.
 """
@@ -16,7 +16,7 @@ import numpy as np
 import soundfile
 
 from kinetic.protocol.ledger import decode_ids
-from tests.cluster.support import Job, read_manifest, run_command, stop_processes
+from tests.cluster.support import Job, run_command, stop_processes
 
 MICROBATCH_COUNT = 1200
 # The limits slow the run down, so that it is still incomplete after its checkpoint.
@@ -24,6 +24,7 @@ SETTINGS = {"model.stages": 3, "limits.max_unsaved_steps": 4, "limits.max_stalen
 SETTINGS_BY_MODEL = {
     "dense": SETTINGS | {"model.width": 4, "data.path": "shards"},
     "scheduler": SETTINGS | {"model.factory": "release_model:build_scheduled", "data.path": "shards"},
+    "averaged": SETTINGS | {"model.factory": "release_model:build_averaged", "data.path": "shards"},
     "data_factory": SETTINGS
     | {"model.factory": "release_model:build_stages", "data.factory": "release_model:build_corpus"},
 }
@@ -54,6 +55,12 @@ def build_scheduled(feature_count, class_count):
         create_optimizer=lambda parameters, learning_rate: torch.optim.AdamW(parameters.values(), learning_rate),
         create_scheduler=lambda optimizer, step_count: torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.01, step_count),
     )
+
+
+def build_averaged(feature_count, class_count):
+    stages = build_stages(feature_count, class_count)
+    stages[1].norm.weight.requires_grad_(False)
+    return Pipeline(stages, average_decay=0.9)
 
 
 class NoisyClips(torch.utils.data.Dataset):
@@ -107,11 +114,11 @@ def has_backlog(commit_records) -> bool:
 
 
 def write_interrupted_run(job: Job) -> None:
+    job.block_completion()
     launcher = job.start_training()
     job.wait_for_replicas()
     job.wait_for_progress()
     checkpoint_directory = job.export_checkpoint("checkpoint")
-    assert not read_manifest(checkpoint_directory)["is_drained"], "the checkpoint has no outstanding feedback"
     job.wait_for_progress()
     with stop_processes(job.get_pids(2) + job.get_pids(1)[1:]):
         job.wait_for_commit_records(has_backlog)

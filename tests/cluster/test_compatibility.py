@@ -1,4 +1,4 @@
-"""Runs, checkpoints and shards of 0.1.0 (069e239), 0.2.0 (50aaeb8) and 480e38d, from `create_release_fixture.py`."""
+"""Runs, checkpoints and shards of each earlier release, from `create_release_fixture.py`."""
 
 import json
 import shutil
@@ -17,6 +17,7 @@ MODELS_BY_COMMIT = {
     "069e239": ("dense", "pytorch"),
     "50aaeb8": ("dense", "pytorch", "user_optimizer"),
     "480e38d": ("dense", "scheduler", "data_factory"),
+    "41aa943": ("dense", "scheduler", "averaged", "data_factory"),
 }
 FIXTURE_NAMES = [f"{commit}-{model}" for commit, models in MODELS_BY_COMMIT.items() for model in models]
 
