@@ -118,13 +118,15 @@ class History:
             self.commit_records[stage], commit=replace(commit, state=replace(commit.state, **fields))
         )
 
-    def run_audit(self, get_footprints=lambda: [FOOTPRINT] * 3):
+    def run_audit(self, get_footprints=lambda: [FOOTPRINT] * 3, **options):
         """Audit two disks that each hold every block."""
         segment = encode_segment(
             (encode_block(block) for blocks in self.blocks.values() for block in blocks), self.format_version
         )
         segments = [*self.extra_segments, segment, segment]
-        return audit_records("run", self.plan, self.commit_records, self.checkpoints, segments, get_footprints)
+        return audit_records(
+            "run", self.plan, self.commit_records, self.checkpoints, segments, get_footprints, **options
+        )
 
 
 class SyntheticRun:

@@ -15,6 +15,10 @@ class JobNotStartedError(ConfigError):
     """The store has no job record, which the first worker creates."""
 
 
+class FencedError(ConfigError):
+    """The store now holds another run, or a later resume of it, so this process may no longer act."""
+
+
 class DataError(KineticError):
     """A manifest, clip, shard or checkpoint is invalid."""
 

@@ -91,6 +91,7 @@ class Disk:
     def __init__(self, worker_id, host):
         self.worker_id, self.host = worker_id, host
         self.files = {}  # version files by (stage, commit id)
+        self.commit_records, self.acknowledged_ids = {}, {}  # by stage
         self.is_full = False
 
     def write_version(self, request, data):
@@ -99,6 +100,7 @@ class Disk:
         self.files[stage, request.id] = data
         if not request.confirmed:
             return []
+        self.acknowledged_ids[stage] = max(request.confirmed, self.acknowledged_ids.get(stage, request.confirmed))
         commit_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
         keys = [(stage, commit_id) for commit_id in select_obsolete_files(commit_ids, request.confirmed, request.pins)]
         for key in keys:

@@ -5,6 +5,7 @@ from functools import partial
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import StageState
 from kinetic.protocol.replica.buffer import Spill
+from kinetic.protocol.rollback import NO_COMMIT_ID, get_position
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
 from tests.simulation.model import Blob, FakeOptimizer, FakeReducer, FakeStageModel, State
 
@@ -63,6 +64,13 @@ class NodeHost:
 
         swap = key, revision, value
         self._cluster.store.start_swap(self.address, swap, partial(self.process.queue_event, handle_swap))
+
+    def save_commit_record(self, stage, commit_record):
+        commit_records = self.process.disk.commit_records
+        commit_records[stage] = max(commit_record, commit_records.get(stage), key=get_position)
+
+    def get_acknowledged_id(self, stage):
+        return self.process.disk.acknowledged_ids.get(stage, NO_COMMIT_ID)
 
     def create_snapshot(self, commit_id, state, dump_state, on_result):
         def publish_snapshot(data):

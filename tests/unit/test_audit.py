@@ -13,6 +13,7 @@ from kinetic.monitor.outputs.terminal import describe_audit
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import TAG, CommitId
 from kinetic.protocol.version_format import decode_block, decode_stored_block, encode_block
+from kinetic.runtime.job import EarlierLimit
 from tests.monitor_support import BUFFER_BYTES, History, encode_segment
 
 
@@ -245,10 +246,13 @@ def test_step_beyond_the_staleness_limit(history):
     assert_violation(history, "P3", 0, "step 5 used a predictor that was 5 steps stale; max_staleness_steps=4")
 
 
-def test_staleness_limit_is_that_of_each_block(history):
+def test_staleness_limit_is_that_of_the_job_in_the_term_of_each_block(history):
     history.get_record(0, 5).used_feedback_step = 0
     history.blocks[0][5].max_staleness_steps = 5
-    assert history.run_audit().is_verified
+    assert_violation(history, "P3", 0, "step 5 used a predictor that was 5 steps stale; max_staleness_steps=4")
+    term = history.blocks[0][5].id.term
+    assert history.run_audit(earlier_limits=[EarlierLimit(5, (term,) * 3)]).is_verified
+    assert not history.run_audit(earlier_limits=[EarlierLimit(5, (term - 1,) * 3)]).is_verified
 
 
 def test_step_claims_feedback_that_arrived_only_with_it(history):

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, ProcessLoad, StageState
 
 Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
 T = TypeVar("T")
@@ -84,6 +84,12 @@ class Host(Protocol):
 
     def swap_record(self, key: str, revision: int, value: bytes, on_result: Callable[[int | None], None]) -> None:
         """The result is the new revision, or None if the swap failed or timed out. Then it may still land later."""
+
+    def save_commit_record(self, stage: int, commit_record: CommitRecord) -> None:
+        """Keep an acknowledged commit record on this worker's disk, from which a restored store is repaired."""
+
+    def get_acknowledged_id(self, stage: int) -> CommitId:
+        """Return the newest commit of `stage` that this worker's disk knows to be acknowledged."""
 
     def create_snapshot(
         self,

@@ -235,7 +235,7 @@ class Node:
                     self._relay = None
                 elif self._relay:
                     self._relay.sync = message
-                self._election.record_sync()
+                self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
                 self._send_due_report()
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:

@@ -16,7 +16,7 @@ from kinetic.runtime.job import Job
 from kinetic.runtime.network.credentials import TlsContexts, load_tls_contexts
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.store import Store
+from kinetic.runtime.storage.store import GuardedStore, Store
 from kinetic.runtime.storage.transfer import TransferMessage
 
 STORE_NAME = "store"
@@ -28,7 +28,7 @@ class Access(Struct, frozen=True):
     cluster: ClusterSettings
     run_directory: str | None = None  # for a run on one machine
 
-    def open_store(self) -> Store:
+    def open_store(self) -> GuardedStore:
         cluster = self.cluster
         if self.run_directory:
             return open_embedded_store(Path(self.run_directory, STORE_NAME))
@@ -62,6 +62,7 @@ class Access(Struct, frozen=True):
         return Network(
             message_type=Message | TransferMessage,
             run_id=job.run_id,
+            resume_id=job.resume_id,
             secret=Path(self.run_directory, SECRET_NAME).read_bytes() if self.run_directory else None,
             tls=self.load_tls(),
             failure_timeout_seconds=job.plan.failure_timeout_seconds,

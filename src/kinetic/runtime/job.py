@@ -47,9 +47,17 @@ _RUN_SETTINGS = (
 )
 
 
+class EarlierLimit(Struct, frozen=True):
+    """A value of `max_staleness_steps` that a resume has changed, and by stage the last term for which it held."""
+
+    max_staleness_steps: int
+    last_terms: tuple[int, ...]
+
+
 class Job(Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     run_id: str
+    resume_id: str = ""  # new at each resume; `FencedStore` relies on both ids preceding `config`
     config: JobConfig  # with the stage and class counts resolved
     plan: Plan
     data_fingerprint: str
@@ -62,6 +70,7 @@ class Job(Struct, frozen=True, kw_only=True):
     authority_digest: str | None = None  # identifies a cluster's credentials
     model_profile: ModelProfile = ModelProfile()
     spill_threshold_bytes: int | None = None
+    earlier_limits: tuple[EarlierLimit, ...] = ()  # oldest first
 
     @property
     def snapshot_seconds(self) -> float:

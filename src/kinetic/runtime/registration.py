@@ -1,6 +1,7 @@
 """Creates a run's job record, or checks a job against the record that is already in the store."""
 
 import logging
+import secrets
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,9 @@ from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
 from kinetic.runtime.evaluation import create_initial_parameters
+from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import (
+    EarlierLimit,
     Job,
     create_job,
     create_job_model,
@@ -26,7 +29,7 @@ from kinetic.runtime.job import (
 from kinetic.runtime.process.slots import Slot, SlotFinder
 from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.runtime.storage.disk import read_identity
-from kinetic.runtime.storage.store import Store
+from kinetic.runtime.storage.store import GuardedStore, Store
 
 # Settings that may differ between the machines of one job.
 _MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device")
@@ -129,24 +132,36 @@ def require_empty_disks(data_directories: list[Path]) -> None:
             )
 
 
-def resume_job(store: Store, job: Job, revision: int) -> None:
-    """Store the job's current settings and clear a stop or a failure. No worker may be running."""
+def resume_job(store: Store, job: Job, revision: int) -> Job:
+    """Store the job's settings, clear a stop or a failure, and fence every earlier worker. Return the stored job."""
+    stored = read_job(store)[0]
+    limits = stored.earlier_limits if stored else ()
+    if stored and stored.plan.max_staleness_steps != job.plan.max_staleness_steps:
+        terms = _read_terms(store)
+        last_terms = tuple(terms.get(stage, 0) for stage in range(job.plan.stage_count))
+        limits += (EarlierLimit(stored.plan.max_staleness_steps, last_terms),)
+    job = replace(job, resume_id=secrets.token_hex(8), earlier_limits=limits)
     if not store.swap_record(JOB_KEY, revision, msgspec.json.encode(job)):
         raise ConfigError("another process changed the job record at the same time")
-    terms = {
-        int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord).term
-        for key, record in store.list_records(COMMIT_RECORD_PREFIX).items()
-    }
+    terms = _read_terms(store)
     update_control(
         store,
         lambda old: replace(
             old, failure=None, is_stopped=False, resume_count=old.resume_count + bool(terms), resumed_terms=terms
         ),
     )
+    return job
+
+
+def _read_terms(store: Store) -> dict[int, int]:
+    return {
+        int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord).term
+        for key, record in store.list_records(COMMIT_RECORD_PREFIX).items()
+    }
 
 
 def join_job(
-    store: Store,
+    store: GuardedStore,
     config: JobConfig,
     import_paths: list[str],
     checkpoint: Checkpoint | None,
@@ -161,7 +176,7 @@ def join_job(
         if stored:
             break
         if store.swap_record(JOB_KEY, 0, msgspec.json.encode(job)):
-            return _verify_cluster_data(store, job)
+            return _verify_cluster_data(FencedStore(store, job, is_worker=True), job)
     require_same_credentials(stored, config)
     differences = list_differences(stored.config, job.config)
     if stored.config.model.initial_weights and not config.model.initial_weights:  # Its stage would start at random.
@@ -173,8 +188,9 @@ def join_job(
             f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "
             "`kinetic stop`, then `kinetic resume` with the new job file."
         )
-    job = replace(job, plan=stored.plan)
-    return _verify_cluster_data(store, job) if _holds_first_slot(store, job, data_directories) else job
+    job = replace(job, plan=stored.plan, resume_id=stored.resume_id)
+    fenced_store = FencedStore(store, job, is_worker=True)
+    return _verify_cluster_data(fenced_store, job) if _holds_first_slot(fenced_store, job, data_directories) else job
 
 
 def _holds_first_slot(store: Store, job: Job, data_directories: list[Path]) -> bool:

@@ -19,7 +19,8 @@ from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, WORKER_PREFIX, Commit, CommitRecord, Control, WorkerRecord
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import STORE_NAME, WORKERS_NAME, Access, read_control
-from kinetic.runtime.job import list_import_paths, read_job, require_same_credentials
+from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.job import Job, list_import_paths, read_job, require_same_credentials
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.record_fetch import BlockFetcher
 from kinetic.runtime.storage.disk import DiskReader
@@ -46,11 +47,12 @@ class Run:
             self.access = Access(local_config.cluster)
         else:
             raise ConfigError(f"{location} is neither a run directory nor a job file")
-        self.store = self.access.open_store()
-        job = read_job(self.store)[0]
+        store = self.access.open_store()
+        job = read_job(store)[0]
         if job is None:
-            self.store.close()
+            store.close()
             raise JobNotStartedError(f"no job has been started for {location}")
+        self.store = FencedStore(store, job, is_worker=False, on_job=self._adopt_job)
         self.job, self.plan = job, job.plan
         self.config, self.import_paths = job.config, job.import_paths
         if local_config:
@@ -63,6 +65,10 @@ class Run:
 
     def __exit__(self, *_: object) -> None:
         self.store.close()
+
+    def _adopt_job(self, job: Job) -> None:
+        if job.resume_id != self.job.resume_id:
+            self.job, self.plan = job, job.plan
 
     def read_commit_revisions(self) -> dict[int, tuple[CommitRecord, int]]:
         """Return each stage's commit record and its revision, which rises with every heartbeat."""

@@ -17,10 +17,13 @@ from kinetic.monitor.audit.stage import BufferExcess, StageReplay, describe_batc
 from kinetic.monitor.audit.tags import SavedVersions, report_invalid_tags
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Commit, CommitRecord, RecordBlock
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, RecordBlock
 from kinetic.protocol.version_format import unpack_block
+from kinetic.runtime.access import WORKERS_NAME
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
+from kinetic.runtime.job import EarlierLimit
 from kinetic.runtime.run import Run
+from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 
 # Batches of clips differ in size, and only the first one is measured.
 _BATCH_SIZE_TOLERANCE = 2
@@ -34,6 +37,8 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
         key: msgspec.msgpack.decode(record.value, type=list[Commit])
         for key, record in run.store.list_records(CHECKPOINT_PREFIX).items()
     }
+    directories = (run.location / WORKERS_NAME).glob("*") if run.access.run_directory else ()
+    acknowledged_ids = [item for directory in directories for item in CommitRecordFiles(directory).list_commit_ids()]
     commit_records = run.read_commit_records()
     with ExitStack() as stack:
         writer = RecordWriter(stack.enter_context(records_file.open("wb")), run.job) if records_file else None
@@ -46,6 +51,9 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             # An empty buffer admits a batch with the larger stash.
             lambda: measure_footprints(run.job, run.import_paths, is_backlogged=False),
             writer.write_block if writer else None,
+            earlier_limits=run.job.earlier_limits,
+            acknowledged_ids=acknowledged_ids,
+            read_commit_records=run.read_commit_records,
         )
 
 
@@ -57,21 +65,34 @@ def audit_records(
     segments: Iterable[bytes],
     get_footprints: Callable[[], Sequence[Footprint]],
     on_block: Callable[[RecordBlock], None] | None = None,
+    *,
+    earlier_limits: Sequence[EarlierLimit] = (),
+    acknowledged_ids: Sequence[tuple[int, CommitId]] = (),
+    read_commit_records: Callable[[], Mapping[int, CommitRecord]] | None = None,
 ) -> AuditReport:
-    """`get_footprints` is called only if a recorded buffer exceeds its limit."""
+    """`get_footprints` is called only if a recorded buffer exceeds its limit.
+
+    `acknowledged_ids` are stages and commits that leaders have recorded as acknowledged. A running job needs
+    `read_commit_records`, because its `segments` may be newer than `commit_records`.
+    """
     findings = Findings()
     commits = {stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit}
     with tempfile.TemporaryDirectory() as directory:
         index = BlockIndex(Path(directory, "blocks"), segments)
         for stage, commit_id in index.conflicts:
             findings.add_violation("P1", stage, f"the copies of commit {commit_id.term}-{commit_id.number} differ")
+        _check_lost_commits(
+            plan, index, read_commit_records() if read_commit_records else commit_records, acknowledged_ids, findings
+        )
         chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
         pins = {
             stage: [*commit_records[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
             for stage in chains
         }
         terms = {stage: commit_record.term for stage, commit_record in commit_records.items()}
-        replays = _replay_stages(plan, chains, commits, terms, pins, 1 + index.byte_count // _PROCESS_BYTES_MIN)
+        replays = _replay_stages(
+            plan, chains, commits, terms, pins, earlier_limits, 1 + index.byte_count // _PROCESS_BYTES_MIN
+        )
         versions = {stage: SavedVersions(-1, terms.get(stage, 0)) for stage in range(plan.stage_count)}
         versions |= {stage: replay.versions for stage, replay in replays.items()}
         for stage, chain in reversed(chains.items()):
@@ -113,15 +134,33 @@ def _replay_stages(
     commits: Mapping[int, Commit],
     terms: Mapping[int, int],
     pins: Mapping[int, list[Commit]],
+    earlier_limits: Sequence[EarlierLimit],
     process_count_max: int,
 ) -> dict[int, StageReplay]:
     import joblib  # no other command needs it; unlike `multiprocessing`, it does not run the caller's script again
 
     calls = (
-        joblib.delayed(replay_stage)(plan, stage, chains[stage], commits[stage], terms[stage], pins[stage])
+        joblib.delayed(replay_stage)(
+            plan, stage, chains[stage], commits[stage], terms[stage], pins[stage], earlier_limits
+        )
         for stage in chains
     )
     return dict(zip(chains, joblib.Parallel(min(process_count_max, joblib.cpu_count()))(calls), strict=True))
+
+
+def _check_lost_commits(
+    plan: Plan,
+    index: BlockIndex,
+    commit_records: Mapping[int, CommitRecord],
+    acknowledged_ids: Sequence[tuple[int, CommitId]],
+    findings: Findings,
+) -> None:
+    for stage in range(plan.stage_count):
+        commit = commit_records[stage].commit if stage in commit_records else None
+        known_ids = [commit_id for other, commit_id in acknowledged_ids if other == stage]
+        if lost_id := index.find_lost_commit(stage, commit.id if commit else CommitId(0, 0), known_ids):
+            message = f"commit {lost_id.term}-{lost_id.number} was acknowledged, but the version in the store lacks it"
+            findings.add_violation("P1", stage, message)
 
 
 def _check_commit_records(plan: Plan, commits: Mapping[int, Commit], complete: BitMap, findings: Findings) -> None:

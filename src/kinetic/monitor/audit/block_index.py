@@ -82,6 +82,21 @@ class BlockIndex:
                 locations.append(location)
         return Chain(self._spool_path, locations[::-1])
 
+    def find_lost_commit(self, stage: int, newest_id: CommitId, known_ids: Iterable[CommitId]) -> CommitId | None:
+        """Return the newest acknowledged commit that is provably neither `newest_id` nor one of its ancestors.
+
+        Every block's parent was acknowledged, and so were `known_ids`.
+        """
+        entries = self._entries[stage]
+        acknowledged_ids = {newest_id, *known_ids, *(parent for parent, _ in entries.values() if parent)}
+        expected_id: tuple[int, int] = newest_id
+        for commit_id in sorted(acknowledged_ids, reverse=True):
+            if commit_id > expected_id:
+                return CommitId(*commit_id)
+            if commit_id in entries:
+                expected_id = entries[commit_id][0] or (0, 0)
+        return None
+
 
 def _iterate_distinct_blocks(segments: Iterable[bytes]) -> Iterator[tuple[bytes, int]]:
     digests: set[bytes] = set()

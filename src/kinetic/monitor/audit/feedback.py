@@ -19,13 +19,13 @@ class FeedbackAuditor:
         self._known_from = 0 if is_root else start.feedback_step  # lower values may be in missing records
         self.peak_staleness_steps = 0
 
-    def check_block(self, block: RecordBlock, tags: TagMatrix | None) -> None:
+    def check_block(self, block: RecordBlock, tags: TagMatrix | None, max_staleness_steps: int) -> None:
         self.check_state(block.before)
         offsets = [0, *accumulate(len(record.fed_back) for record in block.records if record.fed_back)][:-1]
         newest_steps = iter(np.maximum.reduceat(tags.steps[0], offsets).tolist() if tags else ())
         for record in block.records:
             if record.applied:
-                self._check_step(record.step, record.used_feedback_step, block.max_staleness_steps)
+                self._check_step(record.step, record.used_feedback_step, max_staleness_steps)
             if record.fed_back:
                 self._add_feedback(record.step, next(newest_steps))
 

@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
@@ -17,6 +17,7 @@ from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import StoredBlock
+from kinetic.runtime.job import EarlierLimit
 
 _NAMED_BATCHES_MAX = 3
 
@@ -89,10 +90,16 @@ class StageReplay(NamedTuple):
 
 
 def replay_stage(
-    plan: Plan, stage: int, chain: Chain, newest: Commit, newest_term: int, pins: Iterable[Commit]
+    plan: Plan,
+    stage: int,
+    chain: Chain,
+    newest: Commit,
+    newest_term: int,
+    pins: Iterable[Commit],
+    earlier_limits: Sequence[EarlierLimit],
 ) -> StageReplay:
     """`pins` are the commits that checkpoints name."""
-    auditor = _StageAuditor(plan, stage, SavedVersions(newest.state.step, newest_term), pins)
+    auditor = _StageAuditor(plan, stage, SavedVersions(newest.state.step, newest_term), pins, earlier_limits)
     damaged_count = len(chain.locations)
     for block, format_version in chain.read_blocks():
         auditor.add_block(block, format_version)
@@ -101,7 +108,15 @@ def replay_stage(
 
 
 class _StageAuditor:
-    def __init__(self, plan: Plan, stage: int, versions: SavedVersions, pins: Iterable[Commit]) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        stage: int,
+        versions: SavedVersions,
+        pins: Iterable[Commit],
+        earlier_limits: Sequence[EarlierLimit],
+    ) -> None:
+        self._earlier_limits = earlier_limits
         self._plan, self._stage, self._versions, self._tag_ranges = plan, stage, versions, TagRanges()
         self._findings = findings = Findings()
         self._unchecked_pins: dict[CommitId, set[StageState]] = {}
@@ -134,7 +149,7 @@ class _StageAuditor:
         if feedback := self._feedback:
             if tags := read_tags(self._plan, block, self._findings):
                 self._tag_ranges.add_tags(tags, block.max_unsaved_steps)
-            feedback.check_block(block, tags)
+            feedback.check_block(block, tags, self._get_staleness_limit(block, format_version))
             self._result.peak_staleness_steps = max(self._result.peak_staleness_steps, feedback.peak_staleness_steps)
 
     def finish_replay(self, newest: Commit, damaged_count: int) -> StageReplay:
@@ -150,6 +165,13 @@ class _StageAuditor:
         self._result.interim_microbatches = self._interim.recorded_count
         excesses = list(self._buffer_excesses.values())
         return StageReplay(self._result, self._findings, self._versions, self._tag_ranges, excesses, damaged_count)
+
+    def _get_staleness_limit(self, block: StoredBlock, format_version: int) -> int:
+        """Return the lower of the job's K for the block's term and the K that its leader has claimed."""
+        if format_version < 4:  # The job record did not keep the values that a resume had changed.
+            return block.max_staleness_steps
+        limits = (limit for limit in self._earlier_limits if block.id.term <= limit.last_terms[self._stage])
+        return min(block.max_staleness_steps, (next(limits, None) or self._plan).max_staleness_steps)
 
     def _measure_buffers(self, block: StoredBlock, format_version: int) -> None:
         peak_bytes, step = max(((record.buffer_bytes, record.step) for record in block.records), default=(0, 0))

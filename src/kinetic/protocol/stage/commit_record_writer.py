@@ -1,17 +1,20 @@
 """Writes a leader's commit record to the store, as its heartbeat and to acknowledge commits.
 
 One swap is in flight at a time, and only this leader writes commit records of its term. After a failed or timed-out
-swap it reads the commit record: another term means that it is fenced; otherwise it swaps again at the revision that it
-read. The earlier swap can land only before the later one, which names the same commit or a newer one.
+swap it reads the commit record: another term or leader means that it is fenced; otherwise it swaps again at the
+revision that it read. The earlier swap can land only before the later one, which names the same commit or a newer one.
+If the store has gone back to before this term, the leader first writes its newest commit there.
 """
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.protocol.rollback import create_restored_record, get_position
 
 
 class CommitRecordWriter:
@@ -30,6 +33,8 @@ class CommitRecordWriter:
         self._is_busy = self.is_fenced = False
         self._swapped_at = float("-inf")
         self._silent_ticks = 0  # a stall of this process counts as one tick
+        self._save_commit_record = partial(self._host.save_commit_record, context.stage)
+        self._save_commit_record(commit_record)
 
     def get_silence_seconds(self) -> float:
         return self._silent_ticks * self._plan.tick_seconds
@@ -59,6 +64,8 @@ class CommitRecordWriter:
                 self._swapped_at = float("-inf")
             else:
                 previous, self.confirmed, self._silent_ticks = self.confirmed, commit_record, 0
+                if commit_record is not previous:
+                    self._save_commit_record(commit_record)
                 if commit_record.commit is not previous.commit and not self.is_fenced:
                     self._on_saved()
             self.write_due_commit_record()
@@ -70,9 +77,19 @@ class CommitRecordWriter:
 
     def _handle_read(self, records: Records | None) -> None:
         self._is_busy = False
-        if records is not None:
-            value, self._revision = records.get(self._key, (None, 0))
-            self.is_fenced |= (
-                value is None or msgspec.msgpack.decode(value, type=CommitRecord).term != self.confirmed.term
-            )
-            self.write_due_commit_record()
+        if records is None or self.is_fenced:
+            return
+        value, revision = records.get(self._key, (None, 0))
+        stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
+        is_own = stored is not None and (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
+        if not is_own and get_position(stored) < get_position(self.confirmed):
+            self._host.log_event("the store has lost this term's commit record, which is written again", "warning")
+            self._is_busy, restored = True, create_restored_record(stored, self.proposed)
+            self._host.swap_record(self._key, revision, msgspec.msgpack.encode(restored), self._handle_restore)
+            return
+        self._revision, self.is_fenced = revision, not is_own or get_position(stored) > get_position(self.proposed)
+        self.write_due_commit_record()
+
+    def _handle_restore(self, revision: int | None) -> None:
+        self._is_busy = False
+        self.is_fenced |= revision is not None

@@ -5,17 +5,22 @@ Timeouts decide only when a replica tries. The compare-and-swap decides whether 
 
 import math
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.errors import KineticError
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
+from kinetic.protocol.messages import Sync
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, CommitRecord, Control, get_commit_record_key
+from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, CommitId, CommitRecord, Control, get_commit_record_key
+from kinetic.protocol.rollback import get_position
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
+_ROLLBACK_TIMEOUTS = 10  # the wait, in failure timeouts, for the previous leader to repair a restored store
 OVERDUE_PASS_COUNT = 4  # a worker whose link is open may be silent for this many of the longest passes
 
 
@@ -45,9 +50,12 @@ class Election:
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
         self._progressed_at = context.host.now
         self._isolation_timeout = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
+        self._synced_term, self._synced_saved_step = 0, -1  # the highest that a leader has announced
+        self._rollback_seen_at = math.inf
 
-    def record_sync(self) -> None:
-        self._progress = None
+    def record_sync(self, sync: Sync) -> None:
+        self._progress, self._rollback_seen_at = None, math.inf
+        self._synced_term, self._synced_saved_step = sync.term, max(self._synced_saved_step, sync.saved_step)
 
     def suspend_claims(self, seconds: float) -> None:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
@@ -63,23 +71,28 @@ class Election:
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
-        self._host.read_records([self._key, CONTROL_KEY], lambda records: self._handle_records(records, timeout))
+        saved = self._host.get_acknowledged_id(self._context.stage), self._synced_saved_step
+        self._host.read_records([self._key, CONTROL_KEY], partial(self._handle_records, timeout, *saved))
 
-    def _handle_records(self, records: Records | None, timeout: float) -> None:
+    def _handle_records(self, timeout: float, saved_id: CommitId, saved_step: int, records: Records | None) -> None:
+        """`saved_id` and `saved_step` were acknowledged before the read began."""
         member, now = self._context.member, self._host.now
         self._is_busy = False
         if records is None or self.is_closed:
             self._revision = -1  # an outage of the store does not count against the leader
+            self._rollback_seen_at = math.inf
             return
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
         may_claim, is_guest = now >= self._suspended_until and self._may_lead(), self._plan.is_guest(member.slot)
-        if self._key not in records:
-            if may_claim and not is_guest:
-                self._claim_term(CommitRecord(1, member), 0)
+        value, revision = records.get(self._key, (None, 0))
+        commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
+        if self._detect_rollback(commit_record, saved_id, saved_step):
             return
-        value, revision = records[self._key]
-        commit_record = msgspec.msgpack.decode(value, type=CommitRecord)
+        if not commit_record:
+            if may_claim and not is_guest:
+                self._claim_term(CommitRecord(self._synced_term + 1, member), 0)
+            return
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
         is_own, is_dead = (
@@ -95,11 +108,25 @@ class Election:
             replicas = tuple(
                 report for report in commit_record.replicas if not (is_dead and report.member == commit_record.leader)
             )
-            self._claim_term(
-                replace(commit_record, term=commit_record.term + 1, leader=member, replicas=replicas), revision
-            )
+            term = max(commit_record.term, self._synced_term) + 1
+            self._claim_term(replace(commit_record, term=term, leader=member, replicas=replicas), revision)
         elif not is_own:
             self._on_leader(commit_record.term, commit_record.leader.address)
+
+    def _detect_rollback(self, commit_record: CommitRecord | None, saved_id: CommitId, saved_step: int) -> bool:
+        """Return whether `commit_record` lacks an acknowledged commit. Raise if its last leader does not repair it."""
+        step = commit_record.commit.state.step if commit_record and commit_record.commit else -1
+        if get_position(commit_record)[0] >= saved_id and step >= saved_step:
+            self._rollback_seen_at = math.inf
+            return False
+        self._rollback_seen_at = min(self._rollback_seen_at, self._host.now)
+        if self._polled_at - self._rollback_seen_at > _ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds:
+            raise KineticError(
+                f"the store is older than the disks: it names {f'saved step {step}' if step >= 0 else 'no saved step'}"
+                ", but a later commit was acknowledged. No version file was changed. Resume with the data directory "
+                "of this stage's last leader or with the newest store, or start a new run from a checkpoint."
+            )
+        return True
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""

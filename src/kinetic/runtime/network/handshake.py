@@ -29,13 +29,21 @@ class Hello(_Versioned):
     run_id: str
     nonce: bytes
     address: str  # at which the sender accepts links; empty for a client
+    resume_id: str  # two workers must have the same; a client outlasts a resume
 
 
 class Handshake:
     def __init__(
-        self, run_id: str, secret: bytes | None, acceptor_address: str, *, is_dialer: bool, own_address: str = ""
+        self,
+        run_id: str,
+        secret: bytes | None,
+        acceptor_address: str,
+        *,
+        is_dialer: bool,
+        own_address: str = "",
+        resume_id: str = "",
     ) -> None:
-        self._run_id, self._own_address = run_id, own_address
+        self._run_id, self._own_address, self._resume_id = run_id, own_address, resume_id
         self.peer_address = ""
         self._secret = secret or b""
         # Secrets are used on loopback only. Between machines, address translation may change the socket address.
@@ -58,12 +66,16 @@ class Handshake:
         hello = msgspec.msgpack.decode(encoded_hello, type=Hello)
         if hello.run_id != self._run_id:
             raise PeerError(f"the peer has run id {hello.run_id!r}, expected {self._run_id!r}")
+        if hello.address and self._own_address and hello.resume_id != self._resume_id:
+            raise PeerError("one of the two workers was started before the job's last resume")
         self.is_complete = True
         self._peer_nonce, self.peer_address = hello.nonce, hello.address
         return None if self._is_dialer else self._sign_hello()
 
     def _sign_hello(self) -> tuple[bytes, bytes]:
-        encoded_hello = msgspec.msgpack.encode(Hello(WIRE_VERSION, self._run_id, self.nonce, self._own_address))
+        encoded_hello = msgspec.msgpack.encode(
+            Hello(WIRE_VERSION, self._run_id, self.nonce, self._own_address, self._resume_id)
+        )
         return encoded_hello, self._compute_proof(encoded_hello, self._peer_nonce, self._is_dialer)
 
     def _compute_proof(self, encoded_hello: bytes, verifier_nonce: bytes | None, is_from_dialer: bool) -> bytes:

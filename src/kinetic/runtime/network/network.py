@@ -41,6 +41,7 @@ class Network:
         *,
         message_type: Any,
         run_id: str,
+        resume_id: str = "",
         secret: bytes | None,
         tls: TlsContexts | None,
         failure_timeout_seconds: float,
@@ -55,7 +56,7 @@ class Network:
             for field in struct_type.__struct_fields__
             if field in _PAYLOAD_FIELDS
         }
-        self._run_id, self._secret, self._tls = run_id, secret, tls
+        self._run_id, self._resume_id, self._secret, self._tls = run_id, resume_id, secret, tls
         self.failure_timeout_seconds = failure_timeout_seconds
         self.tick_seconds = failure_timeout_seconds / TICKS_PER_TIMEOUT
         self._on_link, self.on_event, self.on_error = on_link, on_event, on_error
@@ -193,7 +194,14 @@ class Network:
         return TICKS_PER_TIMEOUT * min(_TIMEOUT_FACTOR_MAX, 1 + extra_seconds / self.failure_timeout_seconds)
 
     def create_handshake(self, acceptor_address: str, is_dialer: bool) -> Handshake:
-        return Handshake(self._run_id, self._secret, acceptor_address, is_dialer=is_dialer, own_address=self.address)
+        return Handshake(
+            self._run_id,
+            self._secret,
+            acceptor_address,
+            is_dialer=is_dialer,
+            own_address=self.address,
+            resume_id=self._resume_id,
+        )
 
     def add_link(self, link: SocketLink) -> bool:
         if not self._is_closed:

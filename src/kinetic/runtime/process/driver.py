@@ -23,6 +23,7 @@ from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
+from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
@@ -37,12 +38,15 @@ logger = logging.getLogger(__name__)
 class Driver:
     """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
 
-    def __init__(self, access: Access, job: Job, store: Store, disk: Disk, activity: Activity) -> None:
+    def __init__(
+        self, access: Access, job: Job, store: Store, disk: Disk, commit_records: CommitRecordFiles, activity: Activity
+    ) -> None:
         self._plan, self._store, self._activity = job.plan, store, activity
         self._loop = asyncio.get_running_loop()
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
         self.versions = VersionService(self.network, disk)
         self.open_link: Callable[[str], Link] = self.network.open_link
+        self.save_commit_record, self.get_acknowledged_id = commit_records.save_commit_record, disk.get_acknowledged_id
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True

@@ -5,25 +5,29 @@ import secrets
 import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from pathlib import Path
 from typing import TypeVar
 
+import psutil
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
 from kinetic.runtime.access import SECRET_NAME, STORE_NAME, WORKERS_NAME, Access, read_control, update_control
-from kinetic.runtime.job import Job, read_job
+from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.job import Job, read_job, require_same_credentials
 from kinetic.runtime.network.addresses import find_advertised_host
-from kinetic.runtime.process.slots import Slot
+from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.supervisor import start_supervisor
 from kinetic.runtime.process.worker import WorkerSpec
 from kinetic.runtime.registration import join_job, require_empty_disks, resolve_job, resume_job
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
+from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, write_file
-from kinetic.runtime.storage.store import Store
+from kinetic.runtime.storage.store import GuardedStore, Store
 
 _LOOPBACK_HOST = "127.0.0.1"
 _JOIN_TIMEOUT_SECONDS = 300.0
@@ -51,15 +55,19 @@ def launch_local_run(
     job = resolve_job(config, import_paths, stored, checkpoint)
     create_directory(run_directory)
     access = Access(job.config.cluster, str(run_directory))
-    with lock_directory(run_directory, timeout_seconds=1), closing(access.open_store()) as store:
-        current, revision = read_job(store)
+    with lock_directory(run_directory, timeout_seconds=1), closing(access.open_store()) as unfenced_store:
+        current, revision = read_job(unfenced_store)
         if current != stored:
             raise ConfigError(f"{run_directory} is in use by another Kinetic process")
         existing_directories = sorted((run_directory / WORKERS_NAME).glob("*"))
         if not stored:
             require_empty_disks(existing_directories)
         write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
-        resume_job(store, job, revision)
+        for directory in existing_directories:
+            if (identity := read_identity(directory)) and identity.run_id == job.run_id:
+                CommitRecordFiles(directory).repair_store(unfenced_store)
+        job = resume_job(unfenced_store, job, revision)
+        store = FencedStore(unfenced_store, job, is_worker=True)
         # The directories of replicas that the job no longer has may hold the only copies of a commit record.
         slots: dict[Path, Slot | None] = dict.fromkeys(existing_directories)
         for number in range(job.plan.replica_count):
@@ -106,9 +114,11 @@ def run_cluster_workers(
     access = Access(config.cluster)
     access.load_tls()
     directories = [data_directory.absolute() / str(index) for index in range(process_count)]
-    with closing(access.open_store()) as store:
-        _retry_store(store.compact_history)
-        job = _retry_store(lambda: join_job(store, config, import_paths, checkpoint, directories))
+    with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
+        _retry_store(unfenced_store.compact_history)
+        startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
+        job = _retry_store(lambda: join_job(unfenced_store, config, import_paths, checkpoint, directories))
+        store = FencedStore(unfenced_store, job, is_worker=True)
         if stage is not None and not 0 <= stage < job.plan.stage_count:
             raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
         if _retry_store(lambda: read_control(store))[0].is_stopped:
@@ -123,9 +133,29 @@ def run_cluster_workers(
             for index, path in enumerate(directories)
         ]
         with start_supervisor(access, job, specs) as supervisor:
+            while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
+                time.sleep(job.plan.heartbeat_seconds)
+            startup.close()  # From now on, each worker renews its own slot.
             if exit_code := supervisor.wait():
                 _raise_failure(store)
                 raise KineticError(f"the workers exited with code {exit_code}")
+
+
+def _announce_start(
+    unfenced_store: GuardedStore, config: JobConfig, directories: list[Path], stage: int | None
+) -> AbstractContextManager[None]:
+    """Repair a restored store, and return a context that keeps the slots of `directories` while the job is checked."""
+    if not (job := read_job(unfenced_store)[0]):
+        return nullcontext()
+    require_same_credentials(job, config)
+    store, slots = FencedStore(unfenced_store, job, is_worker=True), []
+    for directory in directories:
+        if (identity := read_identity(directory)) and identity.run_id == job.run_id:
+            CommitRecordFiles(directory).repair_store(store)
+            finder = SlotFinder(store, job.plan, identity.worker_id, stage)
+            if slot := finder.read_own_slot():
+                slots.append((finder, slot))
+    return renew_slots(job.plan, slots)
 
 
 def _retry_store(function: Callable[[], T]) -> T:

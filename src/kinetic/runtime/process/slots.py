@@ -2,19 +2,33 @@
 
 import asyncio
 import random
+import threading
 import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from itertools import starmap
 from typing import NamedTuple
 
 import msgspec
 
+from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import COMMIT_RECORD_PREFIX, CommitRecord, get_commit_record_key
+from kinetic.protocol.records import (
+    COMMIT_RECORD_PREFIX,
+    WORKER_PREFIX,
+    CommitRecord,
+    Member,
+    WorkerRecord,
+    get_commit_record_key,
+)
 from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.storage.store import Record, Store
 
 _SLOT_PREFIX = "slots/"
 # A spare takes a slot whose holder has been absent for this many failure timeouts, which outlasts a restart.
 _REPLACEMENT_TIMEOUTS = 7
+_RENEWAL_TIMEOUTS = 2  # the period with which a starting worker renews its slot
 
 
 class Slot(NamedTuple):
@@ -40,15 +54,35 @@ class SlotFinder:
         record = self._store.get_records([slot.key]).get(slot.key)
         return record is not None and record.value == self._worker_id
 
-    def claim_slot(self) -> Slot | None:
-        """Return this worker's earlier slot, a free one, or a dead replica's. A spare calls this periodically."""
+    def renew_slot(self, slot: Slot) -> None:
+        """Rewrite the record of `slot` if this worker holds it, which restarts the timeout of every spare."""
+        record = self._store.get_records([slot.key]).get(slot.key)
+        if record and record.value == self._worker_id:
+            self._store.swap_record(slot.key, record.revision, record.value)
+
+    def read_own_slot(self) -> Slot | None:
+        return self._find_own_slot(self._store.list_records(self._prefix))
+
+    def claim_slot(self, host: str) -> Slot | None:
+        """Return this worker's earlier slot, a free one, or a dead replica's. A spare calls this periodically.
+
+        If the job cannot save without the failure domain `host`, it takes a slot from a domain that has several.
+        """
+        try:
+            return self._claim_slot(host)
+        except StoreUnavailableError:
+            self._absent_since.clear()  # an outage of the store does not count against the holders
+            raise
+
+    def _claim_slot(self, host: str) -> Slot | None:
         # Every stage gets a first replica before any gets a second, unless many workers are competing.
         choice_count = self._plan.stage_count
         while True:
             records = self._store.list_records(self._prefix)
-            for slot in self._slots:
-                if slot.key in records and records[slot.key].value == self._worker_id:
+            if slot := self._find_own_slot(records):
+                if self._store.swap_record(slot.key, records[slot.key].revision, self._worker_id):
                     return slot
+                continue
             free_slots = [slot for slot in self._slots if slot.key not in records]
             if not free_slots:
                 break
@@ -58,30 +92,45 @@ class SlotFinder:
             if self._store.swap_record(slot.key, 0, self._worker_id):
                 return slot
             choice_count *= 8
-        for slot, revision in self._find_dead_slots(records):
+        for slot, revision in self._find_dead_slots(records, host):
             if self._store.swap_record(slot.key, revision, self._worker_id):
                 return slot
         return None
 
-    def _find_dead_slots(self, holders: dict[str, Record]) -> list[tuple[Slot, int]]:
-        records, now = self._store.list_records(COMMIT_RECORD_PREFIX), time.monotonic()
+    def _find_own_slot(self, records: dict[str, Record]) -> Slot | None:
+        keys = {key for key, record in records.items() if record.value == self._worker_id}
+        return next((slot for slot in self._slots if slot.key in keys), None)
+
+    def _find_dead_slots(self, holders: dict[str, Record], host: str) -> list[tuple[Slot, int]]:
+        now, records = time.monotonic(), self._store.list_records(COMMIT_RECORD_PREFIX)
         commit_records = {
             key: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()
         }
-        present_ids = {
-            member.worker_id for commit_record in commit_records.values() for member in commit_record.get_members()
+        live_keys = {
+            key for key, record in records.items() if record.revision != self._commit_record_revisions.get(key)
         }
-        absent = []
-        for slot in self._slots:
-            key, holder = get_commit_record_key(slot.stage), holders[slot.key]
-            if key not in commit_records or records[key].revision == self._commit_record_revisions.get(key):
-                is_absent = slot.number == 0  # one spare is enough to find out whether a silent stage can continue
-            else:
-                is_absent = holder.value.decode() not in present_ids  # it may have moved to another stage
-            if is_absent:
-                absent.append((slot, holder.revision))
         self._commit_record_revisions = {key: record.revision for key, record in records.items()}
-        self._absent_since = {item: self._absent_since.get(item, now) for item in absent}
+        members = {
+            (self._get_home_slot(key, member), member.worker_id.encode()): member
+            for key, commit_record in commit_records.items()
+            for member in commit_record.get_members()
+            if key in live_keys
+        }
+        absent = [
+            slot
+            for slot in self._slots
+            # One spare is enough to find out whether a silent stage can continue.
+            if (slot, holders[slot.key].value) not in members
+            and (slot.number == 0 or get_commit_record_key(slot.stage) in live_keys)
+        ]
+        if not absent and len(live_keys) == self._plan.stage_count:
+            hosts = {member.worker_id.encode(): member.host for member in members.values()}
+            counts = Counter(hosts.values())
+            if host not in counts and len(counts) < self._plan.durable_copies:
+                absent = [slot for slot in self._slots if counts[hosts[holders[slot.key].value]] > 1][-1:]
+        items = [(slot, holders[slot.key].revision) for slot in absent]
+        self._absent_since = {item: self._absent_since.get(item, now) for item in items}
+        self._excuse_busy_holders(holders, now)
         timeout = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
         overdue = [item for item, since in self._absent_since.items() if now - since > timeout]
         return [
@@ -90,6 +139,30 @@ class SlotFinder:
             if not self._is_leader_busy(commit_records.get(get_commit_record_key(item[0].stage)))
         ]
 
+    def _get_home_slot(self, commit_record_key: str, member: Member) -> Slot:
+        """A guest's slot number encodes the stage and the slot from which it is lent."""
+        quotient, number = divmod(member.slot, self._plan.replica_count)
+        return Slot(quotient - 1 if quotient else int(commit_record_key.removeprefix(COMMIT_RECORD_PREFIX)), number)
+
+    def _excuse_busy_holders(self, holders: dict[str, Record], now: float) -> None:
+        """Restart the timeout of a holder that cannot renew its slot because its build holds the interpreter lock."""
+        timeout_seconds = self._plan.failure_timeout_seconds
+        items = {
+            WORKER_PREFIX + holders[item[0].key].value.decode(): item
+            for item, since in self._absent_since.items()
+            if now - since > 2 * _RENEWAL_TIMEOUTS * timeout_seconds
+        }
+
+        async def probe_holder(key: str, record: Record) -> None:
+            address = msgspec.msgpack.decode(record.value, type=WorkerRecord).member.address
+            if await probe_process(address, timeout_seconds) == "busy":
+                self._absent_since[items[key]] = now
+
+        async def probe_holders(records: dict[str, Record]) -> None:
+            await asyncio.gather(*starmap(probe_holder, records.items()))
+
+        asyncio.run(probe_holders(self._store.get_records(list(items))))
+
     def _is_leader_busy(self, commit_record: CommitRecord | None) -> bool:
         """A leader whose pass holds the interpreter lock leaves its commit record unchanged, although it is running."""
         timeout_seconds = self._plan.failure_timeout_seconds
@@ -97,3 +170,21 @@ class SlotFinder:
             commit_record is not None
             and asyncio.run(probe_process(commit_record.leader.address, timeout_seconds)) == "busy"
         )
+
+
+@contextmanager
+def renew_slots(plan: Plan, slots: Sequence[tuple[SlotFinder, Slot]]) -> Iterator[None]:
+    """Keep `slots` from spares while their workers are starting, and so are in no commit record."""
+    is_closed = threading.Event()
+
+    def renew_periodically() -> None:
+        while not is_closed.wait(_RENEWAL_TIMEOUTS * plan.failure_timeout_seconds):
+            with suppress(KineticError):  # The caller's own next request reports it.
+                for finder, slot in slots:
+                    finder.renew_slot(slot)
+
+    threading.Thread(target=renew_periodically, name="slot renewal", daemon=True).start()
+    try:
+        yield
+    finally:
+        is_closed.set()

@@ -19,23 +19,26 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kinetic.config import parse_size
-from kinetic.errors import ConfigError, DataError, DeviceError, KineticError, StoreUnavailableError
+from kinetic.errors import ConfigError, DataError, DeviceError, FencedError, KineticError, StoreUnavailableError
 from kinetic.interfaces import Dataset, Tensors
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState, WorkerRecord
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.runtime.access import Access, read_control, update_control
+from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, create_job_model, create_job_reducer, open_job_dataset
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
-from kinetic.runtime.process.slots import Slot, SlotFinder
+from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk, load_identity, write_identity
-from kinetic.runtime.storage.files import create_directory, lock_directory
+from kinetic.runtime.storage.files import create_directory, lock_directory, open_directory
 from kinetic.runtime.storage.spill import SpillFiles
+from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.transfer import fetch_worker_id
 
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
@@ -65,11 +68,15 @@ class WorkerSpec(Struct, frozen=True):
 
 def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> ExitCode:
     directory = Path(spec.data_directory)
+    store = FencedStore(access.open_store(), job, is_worker=True)
+    if access.run_directory:  # Nothing is created in the directory of another run.
+        read_control(store)
     create_directory(directory)
-    with lock_directory(directory, timeout_seconds=5):
-        configure_logging(directory, uses_stderr=not access.run_directory)
+    with open_directory(directory) as opened_directory, lock_directory(directory, timeout_seconds=5):
+        worker = Worker(access, _assign_gpu(job, spec.process_index), spec, activity, store, opened_directory)
+        configure_logging(opened_directory, uses_stderr=not access.run_directory)
         loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
-        return loop.run_until_complete(Worker(access, _assign_gpu(job, spec.process_index), spec, activity).run())
+        return loop.run_until_complete(worker.run())
 
 
 def _assign_gpu(job: Job, process_index: int) -> Job:
@@ -84,18 +91,23 @@ def _assign_gpu(job: Job, process_index: int) -> Job:
 
 
 class Worker:
-    def __init__(self, access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> None:
+    def __init__(
+        self, access: Access, job: Job, spec: WorkerSpec, activity: Activity, store: Store, opened_directory: Path
+    ) -> None:
+        """Files are written below `opened_directory`, so none reaches a directory that takes this one's path."""
         self._access, self._job, self._spec, self._plan = access, job, spec, job.plan
         self._directory, self._activity = Path(spec.data_directory), activity
         self._identity = load_identity(self._directory, job.run_id)
-        self._store = access.open_store()
+        self._store, self._opened_directory = store, opened_directory
+        self._commit_records = CommitRecordFiles(opened_directory)
+        self._registered_revision = 0  # of this worker's record
         self._slot = spec.slot
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
 
     async def run(self) -> ExitCode:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
-        disk = Disk(self._directory, self._identity.worker_id, self._spec.host, record_bytes)
-        driver = Driver(self._access, self._job, self._store, disk, self._activity)
+        disk = Disk(self._opened_directory, self._identity.worker_id, self._spec.host, record_bytes)
+        driver = Driver(self._access, self._job, self._store, disk, self._commit_records, self._activity)
         await self._open_port(driver)
         training = asyncio.create_task(self._serve_slot(driver))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
@@ -113,7 +125,7 @@ class Worker:
             if spec.port:
                 raise
             await driver.network.listen(spec.bind_host, 0, spec.advertised_host)
-        write_identity(self._directory, replace(self._identity, port=parse_address(driver.network.address)[1]))
+        write_identity(self._opened_directory, replace(self._identity, port=parse_address(driver.network.address)[1]))
 
     async def _call_store(self, function: Callable[[], T]) -> T:
         while True:
@@ -143,7 +155,8 @@ class Worker:
             ):
                 raise self._create_clone_error(previous)
             swap = partial(self._store.swap_record, WORKER_PREFIX + worker_id, revision, msgspec.msgpack.encode(record))
-            if previous == record or await self._call_store(swap) is not None:
+            if new_revision := revision if previous == record else await self._call_store(swap):
+                self._registered_revision = new_revision
                 return member
 
     def _create_clone_error(self, other: WorkerRecord) -> ConfigError:
@@ -154,10 +167,11 @@ class Worker:
 
     async def _serve_slot(self, driver: Driver) -> ExitCode:
         await self._register_worker(driver)
+        await self._call_store(partial(self._commit_records.repair_store, self._store))
         is_spare = False
         while not self._slot:
             if not self._access.run_directory:
-                self._slot = await self._call_store(self._slot_finder.claim_slot)
+                self._slot = await self._call_store(partial(self._slot_finder.claim_slot, self._spec.host))
             if not self._slot:
                 if not is_spare:
                     is_spare = True
@@ -167,14 +181,16 @@ class Worker:
                 if (exit_code := _get_exit_code(control)) is not None:
                     return exit_code
                 await asyncio.sleep(self._plan.failure_timeout_seconds)
+                await self._verify_records(driver)
         member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
         started_at = time.monotonic()
         try:
             # A large model takes long to build, and this worker's disk must answer meanwhile.
-            node, is_brief = await driver.pass_thread.run_setup(
-                partial(self._create_node, driver, self._slot.stage, member)
-            )
+            with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, self._slot)]):
+                node, is_brief = await driver.pass_thread.run_setup(
+                    partial(self._create_node, driver, self._slot.stage, member)
+                )
         except Exception as error:
             return await self._report_failure([self._slot.stage], error)
 
@@ -197,7 +213,7 @@ class Worker:
     @cached_property
     def _spill(self) -> Spill | None:
         threshold_bytes = self._job.spill_threshold_bytes
-        return Spill(threshold_bytes, SpillFiles(self._directory).spill_bytes) if threshold_bytes else None
+        return Spill(threshold_bytes, SpillFiles(self._opened_directory).spill_bytes) if threshold_bytes else None
 
     def _create_node(self, driver: Driver, stage: int, member: Member) -> tuple[Node, bool]:
         """Return the node, and whether its passes and steps are brief enough for the control thread."""
@@ -237,16 +253,27 @@ class Worker:
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
             was_absent |= term != node.replica.term
             if was_absent or checked_at - verified_at > _IDENTITY_CHECK_TIMEOUTS * self._plan.failure_timeout_seconds:
-                verified_at, (record, _) = checked_at, await self._call_store(self._read_worker_record)
-                if record and record.member.address != driver.network.address:  # it could not reach this worker
-                    raise self._create_clone_error(record)
-            if was_absent and not await self._call_store(partial(self._slot_finder.is_holder, slot)):
-                logger.warning("a spare has taken stage %d, slot %d", *slot)
-                return ExitCode.EVICTED
+                verified_at = checked_at
+                await self._verify_records(driver)
+                if not await self._call_store(partial(self._slot_finder.is_holder, slot)):
+                    logger.warning("a spare has taken stage %d, slot %d", *slot)
+                    return ExitCode.EVICTED
+
+    async def _verify_records(self, driver: Driver) -> None:
+        """Rewrite the records that a restored store has lost. Raise if a copy of this worker has registered."""
+        record, revision = await self._call_store(self._read_worker_record)
+        if revision < self._registered_revision:
+            await self._register_worker(driver)
+        elif record and record.member.address != driver.network.address:  # it could not reach this worker
+            raise self._create_clone_error(record)
+        await self._call_store(partial(self._commit_records.repair_store, self._store))
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
         if isinstance(error, MemoryError | DeviceError):  # it may be transient, so only this worker restarts
+            raise error
+        if isinstance(error, FencedError):  # the job in the store is no longer this worker's
+            logger.error("%s", error)
             raise error
         detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
         failure = f"stage {' or '.join(map(str, stages))}: {detail}"
@@ -268,6 +295,8 @@ class Worker:
             deadline,
             max(started_at + self._job.snapshot_seconds, driver.versions.written_at + 3 * plan.heartbeat_seconds),
         ):
+            await asyncio.sleep(plan.tick_seconds)
+        while not self._commit_records.is_idle and time.monotonic() < deadline:
             await asyncio.sleep(plan.tick_seconds)
         await driver.network.close()
 
