@@ -4,6 +4,7 @@ import struct
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from kinetic.protocol.ledger import EMPTY_IDS
 
@@ -137,9 +138,18 @@ class CommitRecord(Struct, frozen=True):
     is_lagging: bool = False
     shares: tuple[float, ...] = ()  # of the stage's batches, for each of `replicas`
     overdue: tuple[str, ...] = ()  # the addresses of the replicas whose batches run elsewhere
+    copy_count: int | None = None  # the fewest failure domains that have confirmed a version; None until checked
 
     def get_members(self) -> list[Member]:
         return [replica.member for replica in self.replicas] or [self.leader]
+
+    def list_versions(self) -> list[Commit]:
+        """Return the commit, and then the other pinned versions."""
+        return [self.commit, *(pin for pin in self.pins if pin.id != self.commit.id)] if self.commit else []
+
+    def replace_version(self, version: Commit) -> "CommitRecord":
+        commit = version if self.commit and self.commit.id == version.id else self.commit
+        return replace(self, commit=commit, pins=tuple(version if pin.id == version.id else pin for pin in self.pins))
 
 
 class StepRecord(Struct, array_like=True):
