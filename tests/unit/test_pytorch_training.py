@@ -257,7 +257,7 @@ def test_other_buffers_follow_accepted_passes_and_reach_the_replicas():
             chain.run_backward(*chain.run_forward(index, is_backlogged=True))
         chain.apply_update(step)
     parameters = chain.get_parameters()
-    assert (parameters["1.call_count"], parameters["1.scale"], parameters["1.mask"]) == (6, 0.125, [-np.inf])
+    assert (parameters["1.call_count"], parameters["1.scale"], parameters["1.mask"]) == (6, 0.5**6, [-np.inf])
     assert "1.cache" not in parameters
 
 

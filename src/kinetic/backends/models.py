@@ -17,6 +17,7 @@ def create_model(
     profile: ModelProfile | None = None,
     *,
     is_validated: bool = False,
+    replica_count: int = 1,
 ) -> Model:
     """Raises `ConfigError` for a model that cannot be trained on `dataset`.
 
@@ -33,7 +34,9 @@ def create_model(
     if not importlib.util.find_spec("torch"):
         raise ConfigError("model.factory needs PyTorch; install Kinetic with its `torch` extra.")
     adapter = importlib.import_module("kinetic.backends.pytorch.model")
-    result: Model = adapter.PytorchModel(model, training, predictor, dataset, profile, is_validated=is_validated)
+    result: Model = adapter.PytorchModel(
+        model, training, predictor, dataset, profile, is_validated=is_validated, replica_count=replica_count
+    )
     return result
 
 

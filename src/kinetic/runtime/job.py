@@ -99,7 +99,15 @@ def create_job_model(
     if config.model.factory or config.data.factory:  # `dataset` imports its factory on first use
         activate_import_paths(import_paths)
     training = resolve_optimizer(config.model, config.training, config.data.microbatch_frames)
-    return create_model(config.model, training, config.predictor, dataset, profile, is_validated=is_validated)
+    return create_model(
+        config.model,
+        training,
+        config.predictor,
+        dataset,
+        profile,
+        is_validated=is_validated,
+        replica_count=config.cluster.replicas,
+    )
 
 
 def create_job_reducer(config: JobConfig) -> SumReducer:

@@ -1,29 +1,34 @@
 """A stage's saved tensors that no gradient updates: buffers and frozen parameters.
 
-A forward pass never changes them for a later pass. It starts from the values of its weight version, and its effect on
-the buffers becomes part of the update sums. The leader applies accepted sums exactly once, so replayed and
-recomputed passes do not count. Only tensors that differ from the factory's values are sent with the weights.
+A pass's effect on the buffers becomes part of the update sums. The leader applies accepted sums exactly once, so
+replayed and recomputed passes do not count. Only tensors that differ from the factory's are sent with the weights.
 """
 
-import hashlib
+import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 import numpy as np
-import torch
 from torch import Tensor, nn
 
-from kinetic.errors import ConfigError, DataError, NonFiniteError
+from kinetic.backends.pytorch.buffer_changes import BufferChange, apply_change
+from kinetic.backends.pytorch.fingerprint import compute_fingerprint, list_mismatches
+from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array
 
-# Subclasses may give `momentum` and `num_batches_tracked` another meaning, so they follow the rule for any buffer.
 _BATCH_NORM_TYPES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
-# By buffer name: the number of observations, and the float64 sum of the values (of the increments, for integers).
+# A subclass with its own `forward` may give `momentum` another meaning, so its buffers are treated like any others.
+_BATCH_NORM_FORWARDS = [layer_type.forward for layer_type in _BATCH_NORM_TYPES]
+# Relative to a tensor's norm. A table of sinusoids multiplies the rounding error of a frequency by the position.
+_PARAMETER_TOLERANCE, _BUFFER_TOLERANCE = 1e-5, 1e-3
+
+# By name of a BatchNorm buffer: the number of batches, and the float64 sum of their statistics.
 BufferSums = dict[str, tuple[int, Array]]
-_values_decoder = msgspec.msgpack.Decoder(tuple[bytes, dict[str, memoryview]])
+values_decoder = msgspec.msgpack.Decoder(tuple[bytes, dict[str, memoryview], bytes, int])
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,10 +50,11 @@ class FixedState:
         }
         self.initial = {name: parameter.detach().numpy() for name, parameter in self.frozen.items()}
         self.owners: dict[str, tuple[nn.Module, str]] = {}
+        layers = dict(module.named_modules(remove_duplicate=False))  # TorchScript has no `get_submodule`
         for local_name, buffer in module.named_buffers():
             if local_name in names:
                 path, _, attribute = local_name.rpartition(".")
-                self.owners[names[local_name][0]] = module.get_submodule(path), attribute
+                self.owners[names[local_name][0]] = layers[path], attribute
                 self.initial[names[local_name][0]] = buffer.detach().numpy().copy()
         names_by_owner = {owner: name for name, owner in self.owners.items()}
         self.batch_norms = {
@@ -59,12 +65,45 @@ class FixedState:
                 layer.momentum,
             )
             for layer in module.modules()
-            if isinstance(layer, _BATCH_NORM_TYPES) and type(layer) in _BATCH_NORM_TYPES and layer.track_running_stats
+            if isinstance(layer, _BATCH_NORM_TYPES)
+            and type(layer).forward in _BATCH_NORM_FORWARDS
+            and layer.track_running_stats
         }
-        digest = hashlib.sha256()
-        for array in self.initial.values():
-            digest.update(np.ascontiguousarray(array).data)
-        self.digest = digest.digest()[:16]
+        self.count_names = {
+            name: item.count for item in self.batch_norms.values() for name in (item.mean, item.variance, item.count)
+        }
+
+    @cached_property
+    def fingerprints(self) -> Array:
+        return np.array([compute_fingerprint(self.initial[name]) for name in sorted(self.initial)])
+
+    def require_same_values(self, fingerprints: bytes) -> None:
+        """Compare the initial values with those of the leader."""
+        if fingerprints == self.fingerprints.tobytes():
+            return
+        names, other = sorted(self.initial), np.frombuffer(fingerprints).reshape(self.fingerprints.shape)
+        tolerances = np.array([_PARAMETER_TOLERANCE if name in self.frozen else _BUFFER_TOLERANCE for name in names])
+        if indices := list_mismatches(self.fingerprints, other, tolerances):
+            raise ConfigError(
+                f"the frozen parameters or initial buffers differ between replicas, first {names[indices[0]]!r}: "
+                "model.factory must return the same values on every call, and model.initial_weights must be the same "
+                "file on every machine"
+            )
+
+    def read_buffers(self) -> Tensors:
+        """Return the module's present buffers, apart from those of BatchNorm."""
+        results = {
+            name: getattr(*owner).numpy(force=True).astype(self.initial[name].dtype)
+            for name, owner in self.owners.items()
+            if name not in self.count_names
+        }
+        for name, result in results.items():
+            if result.shape != self.initial[name].shape:
+                raise ConfigError(
+                    f"buffer {name!r} changed shape from {self.initial[name].shape} to {result.shape}: "
+                    "register a cache with persistent=False"
+                )
+        return results
 
 
 def allow_single_frame_batches(module: nn.Module) -> None:
@@ -89,114 +128,56 @@ def allow_single_frame_batches(module: nn.Module) -> None:
             layer.register_forward_hook(restore_mode, always_call=True)
 
 
-class ReplicaBuffers:
-    """Loads a version's buffers before each forward pass, and records what the pass did to them."""
-
-    def __init__(self, state: FixedState, device: torch.device) -> None:
-        self._state, self._device = state, device
-        self._buffers: dict[str, Tensor] = {name: getattr(*owner) for name, owner in state.owners.items()}
-        self._values = state.initial
-        self._changed_frozen: set[str] = set()
-        self._count_names: dict[str, str] = {}
-        for layer, names in state.batch_norms.items():
-            layer.momentum = None  # with a count of 0, the running statistics become the mean of this pass's batches
-            self._count_names |= dict.fromkeys((names.mean, names.variance, names.count), names.count)
-
-    def load_values(self, data: memoryview) -> None:
-        """Select the values in a result of `LeaderBuffers.encode_values`."""
-        initial = self._state.initial
-        digest, changed = _values_decoder.decode(data)
-        if digest != self._state.digest:
-            raise ConfigError(
-                "the frozen parameters or initial buffers differ between replicas: model.factory must return the "
-                "same values on every call, and model.initial_weights must be the same file on every machine"
-            )
-        self._values = initial | {
-            name: np.frombuffer(values, initial[name].dtype).reshape(initial[name].shape)
-            for name, values in changed.items()
-        }
-        previous, self._changed_frozen = self._changed_frozen, changed.keys() & self._state.frozen.keys()
-        for name in previous | self._changed_frozen:
-            # Not in place, because `initial` shares the memory of the factory's parameters.
-            self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
-
-    def reset_buffers(self) -> None:
-        """Give each buffer new memory, because the retained graphs of earlier passes may refer to the old."""
-        for name, buffer in self._buffers.items():
-            values = self._values[name]
-            values = np.zeros_like(values) if self._count_names.get(name) == name else values.copy()
-            buffer.data = torch.from_numpy(values).to(self._device)
-            if getattr(*self._state.owners[name]) is not buffer:
-                setattr(*self._state.owners[name], buffer)
-
-    def collect_sums(self) -> BufferSums:
-        """Return the effect of the forward pass since `reset_buffers`."""
-        results = {name: getattr(*owner).numpy(force=True) for name, owner in self._state.owners.items()}
-        sums: BufferSums = {}
-        for name, result in results.items():
-            before = self._values[name]
-            if result.shape != before.shape:
-                raise ConfigError(
-                    f"buffer {name!r} changed shape from {before.shape} to {result.shape}: "
-                    "register a cache with persistent=False"
-                )
-            count_name = self._count_names.get(name)
-            count = int(results[count_name]) if count_name else int(result.tobytes() != before.tobytes())
-            if not count:
-                continue
-            values = result.astype(np.float64).reshape(-1)
-            if result.dtype.kind in "fb":
-                values *= count
-            elif count_name is None:
-                values -= before.reshape(-1)
-            if not np.isfinite(values).all():
-                raise NonFiniteError(f"NaN or infinity in buffer {name!r}")
-            sums[name] = count, values
-        return sums
-
-
 class LeaderBuffers:
-    """The current values. BatchNorm statistics advance as if the step's batches had run one after another."""
+    """The current values. BatchNorm statistics advance as if the step's batches had run one after another.
 
-    def __init__(self, state: FixedState, saved: Tensors | None) -> None:
-        self._state = state
+    The names of a head include their prefix. Format version 3 did not save its values.
+    """
+
+    def __init__(self, state: FixedState, saved: Tensors | None, *, is_head: bool) -> None:
+        self._state, self._prefix = state, "" if is_head else "model/"
+        self._microbatch_name = f"optimizer/{'predictor_' * is_head}buffer_microbatch"
+        self._last_microbatch = int((saved or {}).get(self._microbatch_name, -1))  # the highest id of a change
+        # A replica continues from its own passes until it gets the weights of another leader.
+        self._leader_id = secrets.token_bytes(8) if state.owners.keys() - state.count_names.keys() else b""
         self._changed: Tensors = {}
         if saved is None:
             return
         for name, initial in state.initial.items():
-            values = saved.get(f"model/{name}")
+            values = saved.get(self._prefix + name, initial if is_head else None)
             if values is None or values.shape != initial.shape or values.dtype != initial.dtype:
                 raise DataError(f"the saved state has no tensor {name!r} of {initial.dtype} and shape {initial.shape}")
             if values.tobytes() != initial.tobytes():
                 self._changed[name] = values.copy()
+
+    def dump_state(self) -> Tensors:
+        state = {self._prefix + name: values for name, values in self.get_values().items()}
+        return state | ({self._microbatch_name: np.array(self._last_microbatch)} if self._last_microbatch >= 0 else {})
 
     def get_values(self) -> Tensors:
         return self._state.initial | self._changed
 
     def encode_values(self) -> bytes:
         changed = {name: values.tobytes() for name, values in self._changed.items()}
-        return msgspec.msgpack.encode((self._state.digest, changed))
+        return msgspec.msgpack.encode(
+            (self._state.fingerprints.tobytes(), changed, self._leader_id, self._last_microbatch)
+        )
 
-    def apply_update(self, sums: BufferSums) -> None:
-        if not sums:
+    def apply_update(self, sums: BufferSums, changes: Mapping[str, BufferChange]) -> None:
+        """Entries for the buffers of other modules are ignored."""
+        if not (sums or changes):
             return
         current = self.get_values()
-        rates: dict[str, float] = {}
+        for name in changes.keys() & current.keys():
+            self._changed[name] = apply_change(changes[name], current[name])
+            self._last_microbatch = max(self._last_microbatch, changes[name].microbatch)
         for names in self._state.batch_norms.values():
-            if names.mean in sums:
-                count = sums[names.mean][0]
-                if names.momentum is None:
-                    rate = count / (int(current[names.count]) + count)
-                else:
-                    rate = 1 - (1 - names.momentum) ** count
-                rates[names.mean] = rates[names.variance] = rate
-        for name, (count, total) in sums.items():
-            before = current[name]
-            total = total.reshape(before.shape)
-            if before.dtype.kind in "iu":
-                after = before + total.astype(np.int64)
-            elif name in rates:
-                after = before + rates[name] * (total / count - before)
-            else:
-                after = total / count
-            self._changed[name] = np.asarray(after, before.dtype)
+            if names.mean not in sums:
+                continue
+            count, previous_count = sums[names.mean][0], int(current[names.count])
+            rate = count / (previous_count + count) if names.momentum is None else 1 - (1 - names.momentum) ** count
+            self._changed[names.count] = np.full_like(current[names.count], previous_count + count)
+            for name in (names.mean, names.variance):
+                before = current[name]
+                after = before + rate * (sums[name][1].reshape(before.shape) / count - before)
+                self._changed[name] = np.asarray(after, before.dtype)

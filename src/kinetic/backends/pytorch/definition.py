@@ -49,13 +49,15 @@ class StageDefinition:
         self._rebuild = rebuild
         self.index, self.module, self.head, self.device = index, module, head, device
         self.head_layout = head.layout if head else Layout({})
-        self.aliases = {alias: first for first, *others in names.values() for alias in others}
+        self.aliases = {f"model/{alias}": f"model/{first}" for first, *others in names.values() for alias in others}
+        self.aliases |= {alias: first for first, *others in (head.names.values() if head else ()) for alias in others}
         self.trainable, self.signature = select_trainable(module, names), create_signature(module, names, head)
         self.layout = create_layout(self.trainable)
         self.initial_weights: Array | None = self.layout.join_tensors(
             {name: parameter.detach().numpy() for name, parameter in self.trainable.items()}
         )
         self.fixed_state = FixedState(module, names)
+        self.head_state = head.fixed_state if head else FixedState(nn.Module(), {})
 
     def take_initial_weights(self) -> Array:
         weights, self.initial_weights = self.initial_weights, None

@@ -6,7 +6,7 @@ import torch
 from torch import Tensor, nn
 
 from kinetic.backends.pytorch.boundary import Targets, convert_outputs, get_differentiable
-from kinetic.backends.pytorch.buffers import allow_single_frame_batches
+from kinetic.backends.pytorch.buffers import FixedState, allow_single_frame_batches
 from kinetic.backends.pytorch.frame_head import FrameHead
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
@@ -16,13 +16,14 @@ from kinetic.backends.pytorch.seeding import seed_generators
 
 
 class Head:
-    """A `FrameHead` or the user's module, with the loss. Its buffers are local to each replica and are not saved."""
+    """A `FrameHead` or the user's module, with the loss."""
 
     def __init__(self, module: nn.Module, loss: Loss, device: torch.device, order: Iterable[str]) -> None:
         """`order` has the saved names in the order of the job's flat vectors."""
         self._module, self._loss, self._device = module, loss, device
         names = sort_names(name_head_tensors(module), order)
-        self.tensors = select_tensors(module, names)
+        self.names, self.tensors = names, select_tensors(module.cpu(), names)
+        self.fixed_state = FixedState(module, names)
         parameters = {name.removeprefix(HEAD_PREFIX): item for name, item in select_trainable(module, names).items()}
         self.layout = create_layout(parameters)
         self.initial_weights = self.layout.join_tensors(

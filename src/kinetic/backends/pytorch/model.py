@@ -13,6 +13,9 @@ from msgspec.structs import replace
 from torch import nn
 
 from kinetic.backends.pytorch import checks
+from kinetic.backends.pytorch.buffer_changes import BufferRule
+from kinetic.backends.pytorch.buffer_policy import BufferPolicy
+from kinetic.backends.pytorch.buffers import FixedState
 from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
 from kinetic.backends.pytorch.definition import StageDefinition, create_signature
 from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
@@ -69,7 +72,9 @@ class PytorchModel:
         profile: ModelProfile | None = None,
         *,
         is_validated: bool = False,
+        replica_count: int = 1,
     ) -> None:
+        self._replica_count = replica_count
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
         self.profile = profile or ModelProfile()
         self._signatures = decode_signatures(self.profile.signatures)
@@ -99,10 +104,11 @@ class PytorchModel:
             self._unused = self._measure_split(self._unused, pipeline.stages, list(batches.values()))
             runs = [run_chain(self._unused, batch, self._devices) for batch in batches.values()]
         self._validate_pipeline(self._unused, batches, runs)
-        torch.cuda.empty_cache()  # the workers need the memory of the dry run
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)
         is_verified = profile is None or profile.has_verified_signatures
         self.profile = replace(self.profile, has_random_weights=is_random, has_verified_signatures=is_verified)
+        self._measure_buffer_rules(self._unused, list(zip(batches.values(), runs, strict=True)))
+        torch.cuda.empty_cache()  # the workers need the memory of the dry run
 
     def count_parameters(self, stage: int) -> int:
         assert self.profile.parameter_counts is not None
@@ -119,6 +125,7 @@ class PytorchModel:
             *(self._definitions[stage], self._training, self._dataset),
             loss=Loss(pipeline, self._chain),
             pass_lengths=self._pass_lengths,
+            buffer_policy=self._create_buffer_policy(self._chain.buffer_rules),
         )
 
     @convert_memory_errors()
@@ -147,6 +154,20 @@ class PytorchModel:
     @property
     def _chain(self) -> ChainProfile:
         return msgspec.convert(self.profile.chain, ChainProfile)
+
+    def _create_buffer_policy(self, rules: dict[str, BufferRule]) -> BufferPolicy:
+        """A run that format version 3 started stays resumable, whatever its buffers do."""
+        has_one_pass = self._training.rule == "backprop" and self._training.microbatches_per_step == 1
+        is_strict = self.profile.has_verified_signatures and not has_one_pass
+        return BufferPolicy(self._replica_count == 1, is_strict, self._dataset.microbatch_count, rules)
+
+    def _measure_buffer_rules(self, pipeline: Pipeline, runs: list[tuple[Batch, DryRun]]) -> None:
+        policy = self._create_buffer_policy({})
+        for stage, names in enumerate(self._name_tensors(pipeline)):
+            with report_user_errors(f"stage {stage}"):
+                state = FixedState(pipeline.stages[stage], names)
+                policy.add_stage_rules(pipeline, stage, state, runs, self._devices[stage])
+        self.profile = replace(self.profile, chain=msgspec.to_builtins(replace(self._chain, buffer_rules=policy.rules)))
 
     def _take_pipeline(self, stages: Container[int] | None) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`, or all."""

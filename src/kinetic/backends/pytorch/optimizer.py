@@ -34,7 +34,10 @@ class PytorchOptimizer(FlatOptimizer):
     ) -> None:
         self._aliases, self._layouts = definition.aliases, dump_layouts(definition)
         trained_state = state and _match_state(state, definition, has_updater=create_updater is not None)
-        self._buffers = LeaderBuffers(definition.fixed_state, trained_state)
+        self._buffers = [
+            LeaderBuffers(definition.fixed_state, trained_state, is_head=False),
+            LeaderBuffers(definition.head_state, trained_state, is_head=True),
+        ]
         self._side_sums, self._skipped = SideSums(), SkippedClips()
         if state is not None and SKIPPED_CLIPS_NAME in state:
             self._skipped = msgspec.msgpack.decode(state[SKIPPED_CLIPS_NAME].tobytes(), type=SkippedClips)
@@ -69,16 +72,18 @@ class PytorchOptimizer(FlatOptimizer):
         super().apply_update(step, progress)
         if self._weight_average:
             self._weight_average.update_values()
-        self._buffers.apply_update(side_sums.buffers)
+        for buffers in self._buffers:
+            buffers.apply_update(side_sums.buffers, side_sums.changes)
         self._skipped.add_clips(side_sums.skipped)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
-        return super().dump_weights(self._buffers.encode_values())
+        return super().dump_weights(msgspec.msgpack.encode([buffers.encode_values() for buffers in self._buffers]))
 
     def dump_state(self) -> Tensors:
         state = super().dump_state() | (self._weight_average.dump_state() if self._weight_average else {})
-        state |= {f"model/{name}": values for name, values in self._buffers.get_values().items()}
-        state |= {f"model/{alias}": state[f"model/{name}"] for alias, name in self._aliases.items()}
+        for buffers in self._buffers:
+            state |= buffers.dump_state()
+        state |= {alias: state[name] for alias, name in self._aliases.items()}
         if self._skipped.count:
             state[SKIPPED_CLIPS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._skipped), np.uint8)
         return state | self._layouts

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from kinetic.backends.pytorch.buffer_changes import BufferRule
 from kinetic.backends.pytorch.pipeline import LossName
 
 FrameAxes = tuple[int, int] | None  # the axes of clips and of time; None for frame data and for pooled clips
@@ -44,3 +45,4 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_sgd: bool = False  # whether an optimizer's steps are proportional to the gradient
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
+    buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

@@ -5,16 +5,28 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from kinetic.backends.pytorch.buffer_changes import BufferChange, BufferRule, combine_changes
 from kinetic.backends.pytorch.buffers import BufferSums
+from kinetic.backends.pytorch.replica_buffers import BufferEffect
 from kinetic.backends.pytorch.skipped_clips import SkippedClips
 
-_decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], SkippedClips])
+_EncodedChange = tuple[BufferRule, int, int, str, bytes]  # the values are a dtype and their data
+_decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], dict[str, _EncodedChange], SkippedClips])
 
 
 class SideSums:
     def __init__(self) -> None:
         self.buffers: BufferSums = {}
+        self.changes: dict[str, BufferChange] = {}
         self.skipped = SkippedClips()
+
+    def add_effect(self, effect: BufferEffect) -> None:
+        self.add_buffers(effect.batch_norm_sums)
+        for name, change in effect.changes.items():
+            self._add_change(name, change)
+
+    def _add_change(self, name: str, change: BufferChange) -> None:
+        self.changes[name] = combine_changes(self.changes[name], change) if name in self.changes else change
 
     def add_buffers(self, sums: BufferSums) -> None:
         for name, (count, values) in sums.items():
@@ -23,15 +35,20 @@ class SideSums:
 
     def add_encoded(self, data: memoryview) -> None:
         if data:
-            buffers, skipped = _decoder.decode(data)
+            buffers, changes, skipped = _decoder.decode(data)
+            for name, (rule, count, microbatch, dtype, values) in changes.items():
+                self._add_change(name, BufferChange(rule, count, microbatch, np.frombuffer(values, dtype)))
             self.add_buffers({name: (count, np.frombuffer(values)) for name, (count, values) in buffers.items()})
             self.skipped.add_clips(skipped)
 
     def encode_sums(self) -> bytes:
-        if not (self.buffers or self.skipped.count):
+        if not (self.buffers or self.changes or self.skipped.count):
             return b""
         buffers = {name: (count, values.tobytes()) for name, (count, values) in self.buffers.items()}
-        return msgspec.msgpack.encode((buffers, self.skipped))
+        changes = {
+            name: (*item[:3], item.values.dtype.str, item.values.tobytes()) for name, item in self.changes.items()
+        }
+        return msgspec.msgpack.encode((buffers, changes, self.skipped))
 
 
 def merge_side_sums(trailers: Sequence[memoryview]) -> bytes:

@@ -10,14 +10,17 @@ and custom backward functions need not be linear. The weight gradients are then 
 from collections.abc import Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
+import msgspec
 import torch
 from torch import Tensor
 
 from kinetic.backends.pytorch import boundary
 from kinetic.backends.pytorch.boundary import Targets, check_finite, get_differentiable
-from kinetic.backends.pytorch.buffers import BufferSums, ReplicaBuffers, allow_single_frame_batches
+from kinetic.backends.pytorch.buffer_policy import BufferPolicy
+from kinetic.backends.pytorch.buffers import allow_single_frame_batches
 from kinetic.backends.pytorch.ctc import list_unalignable_clips
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY
@@ -34,6 +37,7 @@ from kinetic.backends.pytorch.parameters import (
     flatten_gradients,
 )
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
+from kinetic.backends.pytorch.replica_buffers import BufferEffect, ReplicaBuffers
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
 from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
@@ -45,6 +49,7 @@ from kinetic.learning.settings import TrainingSettings
 # A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
 # stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
 HEAD_SAMPLE_STEPS = 8
+_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview])  # the buffers of the stage and of its head
 
 
 @dataclass(slots=True)
@@ -53,7 +58,6 @@ class ForwardPass:
     outputs: list[Tensor]
     targets: Targets
     seed: int
-    buffer_sums: BufferSums
     loss_sum: Tensor | None  # at the last stage
     count_ratio: float  # the measured denominator of `loss_sum`, over `targets.label_count`
 
@@ -63,6 +67,7 @@ class PytorchStash:
     weights: Weights
     ids: range
     payload: bytes
+    buffer_effect: BufferEffect
     forward_pass: ForwardPass | None = None
     graph_bytes: int = 0
     estimate: Estimate = field(default_factory=Estimate)
@@ -71,7 +76,8 @@ class PytorchStash:
 
     @property
     def nbytes(self) -> int:
-        return (self.graph_bytes if self.forward_pass else 0) + self.estimate.nbytes + len(self.interim)
+        graph_bytes = self.graph_bytes if self.forward_pass else 0
+        return graph_bytes + self.buffer_effect.nbytes + self.estimate.nbytes + len(self.interim)
 
     def take_interim(self) -> bytes:
         interim, self.interim = self.interim, b""
@@ -89,6 +95,7 @@ class PytorchStage:
         *,
         loss: Loss,
         pass_lengths: bool,
+        buffer_policy: BufferPolicy,
     ) -> None:
         self._index, self._head, self._device = definition.index, definition.head, definition.device
         self._dataset, self._loss, self._pass_lengths, self._seed = dataset, loss, pass_lengths, training.seed
@@ -105,7 +112,8 @@ class PytorchStage:
         assert definition.initial_weights is not None
         self._weights.load_items(definition.initial_weights)
         allow_single_frame_batches(self._module)
-        self._buffers = ReplicaBuffers(definition.fixed_state, self._device)
+        self._buffers = ReplicaBuffers(definition.fixed_state, self._device, buffer_policy)
+        self._head_buffers = ReplicaBuffers(definition.head_state, self._device, buffer_policy)
         self._is_on_host = self._device.type == "cpu"
         operations = None if self._is_on_host else DeviceOperations(self._size, self._device)
         self._sums = GradientAccumulator(definition.layout, definition.head_layout, training.wire_dtype, operations)
@@ -141,9 +149,15 @@ class PytorchStage:
         is_shedding: bool = False,
     ) -> tuple[bytes, PytorchStash]:
         self._activate_weights(weights)
-        stash = PytorchStash(weights, ids, payload)
         saved_sizes: dict[int, int] | None = None if is_backlogged or self._is_last else {}
-        forward_pass = self._run_module(ids, payload, saved_sizes)
+        forward_pass, effect = self._buffers.run_pass(partial(self._run_module, ids, payload, saved_sizes), ids.start)
+        stash = PytorchStash(weights, ids, payload, BufferEffect(ids.start, effect.start_values))
+        if self._head is None and not self._is_last:
+            stash.buffer_effect = effect
+            self._buffers.keep_pending_effect(effect)
+        elif accumulate:
+            self._buffers.keep_effect(effect)
+            self._side_sums.add_effect(effect)
         if forward_pass.loss_sum is not None:
             return self._backpropagate_loss(forward_pass, forward_pass.loss_sum, ids, accumulate), stash
         result = boundary.encode_payload(
@@ -157,7 +171,6 @@ class PytorchStage:
         elif self._head is not None and accumulate:
             stash.is_head_unused = not weights.needs_head
             stash.estimate = self._sums.add_shed(forward_pass.targets.label_count)
-            self._side_sums.add_buffers(forward_pass.buffer_sums)
         if saved_sizes is not None:
             for tensor in (*forward_pass.inputs, *forward_pass.outputs, forward_pass.targets.labels):
                 _record_size(saved_sizes, tensor)
@@ -172,10 +185,13 @@ class PytorchStage:
         forward_pass = stash.forward_pass
         if not is_interim:
             stash.forward_pass = None
+        if not (accumulate or is_interim):
+            self._buffers.revert_effect(stash.ids.start)
         if self._index == 0 and not accumulate:
             return b""
         self._activate_weights(stash.weights)
-        forward_pass = forward_pass or self._run_module(stash.ids, stash.payload, None)
+        run_module = partial(self._run_module, stash.ids, stash.payload, None)
+        forward_pass = forward_pass or self._buffers.repeat_pass(run_module, stash.buffer_effect.start_values)
         outputs, row_count = get_differentiable(forward_pass.outputs), forward_pass.targets.label_count
         factor = self._get_sum_factor(stash.ids, count_ratio * row_count) if accumulate else None
         result, arrays = self._backpropagate(
@@ -187,12 +203,14 @@ class PytorchStage:
             self._sums.add_feedback(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate:
             self._sums.add_update(arrays, count_ratio * row_count, loss_or_trust)
-            self._side_sums.add_buffers(forward_pass.buffer_sums)
+            self._side_sums.add_effect(self._buffers.confirm_effect(run_module, stash.buffer_effect))
         return result
 
     def _activate_weights(self, weights: Weights) -> None:
         if weights is not self._active_weights:
-            self._buffers.load_values(weights.trailer)
+            stage_values, head_values = _trailer_decoder.decode(weights.trailer)
+            self._buffers.load_values(stage_values)
+            self._head_buffers.load_values(head_values)
             self._weights.load_items(weights.items[: self._size])
             self._active_weights = weights
 
@@ -210,7 +228,6 @@ class PytorchStage:
             targets = self._loss.prepare_targets(targets, self._device)
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
-        self._buffers.reset_buffers()
         seed = derive_seed(self._seed, self._index, ids.start)
         with seed_generators(seed, self._device, self._generators), _measure_graph(saved_sizes):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
@@ -219,7 +236,7 @@ class PytorchStage:
             check_finite(get_differentiable(outputs), "stage's output")
         else:
             check_finite([loss_sum], "loss")
-        return ForwardPass(inputs, outputs, targets, seed, self._buffers.collect_sums(), loss_sum, count_ratio)
+        return ForwardPass(inputs, outputs, targets, seed, loss_sum, count_ratio)
 
     def _compute_loss(self, ids: range, outputs: list[Tensor], targets: Targets) -> tuple[Tensor, float]:
         """Return `ForwardPass.loss_sum` and `count_ratio`. The denominator of a step's only batch cancels."""
@@ -245,7 +262,6 @@ class PytorchStage:
         )
         if accumulate:
             self._sums.add_update(arrays, row_count, loss)
-            self._side_sums.add_buffers(forward_pass.buffer_sums)
             if self._loss.profile.uses_ctc:
                 self._record_skipped_clips(ids, forward_pass)
         return result
@@ -258,7 +274,8 @@ class PytorchStage:
         if weights is not self._head_weights:
             head.parameters.load_items(weights.items[self._size :])
             self._head_weights = weights
-        loss, synthetic, head_gradients = head.predict_gradients(forward_pass.outputs, targets, forward_pass.seed)
+        predict_gradients = partial(head.predict_gradients, forward_pass.outputs, targets, forward_pass.seed)
+        (loss, synthetic, head_gradients), effect = self._head_buffers.run_pass(predict_gradients, stash.ids.start)
         inputs, outputs = forward_pass.inputs if needs_interim else [], get_differentiable(forward_pass.outputs)
         factor = self._get_sum_factor(stash.ids, targets.label_count)
         synthetic = [None if gradient is None else gradient / factor for gradient in synthetic]
@@ -268,7 +285,8 @@ class PytorchStage:
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
             stash.estimate = self._sums.add_synthetic(arrays, head_arrays, targets.label_count, loss, stash.ids.start)
-            self._side_sums.add_buffers(forward_pass.buffer_sums)
+            self._head_buffers.keep_effect(effect)
+            self._side_sums.add_effect(effect)
 
     def _backpropagate(
         self,

@@ -1,0 +1,74 @@
+"""The effect of forward passes on one buffer, in a form that can be combined with that of other passes."""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from kinetic.learning.layout import Array
+
+
+class BufferRule(Struct, frozen=True, array_like=True):
+    """How a pass computes a buffer from its previous value.
+
+    "linear" is `decay` times that value plus a term of the batch, limited to `bounds`: a counter or a moving average.
+    "initialize" is an assignment that only the first pass makes.
+    """
+
+    kind: Literal["linear", "assign", "initialize", "maximum", "minimum"]
+    decay: float = 1.0
+    bounds: tuple[float | None, float | None] = (None, None)
+
+
+SUM_RULE, ASSIGN_RULE = BufferRule("linear"), BufferRule("assign")
+
+
+class BufferChange(NamedTuple):
+    rule: BufferRule
+    pass_count: int
+    microbatch: int  # the highest id of the passes; the lowest for "initialize"
+    values: Array  # flat; the int64 or float64 sum of the batches' terms for "linear", and otherwise a result
+
+
+def create_change(rule: BufferRule, before: Array, result: Array, microbatch: int) -> BufferChange:
+    """Return the change of one pass. It is an assignment if `rule` does not reproduce `result`."""
+    values = result
+    with np.errstate(invalid="ignore"):
+        if rule.kind == "linear":
+            values = _widen_array(result) - _decay_array(before, rule.decay)
+            values = np.where((result == before) & ~np.isfinite(before), 0, values)
+        change = BufferChange(rule, 1, microbatch, values.reshape(-1))
+        is_exact = np.array_equal(apply_change(change, before), result)
+    return change if is_exact else BufferChange(ASSIGN_RULE, 1, microbatch, result.reshape(-1))
+
+
+def apply_change(change: BufferChange, before: Array) -> Array:
+    """The passes of a moving average get equal weights, as those of BatchNorm do."""
+    rule, count, after = change.rule, change.pass_count, change.values.reshape(before.shape)
+    if rule.kind == "linear":
+        if rule.decay != 1:
+            after = after * ((1 - rule.decay**count) / (1 - rule.decay) / count)
+        after = _decay_array(before, rule.decay**count) + after
+        after = after if rule.bounds == (None, None) else np.clip(after, *rule.bounds)
+    elif rule.kind in ("maximum", "minimum"):
+        after = getattr(np, rule.kind)(before, after)
+    return np.asarray(after).astype(before.dtype)
+
+
+def combine_changes(first: BufferChange, second: BufferChange) -> BufferChange:
+    rule, microbatch = second.rule, max(first.microbatch, second.microbatch)
+    if first.rule == rule and rule.kind in ("assign", "initialize"):
+        return first if (first.microbatch > second.microbatch) == (rule.kind == "assign") else second
+    if first.rule.kind == rule.kind == "linear":  # decays that replicas have measured differ by rounding
+        return BufferChange(rule, first.pass_count + second.pass_count, microbatch, first.values + second.values)
+    if first.rule.kind == "linear":
+        return second
+    return first._replace(microbatch=microbatch, values=apply_change(second, first.values))
+
+
+def _widen_array(values: Array) -> Array:
+    return values.astype(np.float64 if values.dtype.kind == "f" else np.int64)
+
+
+def _decay_array(values: Array, decay: float) -> Array:
+    return _widen_array(values) if decay == 1 else decay * _widen_array(values)

@@ -1,0 +1,68 @@
+"""Decides how the passes of a step combine their effects on buffers, and refuses buffers for which they cannot."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import torch
+from torch import nn
+from torch.nn.utils.parametrizations import _SpectralNorm
+
+from kinetic.backends.pytorch.boundary import convert_batch
+from kinetic.backends.pytorch.buffer_changes import ASSIGN_RULE, BufferRule
+from kinetic.backends.pytorch.buffer_rules import PassFunction, measure_rules
+from kinetic.backends.pytorch.buffers import FixedState
+from kinetic.backends.pytorch.checks import DryRun, borrow_module
+from kinetic.backends.pytorch.named_inputs import copy_named_inputs
+from kinetic.backends.pytorch.naming import HEAD_PREFIX
+from kinetic.backends.pytorch.pipeline import Pipeline
+from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Batch, Tensors
+
+
+@dataclass(slots=True)
+class BufferPolicy:
+    is_sequential: bool  # whether one replica makes all passes of a stage, which then need no rules
+    is_strict: bool  # whether a buffer without a rule is refused; otherwise a step's last pass sets it
+    microbatch_count: int
+    rules: dict[str, BufferRule]
+
+    def add_rules(self, state: FixedState, functions: Sequence[PassFunction], values: Tensors) -> None:
+        """Measure the rules of the buffers that `functions` change, starting from `values`."""
+        self.rules |= {name: ASSIGN_RULE for name, owner in state.owners.items() if _is_singular_vector(*owner)}
+        for name, rule in measure_rules(functions, values, self.rules, self.microbatch_count).items():
+            if rule is None and self.is_strict and not name.startswith(HEAD_PREFIX):
+                raise ConfigError(
+                    f"forward updates the buffer {name!r} in a way that the passes of several replicas cannot be "
+                    "combined in: it is not a sum, a moving average, a maximum, a minimum or an assignment. Compute it "
+                    "from such buffers, or set cluster.replicas = 1"
+                )
+            self.rules[name] = rule or ASSIGN_RULE
+
+    def add_stage_rules(
+        self, pipeline: Pipeline, stage: int, state: FixedState, runs: list[tuple[Batch, DryRun]], device: torch.device
+    ) -> None:
+        """Measure the rules of a stage on the batches of the dry run."""
+        module = pipeline.stages[stage]
+        generators = find_module_generators(module)
+
+        def compute_results(index: int, values: Tensors) -> Tensors:
+            batch, run = runs[index]
+            features, _ = convert_batch(batch, device, pass_lengths=pipeline.pass_lengths)
+            inputs = [item.to(device, copy=True) for item in (run.outputs[stage - 1] if stage else features)]
+            for name in state.owners.keys() & values.keys():
+                setattr(*state.owners[name], torch.tensor(values[name], device=device))
+            with seed_generators(index, device, generators):
+                module(*inputs, **copy_named_inputs(run.input_names[stage], run.targets, device))
+            return state.read_buffers()
+
+        if not self.is_sequential and (initial := state.read_buffers()):
+            with borrow_module(module, device):
+                self.add_rules(state, [partial(compute_results, index) for index in range(len(runs))], initial)
+
+
+def _is_singular_vector(layer: nn.Module, attribute: str) -> bool:
+    """The power iteration of a spectral norm converges to the same vectors at any rate."""
+    is_legacy = attribute.endswith(("_u", "_v")) and hasattr(layer, f"{attribute[:-2]}_orig")
+    return is_legacy or isinstance(layer, _SpectralNorm)

@@ -1,0 +1,152 @@
+"""The buffers of a replica's forward passes.
+
+A stage's only replica starts each pass from the result of the previous one, as plain PyTorch does, and sends the
+differences. Several replicas start each pass from the values of its weight version, and send changes under each
+buffer's `BufferRule`. BatchNorm always sends its batch statistics.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from kinetic.backends.pytorch.buffer_changes import SUM_RULE, BufferChange, apply_change, create_change
+from kinetic.backends.pytorch.buffer_policy import BufferPolicy
+from kinetic.backends.pytorch.buffers import BufferSums, FixedState, values_decoder
+from kinetic.errors import NonFiniteError
+from kinetic.interfaces import Tensors
+
+T = TypeVar("T")
+
+
+@dataclass(slots=True)
+class BufferEffect:
+    """What one pass did to the buffers."""
+
+    microbatch: int
+    start_values: Tensors  # those that differ from the weight version's
+    results: Tensors = field(default_factory=dict)  # of the buffers in `changes`
+    changes: dict[str, BufferChange] = field(default_factory=dict)
+    batch_norm_sums: BufferSums = field(default_factory=dict)
+
+    @property
+    def nbytes(self) -> int:
+        arrays = [*self.start_values.values(), *(change.values for change in self.changes.values())]
+        return sum(array.nbytes for array in arrays)
+
+
+class ReplicaBuffers:
+    """Loads the buffers before each forward pass, and records what the pass did to them."""
+
+    def __init__(self, state: FixedState, device: torch.device, policy: BufferPolicy) -> None:
+        self._state, self._device, self._policy = state, device, policy
+        self._buffers: dict[str, Tensor] = {name: getattr(*owner) for name, owner in state.owners.items()}
+        self._values = state.initial
+        self._changed_frozen: set[str] = set()
+        self._current: Tensors = {}  # the results of the only replica's counted and pending passes
+        self._pending: dict[int, BufferEffect] = {}  # by microbatch; they are counted with their backward passes
+        self._leader_id = self._version_leader_id = b""
+        self._last_microbatch = self._version_microbatch = -1
+        for layer in state.batch_norms:
+            layer.momentum = None  # with a count of 0, the running statistics become the mean of this pass's batches
+
+    def load_values(self, data: memoryview) -> None:
+        """Select the values in a result of `LeaderBuffers.encode_values`."""
+        initial = self._state.initial
+        fingerprints, changed, self._version_leader_id, self._version_microbatch = values_decoder.decode(data)
+        self._state.require_same_values(fingerprints)
+        self._values = initial | {
+            name: np.frombuffer(values, initial[name].dtype).reshape(initial[name].shape)
+            for name, values in changed.items()
+        }
+        previous, self._changed_frozen = self._changed_frozen, changed.keys() & self._state.frozen.keys()
+        for name in previous | self._changed_frozen:
+            # Not in place, because `initial` shares the memory of the factory's parameters.
+            self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
+
+    def run_pass(self, function: Callable[[], T], microbatch: int) -> tuple[T, BufferEffect]:
+        """Call `function`, which makes a new forward pass. No later pass sees its effect until that is kept."""
+        if self._leader_id != self._version_leader_id:  # the unsaved passes were rolled back
+            self._leader_id, self._last_microbatch = self._version_leader_id, self._version_microbatch
+            self._current, self._pending = {}, {}
+        if effect := self._pending.get(microbatch):
+            return self.repeat_pass(function, effect.start_values), effect
+        output = self.repeat_pass(function, self._current)
+        results = self._state.read_buffers()
+        unknown = [] if self._policy.is_sequential else results.keys() - self._policy.rules.keys()
+        if any(results[name].tobytes() != self._values[name].tobytes() for name in unknown):
+
+            def compute_results(values: Tensors) -> Tensors:
+                self.repeat_pass(function, values)
+                return self._state.read_buffers()
+
+            self._policy.add_rules(self._state, [compute_results], self._values)
+            output = self.repeat_pass(function, {})
+        return output, self._collect_effect(results, microbatch)
+
+    def repeat_pass(self, function: Callable[[], T], start_values: Tensors) -> T:
+        """Give each buffer new memory, because the retained graphs of earlier passes may refer to the old."""
+        for name, buffer in self._buffers.items():
+            values = start_values.get(name, self._values[name])
+            values = np.zeros_like(values) if self._state.count_names.get(name) == name else values.copy()
+            buffer.data = torch.from_numpy(values).to(self._device)
+            if getattr(*self._state.owners[name]) is not buffer:
+                setattr(*self._state.owners[name], buffer)
+        return function()
+
+    def keep_effect(self, effect: BufferEffect) -> None:
+        """Start later passes from the results of the newest pass, which is being counted."""
+        if self._policy.is_sequential and effect.changes:
+            self._current = self._current | effect.results
+            self._last_microbatch = max(self._last_microbatch, effect.microbatch)
+
+    def keep_pending_effect(self, effect: BufferEffect) -> None:
+        """Keep the effect of a pass that its backward pass will count, unless its batch may have been counted."""
+        if self._policy.is_sequential and effect.changes and effect.microbatch > self._last_microbatch:
+            self._pending[effect.microbatch] = effect
+            self.keep_effect(effect)
+
+    def confirm_effect(self, function: Callable[[], object], effect: BufferEffect) -> BufferEffect:
+        """Return the effect to count with a backward pass. A batch that was out of order repeats its forward pass."""
+        if not (self._policy.is_sequential and effect.changes):
+            return effect
+        if pending := self._pending.pop(effect.microbatch, None):
+            return pending
+        self.repeat_pass(function, self._current)
+        effect = self._collect_effect(self._state.read_buffers(), effect.microbatch)
+        self.keep_effect(effect)
+        return effect
+
+    def revert_effect(self, microbatch: int) -> None:
+        """Subtract the pending effect of a batch that had been counted before."""
+        if effect := self._pending.pop(microbatch, None):
+            self._current = self._current | {
+                name: apply_change(change._replace(values=-change.values), self._current[name])
+                for name, change in effect.changes.items()
+                if change.rule == SUM_RULE
+            }
+
+    def _collect_effect(self, results: Tensors, microbatch: int) -> BufferEffect:
+        effect = BufferEffect(microbatch, self._current, batch_norm_sums=self._collect_batch_norm_sums())
+        for name, result in results.items():
+            before = self._current.get(name, self._values[name])
+            rule = SUM_RULE if self._policy.is_sequential else self._policy.rules.get(name, SUM_RULE)
+            if rule.kind == "assign" or result.tobytes() != before.tobytes():
+                if not np.isfinite(result[result != before]).all():
+                    raise NonFiniteError(f"NaN or infinity in buffer {name!r}")
+                effect.results[name], effect.changes[name] = result, create_change(rule, before, result, microbatch)
+        return effect
+
+    def _collect_batch_norm_sums(self) -> BufferSums:
+        results = {name: getattr(*self._state.owners[name]).numpy(force=True) for name in self._state.count_names}
+        sums: BufferSums = {}
+        for name, count_name in self._state.count_names.items():
+            if count := int(results[count_name]):
+                values = results[name].astype(np.float64).reshape(-1)
+                if not np.isfinite(values).all():
+                    raise NonFiniteError(f"NaN or infinity in buffer {name!r}")
+                sums[name] = count, values if name == count_name else count * values
+        return sums

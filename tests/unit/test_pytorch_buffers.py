@@ -1,0 +1,170 @@
+"""Buffers that forward passes change, against consecutive passes in plain PyTorch."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from kinetic.errors import ConfigError
+from kinetic.pytorch import Pipeline
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
+from tests.unit.test_pytorch_recipes import reopen_model
+
+STEP_SIZE = 3
+
+
+class BufferLayer(nn.Module):
+    def __init__(self, initial, update):
+        super().__init__()
+        self.update = update
+        self.register_buffer("value", torch.tensor(initial))
+        self.register_buffer("count", torch.tensor(0))
+
+    def forward(self, features):
+        self.value.copy_(self.update(self.value, features, self.count))
+        self.count += 1
+        return features
+
+
+COMBINABLE = {
+    "flag": (0, lambda value, features, count: 1),
+    "tested_flag": (0, lambda value, features, count: value or 1),
+    "boolean": (False, lambda value, features, count: value | (features[0, 0] > 0)),
+    "late_flag": (0, lambda value, features, count: 1 if count > 8 else value),
+    "late_counter": (0, lambda value, features, count: value + (count > 8)),
+    "last_index": (0, lambda value, features, count: features[0].argmax()),
+    "histogram": ([0] * FEATURE_COUNT, lambda value, features, count: value + (features > 0).sum(0)),
+    "countdown": (7, lambda value, features, count: (value - 1).clamp(min=0)),
+    "float_sum": (0.0, lambda value, features, count: value + features.sum()),
+    "minimum": (np.inf, lambda value, features, count: value.minimum(features.min())),
+    "maximum": ([0.0] * FEATURE_COUNT, lambda value, features, count: value.maximum(features.amax(0))),
+    "average": (0.0, lambda value, features, count: value.lerp(features.square().mean(), 0.01)),
+    "temperature": (2.0, lambda value, features, count: (0.9 * value).clamp(min=0.7)),
+    "first_mean": (0.0, lambda value, features, count: value if count else features.mean()),
+}
+ORDERED = {
+    "pointer": (0, lambda value, features, count: (value + 4) % 28),
+    "queue": ([0.0] * 5, lambda value, features, count: torch.cat([value[1:], features[0, :1]])),
+    "cumulative_mean": (0.0, lambda value, features, count: value + (features.mean() - value) / (count + 1)),
+}
+
+
+def create_chain(factory, replica_count=1, **options):
+    chain = Chain(factory, microbatches_per_step=STEP_SIZE, **options)
+    if replica_count > 1:
+        profile = reopen_model(chain.model, None, replica_count=replica_count).profile
+        model = reopen_model(chain.model, profile, is_validated=True, replica_count=replica_count)
+        chain.stages = [model.create_stage(stage) for stage in range(model.stage_count)]
+        chain.publish_weights()
+    return chain
+
+
+def create_factory(name):
+    return lambda: [BufferLayer(*(COMBINABLE | ORDERED)[name]), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+
+def train_steps(chain, steps):
+    for step in steps:
+        ids = range(STEP_SIZE * step, STEP_SIZE * (step + 1))
+        for result in [chain.run_forward(index, is_backlogged=index % 2) for index in ids]:
+            chain.run_backward(*result)
+        chain.run_backward(*chain.run_forward(ids[0], accumulate=False), accumulate=False)  # a replay
+        chain.apply_update(step)
+    return chain
+
+
+def assert_buffers_match(chain, factory, pass_count, tolerance=0.0):
+    layer = factory()[0]
+    for index in range(pass_count):
+        layer(torch.tensor(chain.dataset.read_microbatches(range(index, index + 1)).features))
+    for name, expected in layer.named_buffers():
+        np.testing.assert_allclose(chain.get_parameters()[f"0.{name}"], expected, tolerance, tolerance, err_msg=name)
+
+
+@pytest.mark.parametrize("rule", ["synthetic", "backprop"])
+@pytest.mark.parametrize("name", COMBINABLE | ORDERED)
+def test_one_replica_matches_pytorch_exactly_across_replays_and_a_rollback(name, rule):
+    chain = train_steps(create_chain(create_factory(name), rule=rule), range(2))
+    states = chain.dump_states()
+    train_steps(chain, [2, 3])
+    chain.leaders = [chain.model.create_optimizer(stage, state) for stage, state in enumerate(states)]
+    chain.publish_weights()
+    chain.run_backward(*chain.run_forward(4, accumulate=False), accumulate=False)
+    assert_buffers_match(train_steps(chain, range(2, 6)), create_factory(name), 6 * STEP_SIZE)
+
+
+@pytest.mark.parametrize("name", ["flag", "pointer", "temperature"])
+def test_late_gradients_and_dropped_attempts_count_each_pass_once(name):
+    chain = create_chain(create_factory(name), rule="delayed")
+    results = [chain.run_forward(index) for index in (0, 1, 2, 4, 5, 3, 0)][1:]
+    for step, result in enumerate(results):
+        chain.run_backward(*result)
+        chain.apply_update(step)
+    assert_buffers_match(chain, create_factory(name), 6, 1e-6)
+
+
+@pytest.mark.parametrize("name", COMBINABLE)
+def test_several_replicas_combine_their_passes(name):
+    chain = train_steps(create_chain(create_factory(name), 2), range(6))
+    assert_buffers_match(chain, create_factory(name), 6 * STEP_SIZE, 1e-3)
+
+
+@pytest.mark.parametrize("name", ORDERED)
+def test_several_replicas_refuse_a_buffer_whose_passes_cannot_be_combined(name):
+    with pytest.raises(ConfigError, match=r"'0\.value'.*cluster\.replicas = 1"):
+        create_chain(create_factory(name), 2)
+
+
+class CustomBatchNorm(nn.BatchNorm1d):
+    def forward(self, values):
+        return super().forward(values).relu()
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize("is_scripted", [False, True])
+def test_batch_norm_in_a_subclass_or_in_torchscript_advances_once_a_microbatch(is_scripted, replica_count):
+    def build_stages():
+        layer = (nn.BatchNorm1d if is_scripted else CustomBatchNorm)(FEATURE_COUNT, momentum=0.01)
+        return [torch.jit.script(nn.Sequential(layer)) if is_scripted else layer, nn.Linear(6, CLASS_COUNT)]
+
+    chain = train_steps(create_chain(build_stages, replica_count), range(4))
+    assert_buffers_match(chain, build_stages, 4 * STEP_SIZE, 1e-3)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_the_buffers_and_frozen_parameters_of_a_head_are_saved_and_restored(replica_count):
+    def create_head(stage):
+        head = nn.Sequential(BufferLayer(*COMBINABLE["flag"]), nn.BatchNorm1d(8), nn.Linear(8, CLASS_COUNT))
+        head[2].bias.requires_grad_(False)
+        return head
+
+    def build_pipeline():
+        return Pipeline([nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT)], create_head=create_head)
+
+    original = train_steps(create_chain(build_pipeline, replica_count), range(2))
+    restored = train_steps(create_chain(build_pipeline, replica_count, states=original.dump_states()), [2])
+    state = restored.dump_states()[0]
+    assert {f"predictor/{name}" for name in create_head(0).state_dict()} <= state.keys()
+    assert state["predictor/0.count"] == state["predictor/1.num_batches_tracked"] == 3 * STEP_SIZE
+    np.testing.assert_equal(state, train_steps(original, [2]).dump_states()[0])
+
+
+@pytest.mark.parametrize("is_rounding_error", [False, True])
+def test_replicas_may_differ_only_by_the_rounding_of_their_initial_values(is_rounding_error):
+    def build_stages(convert=lambda values: values):
+        stages = [nn.Linear(FEATURE_COUNT, 8).requires_grad_(False), nn.Linear(8, CLASS_COUNT)]
+        stages[0].register_buffer("frequencies", convert(1 / 10000 ** torch.linspace(0, 1, 24)))
+        return stages
+
+    def change_values(values):
+        return values.nextafter(2 * values) if is_rounding_error else values.flip(0)
+
+    chain = Chain(build_stages)
+    chain.leaders = Chain(lambda: build_stages(change_values)).leaders
+    chain.publish_weights()
+    if is_rounding_error:
+        assert chain.evaluate_model()["loss"] > chain.train_steps(range(5)).evaluate_model()["loss"]
+    else:
+        with pytest.raises(ConfigError, match=r"differ between replicas.*'0\.frequencies'"):
+            chain.run_forward(0)
