@@ -1,7 +1,9 @@
 """A client's view of a run, live or stopped, on this machine or on a cluster."""
 
 import asyncio
+import copy
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -65,6 +67,12 @@ class Run:
 
     def __exit__(self, *_: object) -> None:
         self.store.close()
+
+    def reopen(self) -> Self:
+        """Return a client of the same run for another thread. The job file is not read again: it may have changed."""
+        run = copy.copy(self)
+        run.store = FencedStore(self.access.open_store(), self.job, is_worker=False, on_job=run._adopt_job)
+        return run
 
     def _adopt_job(self, job: Job) -> None:
         if job.resume_id != self.job.resume_id:
@@ -188,7 +196,18 @@ class Run:
             finally:
                 await network.close()
 
-        return uvloop.run(run_all())
+        if not _has_running_loop():
+            return uvloop.run(run_all())
+        with ThreadPoolExecutor(1) as executor:  # A notebook or a coroutine already runs a loop in this thread.
+            return executor.submit(lambda: uvloop.run(run_all())).result()
+
+
+def _has_running_loop() -> bool:
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        return False
+    return True
 
 
 def wait_for_run(location: Path | str, wait_for: Callable[[str], None]) -> Run:
