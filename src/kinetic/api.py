@@ -17,14 +17,25 @@ from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
+from kinetic.runtime.code_allowlist import (
+    FunctionReference,
+    allow_functions,
+    list_factories,
+    list_functions,
+    list_inherited_functions,
+    require_same_factories,
+    resolve_import_paths,
+)
 from kinetic.runtime.evaluation import evaluate_model
-from kinetic.runtime.job import Job, list_import_paths, read_job
+from kinetic.runtime.job import list_import_paths, read_job
 from kinetic.runtime.network.credentials import create_credentials
 from kinetic.runtime.process.launcher import launch_local_run, read_stored_job, run_cluster_workers
 from kinetic.runtime.registration import resolve_job, resume_job
 from kinetic.runtime.run import Run, wait_for_run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.files import create_directory, lock_directory
+from kinetic.runtime.user_modules import activate_import_paths
+from kinetic.training.final_checkpoint import reject_foreign_checkpoint
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
 from kinetic.training.service import MonitorService
 
@@ -70,13 +81,19 @@ def train_model(
     checkpoint = _open_checkpoint(from_checkpoint)
     job_file = Path(job) if isinstance(job, Path | str) else None
     stored = read_stored_job(run_directory)
-    _reject_foreign_result(run_directory, stored)
+    reject_foreign_checkpoint(run_directory / FINAL_CHECKPOINT_PATH, stored)
     previous = None if job else stored or (checkpoint.manifest.job if checkpoint else None)
     base = job if isinstance(job, JobConfig) else previous.config if previous else None
     config = load_config(job_file, overrides, base=base)
-    import_paths = previous.import_paths if previous else list_import_paths(job_file)
+    functions, import_paths = list_functions(config), list_import_paths(job_file)
+    if previous:
+        inherited = list_inherited_functions(previous.config, config)
+        remedy = "give `kinetic train` a job file that names it"
+        import_paths = resolve_import_paths(previous, inherited, remedy, is_trusted=previous is stored)
+    _activate_functions(functions, import_paths)
     publisher = Publisher(run_directory, on_update, _list_callbacks(config, import_paths, on_metrics))
     with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
+        allow_functions(config, import_paths, import_paths)
         on_start(run)
         with MonitorService(run, run.config, run_directory, publisher) as service:
             return follow_local_run(run, service, run_directory, check_health, on_poll)
@@ -94,9 +111,12 @@ def run_workers(
     failure_domain: str | None = None,
 ) -> None:
     """Run this machine's workers of a cluster's job until `stop_run` is called."""
+    config, import_paths = load_config(Path(job_file)), list_import_paths(Path(job_file))
+    _activate_functions(list_factories(config), import_paths)
+    allow_functions(config, import_paths, import_paths)
     run_cluster_workers(
-        load_config(Path(job_file)),
-        list_import_paths(Path(job_file)),
+        config,
+        import_paths,
         Path(data_directory),
         process_count=process_count,
         stage=stage,
@@ -122,7 +142,10 @@ def resume_run(job_file: Path | str) -> None:
         if not control.is_stopped and not control.failure:
             raise ConfigError("the job is not stopped; run `kinetic stop` first")
         stored, revision = read_job(run.store)
-        resume_job(run.store, resolve_job(load_config(run.location), run.import_paths, stored, None), revision)
+        config = load_config(run.location)
+        _activate_functions(list_factories(config), run.import_paths)
+        allow_functions(config, run.import_paths, run.import_paths)
+        resume_job(run.store, resolve_job(config, run.import_paths, stored, None), revision)
 
 
 def export_checkpoint(
@@ -134,16 +157,38 @@ def export_checkpoint(
     on_wait: Callable[[str], None] = lambda _: None,
 ) -> None:
     """Request, await and export a checkpoint. With `is_final`, wait for the end of the job instead."""
+    config = load_config(Path(location)) if Path(location).is_file() else None
     checkpoints.export_checkpoint(
         Path(location), Path(output_directory), is_final=is_final, timeout_seconds=timeout_seconds, on_wait=on_wait
     )
+    if config:
+        job = Checkpoint(Path(output_directory), is_lazy=True).manifest.job
+        allow_functions(config, list_import_paths(Path(location)), job.import_paths)
 
 
-def evaluate_checkpoint(checkpoint_directory: Path | str, data_directory: Path | str | None = None) -> dict[str, float]:
-    """Return the held-out metrics on `data_directory`, or else on the data that the job trained on."""
+def evaluate_checkpoint(
+    checkpoint_directory: Path | str,
+    data_directory: Path | str | None = None,
+    *,
+    job: JobConfig | Path | str | None = None,
+) -> dict[str, float]:
+    """Return the held-out metrics on `data_directory`, or else on the data that the job trained on.
+
+    A checkpoint with factories that this user has not trained with needs a `job` that names them and their arguments.
+    """
     checkpoint = Checkpoint(Path(checkpoint_directory))
+    recorded_job, factories = checkpoint.manifest.job, list_factories(checkpoint.manifest.job.config)
+    if job:
+        job_file = None if isinstance(job, JobConfig) else Path(job)
+        config = job if isinstance(job, JobConfig) else load_config(job_file)
+        require_same_factories(recorded_job, config, "the checkpoint")
+        import_paths = list_import_paths(job_file)
+    else:
+        remedy = "pass a job file that names it, as `--job JOB.toml` (in Python, `job=`)"
+        import_paths = resolve_import_paths(recorded_job, factories, remedy, is_trusted=False)
+    _activate_functions(factories, import_paths)
     directory = Path(data_directory) if data_directory else None
-    return evaluate_model(checkpoint.manifest.job, checkpoint.parameters, directory)
+    return evaluate_model(replace(recorded_job, import_paths=import_paths), checkpoint.parameters, directory)
 
 
 def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
@@ -155,6 +200,7 @@ def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
 def audit_run(location: Path | str, records_file: Path | str | None = None) -> AuditReport:
     """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
     with Run(location) as run:
+        _require_named_factories(run)
         return auditor.audit_run(run, Path(records_file) if records_file else None)
 
 
@@ -180,9 +226,12 @@ def monitor_run(
     with wait_for_run(job_file, wait_for) as run:
         if run.access.run_directory:
             raise ConfigError(f"{job_file} is a run on one machine, which `kinetic train` monitors itself")
-        _reject_foreign_result(output_directory, run.job)
+        _require_named_factories(run)
+        reject_foreign_checkpoint(output_directory / FINAL_CHECKPOINT_PATH, run.job)
         initial_weights = load_config(run.location).model.initial_weights  # this machine's path
         config = replace(run.config, model=replace(run.config.model, initial_weights=initial_weights))
+        _activate_functions(list_functions(config), run.import_paths)
+        allow_functions(config, run.import_paths, run.job.import_paths)
         publisher = Publisher(output_directory, on_update, _list_callbacks(config, run.import_paths, on_metrics))
         create_directory(output_directory)
         with lock_directory(output_directory, timeout_seconds=1):
@@ -219,11 +268,15 @@ def _open_checkpoint(directory: Path | str | None) -> Checkpoint | None:
     return Checkpoint(Path(directory).resolve()) if directory else None
 
 
-def _reject_foreign_result(output_directory: Path, job: Job | None) -> None:
-    """An existing final checkpoint is never replaced, so it would be reported as the result of `job`."""
-    path = output_directory / FINAL_CHECKPOINT_PATH
-    if path.exists() and (not job or Checkpoint(path).manifest.job.run_id != job.run_id):
-        raise ConfigError(f"{path} belongs to another run; move it, or use another directory than {output_directory}")
+def _activate_functions(functions: list[FunctionReference], import_paths: list[str]) -> None:
+    if functions:
+        activate_import_paths(import_paths, reload_edited=True)
+
+
+def _require_named_factories(run: Run) -> None:
+    """Whoever can write to a cluster's store controls its job record, so the job file decides which code runs."""
+    if not run.access.run_directory:
+        require_same_factories(run.job, load_config(run.location), "the job in the store")
 
 
 def _list_callbacks(

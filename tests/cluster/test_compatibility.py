@@ -41,7 +41,7 @@ def read_expected(job):
 
 def evaluate_checkpoint(job, directory):
     shard_directory = job.directory / "shards"
-    return api.evaluate_checkpoint(directory, shard_directory if shard_directory.exists() else None)
+    return api.evaluate_checkpoint(directory, shard_directory if shard_directory.exists() else None, job=job.job_file)
 
 
 def assert_job_completes(job, *arguments):

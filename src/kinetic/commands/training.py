@@ -89,10 +89,13 @@ def checkpoint_command(
 def evaluate_command(
     checkpoint: Annotated[Path, Argument(help="A checkpoint directory.")],
     data_directory: Annotated[Path | None, Option("--data", help="Shards.", show_default="the job's data")] = None,
+    job_file: Annotated[
+        Path | None, Option("--job", help="A job file that names the checkpoint's factories and their arguments.")
+    ] = None,
     is_json: JsonOption = False,
 ) -> None:
     """Print a checkpoint's held-out loss and accuracy."""
     from kinetic import api
 
-    metrics = api.evaluate_checkpoint(checkpoint, data_directory)
+    metrics = api.evaluate_checkpoint(checkpoint, data_directory, job=job_file)
     typer.echo(json.dumps(metrics) if is_json else f"Held-out {format_metrics(metrics)}")

@@ -24,7 +24,7 @@ _POLL_SECONDS = 0.2
 
 
 def export_checkpoint(
-    location: Path,
+    source: Path | Run,
     output_directory: Path,
     *,
     is_final: bool = False,
@@ -33,7 +33,8 @@ def export_checkpoint(
 ) -> None:
     """Export a checkpoint taken after this call began, or with `is_final` the one at the end of the job.
 
-    `location` is that of `Run`. `on_wait` gets the reason for waiting at each poll, and may raise to cancel.
+    `source` is a run, which may be in use by another thread, or its location. `on_wait` gets the reason for waiting at
+    each poll, and may raise to cancel.
     """
     output_directory = Path(os.path.realpath(output_directory))
     require_unused(output_directory)
@@ -45,7 +46,7 @@ def export_checkpoint(
         on_wait(f"waiting for {reason}")
         time.sleep(_POLL_SECONDS)
 
-    with wait_for_run(location, wait_for) as run:
+    with source.reopen() if isinstance(source, Run) else wait_for_run(source, wait_for) as run:
         with closing(ExportLease(run.store, run.plan.failure_timeout_seconds)) as lease:
             commits, versions = _fetch_cut(run, lease, is_final, wait_for)
         _write_output(output_directory, run.job, commits, versions)

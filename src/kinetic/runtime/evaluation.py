@@ -13,7 +13,7 @@ from kinetic.data.datasets import validate_dataset
 from kinetic.data.encoding import create_converter, read_encoding
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
-from kinetic.runtime.job import Job, create_job_model, list_import_paths, open_job_dataset
+from kinetic.runtime.job import Job, create_job_model, open_job_dataset
 from kinetic.runtime.run import select_parameters
 
 _TRAINING_SAMPLE_MICROBATCHES = 32
@@ -79,7 +79,7 @@ def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -
         encoding = job.shard_encoding or read_encoding(Path(data.path))
         convert_batch = create_converter(data_directory or Path(data.path), encoding)
     config = replace(job.config, data=replace(data, path=str(data_directory))) if data_directory else job.config
-    evaluator = Evaluator(config, list_import_paths(None) + job.import_paths)
+    evaluator = Evaluator(config, job.import_paths)
     return evaluator.evaluate_parameters(parameters, convert_batch=convert_batch).metrics
 
 

@@ -69,9 +69,8 @@ def follow_cluster_job(run: Run, service: MonitorService, output_directory: Path
 def _finish_run(run: Run, service: MonitorService, output_directory: Path) -> Path:
     directory = output_directory / FINAL_CHECKPOINT_PATH
     service.stop_tasks()
+    service.rename_superseded_result()
     if not directory.exists():
-        checkpoints.export_checkpoint(
-            run.location, directory, is_final=True, timeout_seconds=_FINAL_EXPORT_TIMEOUT_SECONDS
-        )
+        checkpoints.export_checkpoint(run, directory, is_final=True, timeout_seconds=_FINAL_EXPORT_TIMEOUT_SECONDS)
     service.conclude_run()
     return directory

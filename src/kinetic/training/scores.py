@@ -30,6 +30,7 @@ class Score(Struct, frozen=True):
     microbatch_count: int
     example_count: int
     metrics: dict[str, float]
+    checkpoint_digest: str | None = None  # of the manifest; absent for a sample, and in the files of release 0.3.0
 
     @property
     def loss(self) -> float:

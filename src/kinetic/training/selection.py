@@ -7,8 +7,7 @@ from collections.abc import Callable, Mapping
 from functools import cached_property
 from pathlib import Path
 
-import msgspec
-from safetensors.numpy import load_file
+from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError
@@ -17,9 +16,9 @@ from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
 from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.evaluation import Evaluator, create_initial_parameters
 from kinetic.runtime.run import Run
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, MODEL_NAME
+from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.training import retention
-from kinetic.training.scores import BEST_NAME, START_NAME, Score, ScoreTable
+from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score, ScoreTable
 from kinetic.training.verdict import Comparison
 
 
@@ -36,10 +35,31 @@ class CheckpointSelector:
         for pattern in (".periodic-*.partial-*", ".final.partial-*"):  # left by a killed monitor
             for path in self.directory.glob(pattern):
                 shutil.rmtree(path)
+        self.remove_stale_scores()
+        # Any earlier checkpoint without a score may be the best. It is retained until it has one, and neither `best`
+        # nor early stopping is decided while an evaluation is pending.
+        self._inherited_paths = self.list_unscored()
+        self.pending_paths = self._inherited_paths.copy()
 
     @cached_property
     def evaluator(self) -> Evaluator:
         return Evaluator(self._config, self._run.import_paths, self._run.job.model_profile)
+
+    def remove_stale_scores(self) -> None:
+        """Remove each score whose name now belongs to another checkpoint, or is about to."""
+        with self._lock:
+            for score in self.table.scores:
+                path = self.directory / score.name
+                if self.table.has_directory(score):
+                    is_stale = score.checkpoint_digest is not None and score.checkpoint_digest != _read_digest(path)
+                else:
+                    is_stale = score.name == FINAL_NAME
+                if is_stale:
+                    link = self.directory / BEST_NAME
+                    if link.is_symlink() and str(link.readlink()) == score.name:
+                        link.unlink()
+                    self.table.remove_score(score.name)
+                    self.table.write_scores()
 
     def take_checkpoint(self, on_wait: Callable[[str], None]) -> Path:
         path, run_id = retention.choose_checkpoint_path(self.directory), self._run.job.run_id
@@ -47,7 +67,7 @@ class CheckpointSelector:
             if self.table.get_score(path.name):  # the user has renamed or deleted an earlier checkpoint of this name
                 self.table.remove_score(path.name)
                 self.table.write_scores()
-        export_checkpoint(self._run.location, path, on_wait=on_wait)
+        export_checkpoint(self._run, path, on_wait=on_wait)
         with self._lock:
             retention.mark_checkpoint(path, run_id)
             if self.has_current_scores:
@@ -70,8 +90,7 @@ class CheckpointSelector:
         old_scores = [score for score in self.table.scores if self.table.has_directory(score)]
         new_scores: list[Score] = []
         for old in old_scores:
-            parameters = _read_parameters(self.directory / old.name)
-            new_scores.append(self.evaluate_parameters(old.name, *parameters, on_batch, thread_count))
+            new_scores.append(self._evaluate_checkpoint(self.directory / old.name, on_batch, thread_count))
             if new_scores[0].has_same_metrics(old_scores[0]):
                 self.has_current_scores = True
                 return []
@@ -117,15 +136,22 @@ class CheckpointSelector:
         else:
             parameters = create_initial_parameters(self._config, self._run.import_paths, self._run.job.model_profile)
             microbatch_count = 0
-        return self._add_score(START_NAME, microbatch_count, parameters, on_batch, thread_count)
+        return self._add_score(
+            self.evaluate_parameters(START_NAME, microbatch_count, parameters, on_batch, thread_count)
+        )
 
     def score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> Score:
         with self._lock:
             self._evaluated_path = path
         try:
-            return self._add_score(path.name, *_read_parameters(path), on_batch, thread_count)
+            return self._add_score(self._evaluate_checkpoint(path, on_batch, thread_count))
         finally:
             self._evaluated_path = None
+
+    def _evaluate_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> Score:
+        digest = _read_digest(path)
+        score = self.evaluate_parameters(path.name, *_read_parameters(path), on_batch, thread_count)
+        return replace(score, checkpoint_digest=digest)
 
     def evaluate_parameters(
         self,
@@ -144,7 +170,7 @@ class CheckpointSelector:
     def link_best(self) -> Path | None:
         """Point the link `best` at the best checkpoint, and return that checkpoint if the link has changed."""
         best, link = self.table.find_best(), self.directory / BEST_NAME
-        if not best or (link.is_symlink() and str(link.readlink()) == best.name):
+        if not best or self.pending_paths or (link.is_symlink() and str(link.readlink()) == best.name):
             return None
         if link.exists() and not link.is_symlink():
             raise ConfigError(f"{link} exists and is not a symbolic link; the best checkpoint is {best.name}")
@@ -162,7 +188,7 @@ class CheckpointSelector:
 
     def get_early_stopping_reason(self) -> str | None:
         step_limit, best, name = self._settings.early_stopping_steps, self.table.find_best(), self._settings.best_metric
-        if not step_limit or not best or not self.has_current_scores:
+        if not step_limit or not best or not self.has_current_scores or self.pending_paths:
             return None
         microbatch_count = self.table.scores[-1].microbatch_count - best.microbatch_count
         step_count = microbatch_count // self._config.training.microbatches_per_step
@@ -202,18 +228,9 @@ class CheckpointSelector:
         )
 
     def _has_restored_checkpoint(self) -> bool:
-        path = Path(self._run.job.checkpoint_path or "", MANIFEST_NAME)
-        return path.exists() and msgspec.json.decode(path.read_bytes()).get("sha256") == self._run.job.checkpoint_digest
+        return _read_digest(Path(self._run.job.checkpoint_path or "")) == self._run.job.checkpoint_digest
 
-    def _add_score(
-        self,
-        name: str,
-        microbatch_count: int,
-        parameters: Tensors,
-        on_batch: Callable[[], None],
-        thread_count: int | None,
-    ) -> Score:
-        score = self.evaluate_parameters(name, microbatch_count, parameters, on_batch, thread_count)
+    def _add_score(self, score: Score) -> Score:
         with self._lock:
             self.table.add_score(score)
             self.table.write_scores()
@@ -223,12 +240,20 @@ class CheckpointSelector:
         scores = self.table.find_best(), self.table.find_last_healthy()
         protected = [self.directory / score.name for score in scores if score]
         protected += [self._evaluated_path] if self._evaluated_path else []
+        protected += [path for path in self._inherited_paths if not self.table.get_score(path.name)]
         retention.delete_old_checkpoints(
             self.directory, self._run.job.run_id, self._settings.checkpoint_count, protected
         )
 
 
 def _read_parameters(directory: Path) -> tuple[int, Tensors]:
-    """Unlike `Checkpoint`, do not load the optimizer's state, which is most of a checkpoint."""
-    manifest = msgspec.json.decode((directory / MANIFEST_NAME).read_bytes())
-    return manifest["microbatch_count"], load_file(directory / MODEL_NAME)
+    checkpoint = Checkpoint(directory, is_lazy=True)  # The optimizer's state is most of a checkpoint.
+    return checkpoint.manifest.microbatch_count, checkpoint.parameters
+
+
+def _read_digest(directory: Path) -> str | None:
+    """Return None if `directory` has no valid manifest."""
+    try:
+        return Checkpoint(directory, is_lazy=True).digest
+    except DataError:
+        return None

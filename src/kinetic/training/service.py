@@ -8,7 +8,7 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -25,6 +25,7 @@ from kinetic.monitor.units import format_metrics
 from kinetic.runtime.run import Run
 from kinetic.training.aligned_versions import fetch_aligned_parameters, fetch_pinned_parameters
 from kinetic.training.disk_use import describe_disk_use
+from kinetic.training.final_checkpoint import rename_superseded_checkpoint
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
 from kinetic.training.selection import CheckpointSelector
 from kinetic.training.verdict import judge_run
@@ -59,6 +60,7 @@ class MonitorService:
         self._add_entry("transition", describe_disk_use(run.job, config, output_directory))
         if self.status.resume_count and self.status.state == "starting":
             self._add_entry("transition", describe_resume(self.status))
+        self.rename_superseded_result()
         # Separate threads, so that a slow evaluation never delays a checkpoint.
         self._threads = [
             threading.Thread(target=target, daemon=True) for target in (self._run_evaluations, self._run_checkpoints)
@@ -87,6 +89,13 @@ class MonitorService:
         if is_final or (status.is_training and self._is_due("training", _TRAINING_ENTRY_SECONDS)):
             entries.append(create_training_entry(status))
         self._publisher.publish_entries(status, entries)
+
+    def rename_superseded_result(self) -> None:
+        """Make the name `final` available, unless that checkpoint is the job's result. No task may be running."""
+        path = self._selector.directory / FINAL_NAME
+        if new_path := rename_superseded_checkpoint(path, self._run):
+            self._add_entry("transition", f"{path} is not the result of the job, and was renamed to {new_path.name}")
+        self._selector.remove_stale_scores()
 
     def should_stop_early(self) -> bool:
         """Once this returns true, no further checkpoint is taken or evaluated."""
@@ -192,7 +201,8 @@ class MonitorService:
 
     def _run_evaluations(self) -> None:
         if self._settings.evaluate_seconds or self._settings.checkpoint_seconds:
-            self._score_start(self._sleep_while_open, 1)
+            with suppress(_ClosedError):
+                self._score_start(self._sleep_while_open, 1)
         period_seconds, previous_count = self._settings.evaluate_seconds or math.inf, self.status.saved_microbatches
         sample_due_at, pinned_count = time.monotonic() + period_seconds, self.status.checkpoint_microbatches
         while not self._closed.wait(_POLL_SECONDS):
@@ -218,7 +228,7 @@ class MonitorService:
             waited_seconds += seconds
             self._sleep_while_open(seconds)
 
-        with self._report_errors("held-out evaluation"), Run(self._run.location) as run:
+        with self._report_errors("held-out evaluation"), self._run.reopen() as run:
             microbatch_count, parameters = fetch_aligned_parameters(run, sleep)
             training_loss = self.status.loss
             score = self._selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
@@ -235,7 +245,7 @@ class MonitorService:
             or microbatch_count <= max(own_counts, default=0)
         ):
             return
-        with self._report_errors("evaluation of a requested checkpoint"), Run(self._run.location) as run:
+        with self._report_errors("evaluation of a requested checkpoint"), self._run.reopen() as run:
             if parameters := fetch_pinned_parameters(run, microbatch_count):
                 score = self._selector.evaluate_parameters("", microbatch_count, parameters, self._sleep_while_open, 1)
                 self._log_metrics(REQUESTED_LABEL, microbatch_count, score.metrics)
@@ -256,6 +266,12 @@ class MonitorService:
             with self._report_errors("evaluation of the initial weights"):
                 on_batch()
                 self._log_score("Start", self._selector.score_start(on_batch, thread_count))
+        while self._selector.pending_paths:
+            path = self._selector.pending_paths[0]
+            self._score_checkpoint(path, on_batch, thread_count)
+            on_batch()  # A cancelled evaluation leaves the checkpoint pending.
+            self._selector.pending_paths.remove(path)
+        self._link_best()
 
     def _score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> None:
         training_loss = self._checkpoint_losses.get(path)

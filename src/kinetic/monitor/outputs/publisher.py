@@ -1,7 +1,6 @@
 """Sends the monitor's entries to its log, to TensorBoard and to the user's functions."""
 
 import pkgutil
-import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -9,6 +8,7 @@ from kinetic.errors import ConfigError
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
 from kinetic.monitor.outputs.tensorboard import EventFile
 from kinetic.monitor.status.schema import RunStatus
+from kinetic.runtime.user_modules import activate_import_paths
 
 TENSORBOARD_NAME = "tensorboard"
 # Points are spaced by the job's progress, which bounds the event files however long the job takes.
@@ -19,7 +19,7 @@ MetricsHandler = Callable[[dict[str, float], int], object]
 
 
 def import_callback(name: str, import_paths: list[str]) -> MetricsHandler:
-    sys.path[:0] = [path for path in import_paths if path not in sys.path]
+    activate_import_paths(import_paths)
     try:
         callback: MetricsHandler = pkgutil.resolve_name(name)
     except Exception as error:  # the import runs the user's code

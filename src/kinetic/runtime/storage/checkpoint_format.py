@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import stat
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -27,12 +28,14 @@ from kinetic.runtime.storage.files import FileWriter, create_directory, sync_dir
 MANIFEST_NAME = "manifest.json"
 MODEL_NAME = "model.safetensors"
 _STAGE_FILE_KINDS = ("predictor", "optimizer")
+_TENSOR_FILE_NAMES = (MODEL_NAME, *(f"{kind}.safetensors" for kind in _STAGE_FILE_KINDS))
 
 
 class StageEntry(Struct, frozen=True):
     state: StageState
     parameter_names: list[str]
     sha256: str | None = None  # of this stage's tensors, so that its workers read no others; absent in format version 1
+    version_sha256: str | None = None  # of the version file that was exported; absent before format version 4
 
 
 class Manifest(Struct, frozen=True):
@@ -74,7 +77,7 @@ def write_checkpoint(directory: Path, job: Job, commits: Mapping[int, Commit], v
             microbatch_count=count_microbatches(job.plan, applied),
             is_drained=decode_ids(first_state.complete) == applied,
             job=job,
-            stages=[_create_entry(commits[stage].state, versions[stage]) for stage in stages],
+            stages=[_create_entry(commits[stage], versions[stage]) for stage in stages],
             files={name: _write_tensors(partial_directory / name, tensors) for name, tensors in contents.items()},
         )
         write_file(partial_directory / MANIFEST_NAME, _encode_manifest(manifest))
@@ -84,8 +87,8 @@ def write_checkpoint(directory: Path, job: Job, commits: Mapping[int, Commit], v
     sync_directory(directory.parent)
 
 
-def _create_entry(state: StageState, tensors: Tensors) -> StageEntry:
-    return StageEntry(state, list(select_parameters([tensors])), _hash_stage(tensors))
+def _create_entry(commit: Commit, tensors: Tensors) -> StageEntry:
+    return StageEntry(commit.state, list(select_parameters([tensors])), _hash_stage(tensors), commit.sha256)
 
 
 def _hash_stage(tensors: Tensors) -> str:
@@ -119,7 +122,7 @@ class Checkpoint:
     """An exported checkpoint. Opening it verifies every file, unless `is_lazy`: then only what is read is verified."""
 
     def __init__(self, directory: Path, *, is_lazy: bool = False) -> None:
-        self._is_verified = False
+        self._verified_names: set[str] = set()
         self.directory = directory
         path = directory / MANIFEST_NAME
         try:
@@ -131,14 +134,18 @@ class Checkpoint:
             if self.digest != _hash_fields(fields):
                 raise DataError(f"{path} is damaged: its contents do not match its checksum")
             self.manifest = msgspec.convert(fields | {"job": migrate_job(fields["job"])}, Manifest)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, ValueError) as error:
             raise DataError(f"{path} is damaged: {error}") from error
+        except (KeyError, TypeError, AttributeError) as error:
+            raise DataError(f"{path} has an invalid job record: {error!r}") from error
+        if self.manifest.files.keys() != set(_TENSOR_FILE_NAMES):
+            raise DataError(f"{path} lists the files {list(self.manifest.files)}; expected {list(_TENSOR_FILE_NAMES)}")
         if not is_lazy:
             self._verify_files()
 
     @cached_property
     def parameters(self) -> Tensors:
-        self._verify_files()
+        self._verify_file(MODEL_NAME)
         return self._read_tensors(MODEL_NAME, lambda _: True)
 
     def get_stage(self, stage: int) -> tuple[StageState, Tensors]:
@@ -159,11 +166,15 @@ class Checkpoint:
         return state, tensors
 
     def _verify_files(self) -> None:
-        for name, checksum in () if self._is_verified else self.manifest.files.items():
+        for name in _TENSOR_FILE_NAMES:
+            self._verify_file(name)
+
+    def _verify_file(self, name: str) -> None:
+        if name not in self._verified_names:
             with self._open_file(name) as file:
-                if hashlib.file_digest(file, "sha256").hexdigest() != checksum:
+                if hashlib.file_digest(file, "sha256").hexdigest() != self.manifest.files[name]:
                     raise DataError(f"{file.name} is damaged: its SHA-256 differs from that in {MANIFEST_NAME}")
-        self._is_verified = True
+            self._verified_names.add(name)
 
     def _read_stage(self, stage: int) -> Tensors:
         names, prefix = self.manifest.stages[stage].parameter_names, f"{stage}/"
@@ -181,6 +192,8 @@ class Checkpoint:
     @contextmanager
     def _open_file(self, name: str) -> Iterator[BufferedReader]:
         try:
+            if not stat.S_ISREG((self.directory / name).stat().st_mode):  # reading a device or a FIFO may never end
+                raise OSError("it is not a regular file")
             with (self.directory / name).open("rb") as file:
                 yield file
         except OSError as error:
