@@ -56,7 +56,7 @@ class _Payload(msgspec.Struct, array_like=True):
 
 
 _payload_decoder = msgspec.msgpack.Decoder(_Payload)
-_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor], float])
+_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor | None], float])
 
 
 def encode_tensor(tensor: Tensor, wire_dtype: torch.dtype | None = None, requires_grad: bool = False) -> EncodedTensor:
@@ -86,7 +86,7 @@ def encode_payload(
 ) -> bytes:
     """`extra_names` are the extra inputs that a later stage or the loss requests."""
     encoded = [
-        encode_tensor(tensor, wire_dtype, tensor.requires_grad)
+        encode_tensor(_limit_range(tensor, wire_dtype) if index else tensor, wire_dtype, tensor.requires_grad)
         if index == 0 or tensor.requires_grad
         else encode_tensor(tensor)
         for index, tensor in enumerate(tensors)
@@ -98,6 +98,14 @@ def encode_payload(
     extras = {name: encode_tensor(tensor) for name, tensor in targets.extras.items() if name in extra_names}
     payload = _Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count)
     return msgspec.msgpack.encode(payload)
+
+
+def _limit_range(tensor: Tensor, wire_dtype: torch.dtype) -> Tensor:
+    """Keep a finite mask finite: the lowest float32 rounds to -inf in bfloat16."""
+    if tensor.dtype != torch.float32:
+        return tensor
+    limit = torch.finfo(wire_dtype).max
+    return tensor.where(tensor.isinf(), tensor.clamp(-limit, limit))
 
 
 def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Targets]:
@@ -114,19 +122,19 @@ def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Tar
 
 
 def encode_gradients(
-    loss_or_trust: float, gradients: Sequence[Tensor], wire_dtype: torch.dtype, count_ratio: float = 1.0
+    loss_or_trust: float, gradients: Sequence[Tensor | None], wire_dtype: torch.dtype, count_ratio: float = 1.0
 ) -> bytes:
     """A true gradient carries the last stage's mean loss, and an interim gradient the trust of its sender.
 
     `count_ratio` is the denominator that the last stage measured, over the batch's `label_count`.
     """
-    encoded = [encode_tensor(gradient, wire_dtype) for gradient in gradients]
+    encoded = [None if gradient is None else encode_tensor(gradient, wire_dtype) for gradient in gradients]
     return msgspec.msgpack.encode((loss_or_trust, encoded, count_ratio))
 
 
-def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor], float]:
+def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor | None], float]:
     loss_or_trust, gradients, count_ratio = _gradient_decoder.decode(data)
-    return loss_or_trust, [decode_tensor(item, device) for item in gradients], count_ratio
+    return loss_or_trust, [None if item is None else decode_tensor(item, device) for item in gradients], count_ratio
 
 
 def get_input_time(batch: Batch) -> int:
@@ -155,6 +163,12 @@ def convert_outputs(result: Any) -> list[Tensor]:
     if not outputs[0].is_floating_point():
         raise ConfigError(f"the first tensor that forward returns must be floating-point, got {outputs[0].dtype}")
     return outputs
+
+
+def check_outputs(tensors: Sequence[Tensor]) -> None:
+    """An output after the first may be an additive mask, which holds -inf."""
+    first, *others = (tensor.detach() for tensor in get_differentiable(tensors))
+    check_finite([first, *(tensor.clamp(min=0) for tensor in others)], "stage's output")
 
 
 def check_finite(tensors: Sequence[Tensor], description: str) -> None:

@@ -12,6 +12,8 @@ from functools import cached_property
 import msgspec
 import numpy as np
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _BatchNorm
+from torch.utils.hooks import RemovableHandle
 
 from kinetic.backends.pytorch.buffer_changes import BufferChange, apply_change
 from kinetic.backends.pytorch.fingerprint import compute_fingerprint, list_mismatches
@@ -106,7 +108,7 @@ class FixedState:
         return results
 
 
-def allow_single_frame_batches(module: nn.Module) -> None:
+def allow_single_frame_batches(module: nn.Module) -> list[RemovableHandle]:
     """Make BatchNorm use its running statistics for one value per channel, on which it raises in training mode.
 
     No frame is dropped, so the last microbatch of an epoch may hold a single one.
@@ -122,10 +124,11 @@ def allow_single_frame_batches(module: nn.Module) -> None:
         if switched:
             switched.pop().training = True
 
-    for layer in module.modules():
-        if isinstance(layer, _BATCH_NORM_TYPES):
-            layer.register_forward_pre_hook(switch_mode)
-            layer.register_forward_hook(restore_mode, always_call=True)
+    layers = [layer for layer in module.modules() if isinstance(layer, _BatchNorm)]
+    return [
+        *(layer.register_forward_pre_hook(switch_mode) for layer in layers),
+        *(layer.register_forward_hook(restore_mode, always_call=True) for layer in layers),
+    ]
 
 
 class LeaderBuffers:

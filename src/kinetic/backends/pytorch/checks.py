@@ -1,12 +1,13 @@
 """A dry run of the whole chain on real batches, which finds shape errors before any worker starts."""
 
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.boundary import (
     Targets,
@@ -15,6 +16,7 @@ from kinetic.backends.pytorch.boundary import (
     get_differentiable,
     get_input_time,
 )
+from kinetic.backends.pytorch.buffers import allow_single_frame_batches
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frame_head import get_frame_shape
 from kinetic.backends.pytorch.frames import arrange_frames, find_frame_axes
@@ -39,6 +41,8 @@ class DryRun(NamedTuple):
     input_names: list[list[str]]  # the named inputs that each stage requested
     gradient_dtypes: set[torch.dtype]  # of all tensors in the backward passes
     gradient_norms: list[Tensor]  # of each stage's inputs and parameters, for a fixed gradient of its outputs
+    dependencies: list[list[set[int]]]  # by stage and differentiable output: the differentiable inputs in its graph
+    checkpointed_stages: set[int]  # whose backward passes call hooks for their saved tensors, as checkpointing does
 
 
 @contextmanager
@@ -67,14 +71,18 @@ def read_sample_batches(dataset: Dataset, *, needs_two_clips: bool) -> dict[rang
 
 
 def run_chain(
-    pipeline: Pipeline, batch: Batch, devices: Sequence[torch.device], start: tuple[DryRun, int] | None = None
+    pipeline: Pipeline,
+    batch: Batch,
+    devices: Sequence[torch.device],
+    start: tuple[DryRun, int] | None = None,
+    before_backward: Callable[[], object] | None = None,
 ) -> DryRun:
     """Run each stage forward and backward, leaving its saved tensors unchanged.
 
     `start` selects one stage, which then runs alone on its inputs from an earlier run of `batch`.
     """
     tensors, targets = convert_batch(batch, devices[0], pass_lengths=pipeline.pass_lengths)
-    run = DryRun([], targets, [], set(), [])
+    run = DryRun([], targets, [], set(), [], [], set())
     allow_retained_graphs()
     for stage, (module, device) in enumerate(zip(pipeline.stages, devices, strict=True)):
         if start and stage != start[1]:
@@ -92,16 +100,46 @@ def run_chain(
             named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
             with seed_generators(zlib.crc32(batch.features.tobytes(), stage), device, find_module_generators(module)):
                 tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
-            sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
-            run.gradient_dtypes.update(item.dtype for node in iterate_graph(outputs) for item in node._input_metadata)
-            with seed_generators(stage, device):
-                gradients = compute_gradients(outputs, [torch.randn_like(output) for output in outputs], sources)
-            norms = [0.0 if item is None else item.to_dense().float().norm().item() for item in gradients]
-            run.gradient_norms.append(torch.tensor(norms))
+            if before_backward:
+                before_backward()
+                module.to(device)
+            _run_backward(run, stage, module, get_differentiable(inputs), outputs)
         run.outputs.append([tensor.detach().cpu().requires_grad_(tensor.requires_grad) for tensor in tensors])
     return run
+
+
+def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tensor], outputs: list[Tensor]) -> None:
+    """Add the results of one stage's backward pass to `run`."""
+    nodes = list(iterate_graph(outputs))
+    run.gradient_dtypes.update(item.dtype for node in nodes for item in node._input_metadata)
+    saved = (getattr(node, name) for node in nodes for name in dir(node) if name.startswith("_raw_saved_"))
+    if any(getattr(item, "unpack_hook", None) for item in tree_leaves(list(saved))):
+        run.checkpointed_stages.add(stage)
+    leaf_ids = [{id(getattr(node, "variable", None)) for node in iterate_graph([output])} for output in outputs]
+    run.dependencies.append([{index for index, item in enumerate(inputs) if id(item) in ids} for ids in leaf_ids])
+    sources = [tensor for tensor in (*inputs, *module.parameters()) if tensor.requires_grad]
+    leaves = [node.variable for node in nodes if hasattr(node, "variable")]  # with these, autograd runs every node
+    module.zero_grad()
+    with seed_generators(stage, outputs[0].device):
+        gradients = compute_gradients(outputs, [torch.randn_like(output) for output in outputs], sources + leaves)
+    if names := [name for name, parameter in module.named_parameters() if parameter.grad is not None]:
+        raise ConfigError(
+            f"{names[0]!r} gets its gradient from a nested backward pass, so it would not be trained: "
+            "use torch.utils.checkpoint with use_reentrant=False"
+        )
+    norms = [0.0 if item is None else item.to_dense().float().norm().item() for item in gradients[: len(sources)]]
+    run.gradient_norms.append(torch.tensor(norms))
+
+
+def _list_detached_outputs(run: DryRun) -> list[list[int]]:
+    detached: list[list[int]] = []
+    used = {0}  # the loss reads only the first output of the last stage
+    for dependencies in reversed(run.dependencies):
+        detached.insert(0, [index for index in range(len(dependencies)) if index not in used])
+        used = {item for index, items in enumerate(dependencies) if index in used for item in items}
+    return detached
 
 
 def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
@@ -125,6 +163,7 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
         uses_ctc=kind == "ctc" and not callable(pipeline.loss),
         denominator="clips" if has_clips and axes[-1] is None and kind != "ctc" else "labels",
         uses_float16=any(torch.float16 in run.gradient_dtypes for run in runs),
+        detached_outputs=_list_detached_outputs(runs[0]),
     )
     return profile, list(runs)
 
@@ -190,17 +229,22 @@ def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
     ]
     module.to(device)
     parameters = {name: (parameter, parameter.detach().clone()) for name, parameter in module.named_parameters()}
-    yield
-    for name, parameter in module.named_parameters():
-        if name not in parameters or parameter is not parameters[name][0] or not parameter.equal(parameters[name][1]):
-            raise ConfigError(
-                f"forward modified parameter {name!r}, which only the optimizer may do: "
-                "use torch.nn.utils.parametrize for a constraint, or a buffer for statistics"
-            )
-    module.cpu()
-    for owner, name, buffer, values in buffers:
-        buffer.data = values
-        setattr(owner, name, buffer)
+    handles = allow_single_frame_batches(module)
+    try:
+        yield
+        for name, item in module.named_parameters():
+            if name not in parameters or item is not parameters[name][0] or not item.equal(parameters[name][1]):
+                raise ConfigError(
+                    f"forward modified parameter {name!r}, which only the optimizer may do: "
+                    "use torch.nn.utils.parametrize for a constraint, or a buffer for statistics"
+                )
+    finally:
+        for handle in handles:
+            handle.remove()
+        module.cpu()
+        for owner, name, buffer, values in buffers:
+            buffer.data = values
+            setattr(owner, name, buffer)
 
 
 def describe_tensors(tensors: Sequence[Tensor]) -> str:

@@ -41,13 +41,31 @@ class CtcRecorder(TorchFunctionMode):
         return func(*args, **kwargs or {})
 
 
-def decode_greedily(call: dict[str, Any], references: Sequence[list[int]]) -> list[list[int]]:
-    """Return each clip's best path in a recorded call, in the token ids of `references`, which a loss may shift."""
-    targets = call["targets"]
-    if targets.ndim == 2:
-        targets = targets[create_frame_mask(targets.new_tensor(list(call["target_lengths"])).cpu(), targets)]
-    offset = next((reference[0] - int(targets[0]) for reference in references if reference), 0)
+def decode_greedily(call: dict[str, Any]) -> list[list[int]]:
+    """Return each clip's best path in a recorded call."""
     return [
-        [token + offset for token in path[:length].unique_consecutive().tolist() if token != call["blank"]]
+        [token for token in path[:length].unique_consecutive().tolist() if token != call["blank"]]
         for path, length in zip(call["log_probs"].argmax(-1).T.cpu(), call["input_lengths"], strict=True)
     ]
+
+
+def list_targets(call: dict[str, Any]) -> list[list[int]]:
+    targets, lengths = call["targets"], list(map(int, call["target_lengths"]))
+    rows = targets if targets.ndim == 2 else targets.split(lengths)
+    return [row[:length].long().tolist() for row, length in zip(rows, lengths, strict=True)]
+
+
+def find_token_offset(targets: Sequence[list[int]], transcripts: Sequence[list[int]]) -> int | None:
+    """Return what a loss has subtracted from the token ids, apart from removing or adding tokens, or else None."""
+    pairs = [pair for pair in zip(targets, transcripts, strict=True) if all(pair)]
+    offsets = {label - token for row, labels in pairs[:1] for token in set(row) for label in set(labels)} or {0}
+    for offset in sorted(offsets, key=abs):
+        shifted = (sorted([[token + offset for token in row], labels], key=len) for row, labels in pairs)
+        if all(_is_subsequence(shorter, longer) for shorter, longer in shifted):
+            return offset
+    return None
+
+
+def _is_subsequence(shorter: list[int], longer: list[int]) -> bool:
+    remaining = iter(longer)
+    return all(token in remaining for token in shorter)

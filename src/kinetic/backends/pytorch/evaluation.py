@@ -7,6 +7,7 @@ import torch
 from torch import nn
 
 from kinetic.backends.pytorch.boundary import convert_batch, convert_outputs
+from kinetic.backends.pytorch.checks import run_chain
 from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.metrics import MetricTotals
@@ -19,17 +20,19 @@ from kinetic.learning.layout import Array
 
 
 class PipelineEvaluator:
-    """Modifies the modules of `pipeline`."""
+    """Evaluates one set of weights in a new `pipeline`, because a layer may cache what it derives from them."""
 
     def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset, devices: Sequence[torch.device]) -> None:
         self._pipeline, self._loss, self._dataset, self._devices = pipeline, loss, dataset, devices
         self._meter = DenominatorMeter(loss, dataset, devices[-1])
-        for module, device in zip(pipeline.stages, devices, strict=True):
-            module.to(device)
 
     def evaluate_parameters(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
         pipeline = self._pipeline
         load_tensors(pipeline, {name: torch.tensor(values) for name, values in parameters.items()}, "the checkpoint")
+        if self._loss.profile.uses_stage_tensors:  # the class weights call the loss before the first pass
+            run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
+        for module, device in zip(pipeline.stages, self._devices, strict=True):
+            module.to(device)
         totals = MetricTotals(pipeline, self._loss, self._meter, self._dataset)
         with torch.no_grad(), _use_evaluation_mode([get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]):
             for batch in batches:

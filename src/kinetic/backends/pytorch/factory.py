@@ -226,9 +226,9 @@ def load_tensors(pipeline: Pipeline, tensors: Mapping[str, Tensor], source: str)
     if any(problems.values()):
         details = "; ".join(f"{kind}: {_format_names(names)}" for kind, names in problems.items() if names)
         raise ConfigError(f"{source} does not fit the model. {details}")
-    with torch.no_grad():
-        for name, tensor in tensors.items():
-            state[name].copy_(tensor)
+    values = {id(state[name]): tensor for name, tensor in tensors.items()}
+    with report_user_errors(f"load_state_dict, given {source},"):  # its hooks may derive other state
+        get_unsplit_model(pipeline).load_state_dict({name: values.get(id(item), item) for name, item in state.items()})
 
 
 def _format_names(names: list[str], limit: int = 8) -> str:

@@ -76,10 +76,9 @@ class FrameHead(nn.Module):
         for name, values in layout.split_buffer(dense_head.create_head_weights(layout, seed)).items():
             self.register_parameter(name, nn.Parameter(torch.from_numpy(values)))
 
-    def forward(self, tensors: Sequence[Tensor], targets: Targets) -> list[Tensor]:
-        """Return the outputs of each frame, and for clips their lengths."""
-        first, *others = (arrange_frames(tensors[item.index], item.axes, targets) for item in self._inputs)
-        frame_shape = self._inputs[0].frame_shape
+    def require_expected_shape(self, tensors: Sequence[Tensor], targets: Targets) -> None:
+        """`forward` resamples frames of another shape, because an axis may vary only after the dry run's batches."""
+        first, frame_shape = arrange_frames(tensors[0], self._inputs[0].axes, targets), self._inputs[0].frame_shape
         if get_frame_shape(first, targets) != frame_shape or not _has_examples(first, targets):
             leading = "frames" if targets.lengths is None else "clips, time"
             raise ConfigError(
@@ -87,6 +86,15 @@ class FrameHead(nn.Module):
                 f"dimensions {frame_shape}, got {tuple(first.shape)} for {len(targets.labels)} examples. "
                 "Change the layout or set Pipeline.create_head"
             )
+
+    def forward(self, tensors: Sequence[Tensor], targets: Targets) -> list[Tensor]:
+        """Return the outputs of each frame, and for clips their lengths."""
+        first, *others = (arrange_frames(tensors[item.index], item.axes, targets) for item in self._inputs)
+        frame_shape = get_frame_shape(first, targets)
+        if not _has_examples(first, targets):
+            self.require_expected_shape(tensors, targets)
+        # An additive mask holds -inf or the lowest float, whose square overflows.
+        others = [frames.float().nan_to_num().clamp(-1e9, 1e9) for frames in others]
         leading_shape = first.shape[: first.ndim - len(frame_shape)]
         parts = [
             _convert_to_rows(frames, targets, leading_shape, _get_width(item.frame_shape))
@@ -121,8 +129,6 @@ def _convert_to_rows(frames: Tensor, targets: Targets, leading_shape: torch.Size
     if not _has_examples(frames, targets):
         return torch.zeros(leading_shape.numel(), width, device=frames.device)
     values, frame_shape = frames.float(), get_frame_shape(frames, targets)
-    if not values.requires_grad:  # an additive mask holds -inf or the lowest float, whose square overflows
-        values = values.nan_to_num().clamp(-1e9, 1e9)
     if math.prod(frame_shape) > WIDTH_MAX and len(frame_shape) > 1:  # all axes but the longest
         values = values.mean(sorted(range(-len(frame_shape), 0), key=frame_shape.__getitem__)[:-1])
     if targets.lengths is not None:

@@ -8,10 +8,11 @@ from torch import Tensor, nn
 from kinetic.backends.pytorch.boundary import Targets, convert_outputs, get_differentiable
 from kinetic.backends.pytorch.buffers import FixedState, allow_single_frame_batches
 from kinetic.backends.pytorch.frame_head import FrameHead
+from kinetic.backends.pytorch.loss_scale import LossScaler
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
 from kinetic.backends.pytorch.naming import HEAD_PREFIX, name_head_tensors, select_tensors, select_trainable, sort_names
-from kinetic.backends.pytorch.parameters import FlatParameters, compute_gradients, create_layout
+from kinetic.backends.pytorch.parameters import FlatParameters, create_layout
 from kinetic.backends.pytorch.seeding import seed_generators
 
 
@@ -31,6 +32,12 @@ class Head:
         )
         allow_single_frame_batches(module.to(device))
         self.parameters = FlatParameters(parameters, device)
+        self._scaler = LossScaler(is_enabled=loss.profile.uses_float16)
+
+    def check_sample(self, outputs: Sequence[Tensor], targets: Targets) -> None:
+        if isinstance(self._module, FrameHead):
+            self._module.require_expected_shape(outputs, targets)
+        self.predict_gradients(outputs, targets, 0)
 
     def predict_gradients(
         self, outputs: Sequence[Tensor], targets: Targets, seed: int
@@ -40,7 +47,9 @@ class Head:
         with seed_generators(seed ^ 1, self._device):
             loss_sum = self._loss.compute_sum(self._run_module(tensors, targets), targets)
         sources = get_differentiable(tensors)
-        gradients = compute_gradients([loss_sum], [torch.ones_like(loss_sum)], [*sources, *self.parameters.parameters])
+        gradients = self._scaler.compute_gradients(
+            [loss_sum], [torch.ones_like(loss_sum)], [*sources, *self.parameters.parameters]
+        )
         return loss_sum.item() / targets.label_count, gradients[: len(sources)], gradients[len(sources) :]
 
     def _run_module(self, tensors: list[Tensor], targets: Targets) -> list[Tensor]:

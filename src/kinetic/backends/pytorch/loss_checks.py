@@ -13,10 +13,12 @@ from kinetic.backends.pytorch.ctc import CtcRecorder, list_unalignable_clips
 from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY, Arguments
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frames import Sample
+from kinetic.backends.pytorch.head_activation import select_head_activation
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.profile import ChainProfile, Denominator
 from kinetic.backends.pytorch.reference_rows import select_reference_rows
+from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 
 
@@ -43,11 +45,13 @@ def check_loss(
                 _check_outputs(arguments, profile, class_count)
             elif len(arguments.labels):
                 with recorder, precision:
-                    profile = replace(profile, uses_stage_tensors=_check_function(pipeline, loss, arguments))
+                    if _check_function(pipeline, loss, arguments):
+                        profile = replace(profile, uses_stage_tensors=True)
         if not callable(pipeline.loss):
             return profile
         profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
         profile = replace(profile, loss_tolerance=max(profile.loss_tolerance, 4 * precision.epsilon))
+        profile = replace(profile, head_activation=select_head_activation(loss, samples[range(1)]))
         if pipeline.count_labels is not None:
             return profile
     description = "the loss, called on repeated rows to measure its denominator (Pipeline.count_labels omits that),"
@@ -103,7 +107,9 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
     unsaved = {} if loss.module in saved_layers else loss.module.state_dict()
     unsaved = {name: values.to("cpu", copy=True) for name, values in unsaved.items()}
     outputs = arguments.outputs.detach().requires_grad_()
-    mean = loss.call_function(Arguments(outputs.clone(), arguments.labels, arguments.named, arguments.lengths))
+    copy = outputs.clone()
+    first_node_number = next(iterate_graph([copy]))._sequence_nr()
+    mean = loss.call_function(Arguments(copy, arguments.labels, arguments.named, arguments.lengths))
     if not mean.requires_grad:
         raise ConfigError("its result has no gradient")
     remedy = "make the loss an nn.Module that holds it. A loss cannot use the weights or activations of earlier stages"
@@ -111,8 +117,17 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
     for name, values in unsaved.items():
         if not values.equal(loss.module.state_dict()[name].cpu()):
             raise ConfigError(f"it modified its buffer {name!r}, which is not saved: add the loss to Pipeline.model")
+    if _refers_to_layers(loss, saved_layers.difference(loss.module.modules())):
+        return True  # a stored value may have no graph, or one of weights only
+    if any(node._sequence_nr() < first_node_number for node in iterate_graph([mean])):
+        return True
     leaves = [node.variable for node in iterate_graph([mean]) if hasattr(node, "variable")]
     return any(leaf is not outputs and not isinstance(leaf, torch.nn.Parameter) for leaf in leaves)
+
+
+def _refers_to_layers(loss: Loss, layers: set[torch.nn.Module]) -> bool:
+    layer_ids = set(map(id, layers))
+    return any(id(value) in layer_ids for _, value in iterate_objects({"loss": loss.function}))
 
 
 def _measure_denominator(

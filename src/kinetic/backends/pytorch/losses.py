@@ -1,7 +1,7 @@
 """Losses over frames, clips and transcripts, as sums that can be added over batches."""
 
 import inspect
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import torch
@@ -28,6 +28,15 @@ _BUILT_IN_LOSSES: dict[str, LossFunction] = {
     "cross_entropy": lambda outputs, labels: functional.cross_entropy(outputs, labels),
     "regression": lambda outputs, labels: functional.mse_loss(outputs, labels),
     "ctc": compute_ctc_loss,
+}
+_RANGE_MARGIN = 1e-6  # keeps a saturated activation inside its open interval
+HEAD_ACTIVATIONS: dict[str, Callable[[Tensor], Tensor]] = {
+    "identity": lambda values: values,
+    "softplus": lambda values: functional.softplus(values) + _RANGE_MARGIN,
+    "tanh": lambda values: values.tanh() * (1 - _RANGE_MARGIN),
+    "sigmoid": lambda values: values.sigmoid() * (1 - 2 * _RANGE_MARGIN) + _RANGE_MARGIN,
+    "softmax": lambda values: values.softmax(-1) * (1 - 2 * _RANGE_MARGIN) + _RANGE_MARGIN,
+    "log_softmax": lambda values: values.log_softmax(-1),
 }
 
 
@@ -135,14 +144,15 @@ class FrameHeadLoss(Loss):
     """The loss for the built-in head, whose outputs have its own stage's frames and not the last stage's."""
 
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
+        activation = HEAD_ACTIVATIONS[self.profile.head_activation]
         if targets.lengths is None:
-            return super().compute_sum(tensors, targets)
+            return super().compute_sum([activation(tensors[0])], targets)
         frames, lengths = tensors
         if self._axes is None:
-            return super().compute_sum([pool_frames(frames, lengths)], targets)
+            return super().compute_sum([activation(pool_frames(frames, lengths))], targets)
         if self.kind != "ctc":
             frames = resample_frames(frames, targets.labels.shape[1])
-        return super().compute_sum([frames.movedim((0, 1), self._axes), lengths], targets)
+        return super().compute_sum([activation(frames).movedim((0, 1), self._axes), lengths], targets)
 
 
 def convert_to_clips(targets: Targets) -> Targets:

@@ -9,7 +9,13 @@ from rapidfuzz.distance import Levenshtein
 from torch import Tensor
 
 from kinetic.backends.pytorch.boundary import Targets
-from kinetic.backends.pytorch.ctc import CtcRecorder, decode_greedily, list_unalignable_clips
+from kinetic.backends.pytorch.ctc import (
+    CtcRecorder,
+    decode_greedily,
+    find_token_offset,
+    list_targets,
+    list_unalignable_clips,
+)
 from kinetic.backends.pytorch.denominators import count_rows
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.losses import Loss
@@ -38,7 +44,9 @@ class MetricTotals:
             self._has_class_scores = False  # the loss is the classifier, as in a margin loss or a CRF
         if "lengths" in loss.signature.parameters and loss.profile.frame_axes[-1]:
             self._has_class_scores = False  # a loss of padded clips aligns them itself, and may shift them
-        self._decode_tokens = pipeline.decode_tokens or _create_decoder(getattr(dataset, "tokens", None))
+        self._decode_tokens = pipeline.decode_tokens or _create_decoder(
+            getattr(dataset, "tokens", None), getattr(dataset, "token_unit", None)
+        )
         self._totals: Totals = {}
         self._unalignable_count = 0
 
@@ -76,18 +84,26 @@ class MetricTotals:
         return {"accuracy": (int((arguments.outputs.argmax(-1) == arguments.labels).sum()), len(arguments.labels))}
 
     def _count_transcript_errors(self, ctc_call: dict[str, Any], targets: Targets) -> Totals:
-        """Count the edits from the greedy CTC output to each transcript, in tokens and in words."""
+        """Count the edits from the greedy CTC output to each target of the call, in tokens and in words."""
         assert targets.label_lengths is not None
-        references = [row[:length].tolist() for row, length in zip(targets.labels, targets.label_lengths, strict=True)]
-        if ctc_call["log_probs"].shape[1:-1] != (len(references),):
+        transcripts = [row[:length].tolist() for row, length in zip(targets.labels, targets.label_lengths, strict=True)]
+        if ctc_call["log_probs"].shape[1:-1] != (len(transcripts),):
             return {}
+        references = list_targets(ctc_call)
         pairs: dict[str, list[tuple[list[Any], list[Any]]]] = {
-            "error_rate": list(zip(decode_greedily(ctc_call, references), references, strict=True))
+            "error_rate": list(zip(decode_greedily(ctc_call), references, strict=True))
         }
-        if decode := self._decode_tokens:
+        offset = find_token_offset(references, transcripts) if self._decode_tokens else None
+        if offset is None:  # the ids of the call have no texts
+            self._decode_tokens = None
+            self._totals.pop("word_error_rate", None)
+        elif decode := self._decode_tokens:
             with report_user_errors("Pipeline.decode_tokens"):
                 pairs["word_error_rate"] = [
-                    (decode(hypothesis).split(), decode(reference).split())
+                    (
+                        decode([token + offset for token in hypothesis]).split(),
+                        decode([token + offset for token in reference]).split(),
+                    )
                     for hypothesis, reference in pairs["error_rate"]
                 ]
         return {
@@ -96,18 +112,20 @@ class MetricTotals:
         }
 
 
-def _create_decoder(tokens: Sequence[str] | None) -> TokenDecoder | None:
+def _create_decoder(tokens: Sequence[str] | None, token_unit: str | None = None) -> TokenDecoder | None:
     """Return a decoder for characters, for subwords with a word separator or a continuation mark, or for words."""
     if not tokens:
         return None
     texts = [" " if _SPACE_TOKEN.fullmatch(text) else text for text in tokens]
     ordinary = [text for text in texts[1:] if not _SPECIAL_TOKEN.fullmatch(text)]
     separator = next((item for item in _WORD_SEPARATORS if any(item in text for text in ordinary)), None)
-    if separator in (None, "|") and any(text.endswith("@@") and text.strip("@") for text in ordinary):  # subword-nmt
+    if token_unit:  # `kinetic prepare` has recorded how it split the transcripts
+        texts = [f" {text}" if token_unit == "words" else text for text in tokens]
+    elif separator in (None, "|") and any(text.endswith("@@") and text.strip("@") for text in ordinary):  # subword-nmt
         texts = [text[:-2] if text.endswith("@@") else f"{text} " for text in texts]
     elif separator in (None, "|") and any(text.startswith("##") and text.strip("#") for text in ordinary):  # WordPiece
         texts = [text[2:] if text.startswith("##") else f" {text}" for text in texts]
-    elif separator or all(len(text) == 1 for text in ordinary):
+    elif separator or (all(len(text) == 1 for text in ordinary) and not "".join(ordinary).isdecimal()):
         texts = [text.replace(separator or "_", " ") for text in texts]
     else:
         texts = [f" {text}" for text in texts]

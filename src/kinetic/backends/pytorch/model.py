@@ -60,7 +60,7 @@ logger = logging.getLogger(__name__)
 
 
 class PytorchModel:
-    """Holds the whole model only until a stage is requested, and again once `evaluate` has been called."""
+    """Holds the whole model only until a stage is requested, and again during `evaluate`."""
 
     @limit_threads()
     def __init__(
@@ -79,7 +79,6 @@ class PytorchModel:
         self.profile = profile or ModelProfile()
         self._signatures = decode_signatures(self.profile.signatures)
         self._definitions: dict[int, StageDefinition] = {}
-        self._evaluator: PipelineEvaluator | None = None
         self._unused: Pipeline | None = None
         is_validated, other_samples = is_validated and self.profile.chain is not None, None
         if not is_validated and training.rule == "synthetic" and model.initial_weights is None:
@@ -107,7 +106,9 @@ class PytorchModel:
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)
         is_verified = profile is None or profile.has_verified_signatures
         self.profile = replace(self.profile, has_random_weights=is_random, has_verified_signatures=is_verified)
-        self._measure_buffer_rules(self._unused, list(zip(batches.values(), runs, strict=True)))
+        samples = list(zip(batches.values(), runs, strict=True))
+        self._measure_buffer_rules(self._unused, samples)
+        self._update_chain(recomputed_stages=self._state_checker.list_recomputed_stages(self._unused, samples))
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
 
     def count_parameters(self, stage: int) -> int:
@@ -146,14 +147,17 @@ class PytorchModel:
 
     @convert_memory_errors()
     def evaluate(self, parameters: Mapping[str, Array], batches: Iterable[Batch]) -> dict[str, float]:
-        if self._evaluator is None:
-            pipeline = self._take_pipeline(None)
-            self._evaluator = PipelineEvaluator(pipeline, Loss(pipeline, self._chain), self._dataset, self._devices)
-        return self._evaluator.evaluate_parameters(parameters, batches)
+        self._unused = None
+        pipeline = self._build_pipeline(self._training.seed)
+        evaluator = PipelineEvaluator(pipeline, Loss(pipeline, self._chain), self._dataset, self._devices)
+        return evaluator.evaluate_parameters(parameters, batches)
 
     @property
     def _chain(self) -> ChainProfile:
         return msgspec.convert(self.profile.chain, ChainProfile)
+
+    def _update_chain(self, **fields: Any) -> None:
+        self.profile = replace(self.profile, chain=msgspec.to_builtins(replace(self._chain, **fields)))
 
     def _create_buffer_policy(self, rules: dict[str, BufferRule]) -> BufferPolicy:
         """A run that format version 3 started stays resumable, whatever its buffers do."""
@@ -167,7 +171,7 @@ class PytorchModel:
             with report_user_errors(f"stage {stage}"):
                 state = FixedState(pipeline.stages[stage], names)
                 policy.add_stage_rules(pipeline, stage, state, runs, self._devices[stage])
-        self.profile = replace(self.profile, chain=msgspec.to_builtins(replace(self._chain, buffer_rules=policy.rules)))
+        self._update_chain(buffer_rules=policy.rules)
 
     def _take_pipeline(self, stages: Container[int] | None) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`, or all."""
@@ -295,7 +299,7 @@ class PytorchModel:
                     check_updater(updater, trainable, get_unsplit_model(pipeline))
                     self._state_checker.check_step_hooks(pipeline, updater.optimizers, batches[range(1)], runs[0])
                 if any(isinstance(item, torch.optim.SGD | torch.optim.ASGD) for item in updater.optimizers):
-                    self.profile = replace(self.profile, chain=msgspec.to_builtins(replace(self._chain, uses_sgd=True)))
+                    self._update_chain(uses_sgd=True)
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
             signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
@@ -338,7 +342,7 @@ class PytorchModel:
             if (head := self._create_head(pipeline, stage)) is None:
                 return None
             for outputs, targets, *_ in runs:
-                head.predict_gradients([tensor.to(self._devices[stage]) for tensor in outputs[stage]], targets, 0)
+                head.check_sample([tensor.to(self._devices[stage]) for tensor in outputs[stage]], targets)
             return head
 
 

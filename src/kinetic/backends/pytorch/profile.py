@@ -45,4 +45,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_sgd: bool = False  # whether an optimizer's steps are proportional to the gradient
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
+    head_activation: str = "identity"  # a key of `HEAD_ACTIVATIONS`
+    detached_outputs: list[list[int]] = []  # of each stage: indices in `get_differentiable` that get no true gradient
+    recomputed_stages: list[int] = []  # whose backward passes may read state that a later forward pass overwrites
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

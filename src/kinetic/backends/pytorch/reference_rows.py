@@ -87,20 +87,24 @@ class DenominatorMeter:
 
     def _measure_count(self, reference: ReferenceRows, arguments: Arguments, expected_count: float) -> float:
         loss, fixed = self._loss, self._reference_arguments
-        gradient = _compute_gradient(
-            loss, _join_arguments(fixed, arguments, getattr(self._dataset, "label_padding", 0))
-        )
+        joined = _join_arguments(fixed, arguments, getattr(self._dataset, "label_padding", 0))
+        gradient = _compute_gradient(loss, joined)
         ratio = _measure_growth(loss, fixed, gradient)
         if math.isclose(ratio * reference.label_count, expected_count, rel_tol=self._tolerance):
             return expected_count
         own_gradient = gradient[len(fixed.labels) :]
         if not own_gradient.any():
             is_padded = fixed.labels.shape[1:] != arguments.labels.shape[1:]
-            if abs(ratio) < self._tolerance:
+            padded_ratio = _measure_padded_growth(loss, joined, gradient, range(len(fixed.labels)))
+            if abs(ratio) < self._tolerance or abs(padded_ratio) < self._tolerance:
                 return EMPTY_COUNT
             return expected_count if is_padded or not ratio > 0 else ratio * reference.label_count
         # The two ratios are reciprocal, unless the loss depends on the padding that joining has added.
         inverse = _measure_growth(loss, arguments, own_gradient)
+        if ratio > 0 and math.isclose(1 + inverse, 1 + 1 / ratio, rel_tol=self._tolerance):
+            return ratio * reference.label_count
+        ratio = _measure_padded_growth(loss, joined, gradient, range(len(fixed.labels)))
+        inverse = _measure_padded_growth(loss, joined, gradient, range(len(fixed.labels), len(joined.labels)))
         if ratio > 0 and math.isclose(1 + inverse, 1 + 1 / ratio, rel_tol=self._tolerance):
             return ratio * reference.label_count
         rows = torch.arange(len(arguments.labels))
@@ -128,6 +132,14 @@ def _measure_growth(loss: Loss, part: Arguments, joined_gradient: Tensor) -> flo
     """Return the denominator of the other rows over that of `part`, with whose rows `joined_gradient` starts."""
     alone = _compute_gradient(loss, part)
     return compare_gradients(alone, joined_gradient[tuple(map(slice, alone.shape))], loss.profile.loss_tolerance)
+
+
+def _measure_padded_growth(loss: Loss, joined: Arguments, joined_gradient: Tensor, rows: range) -> float:
+    """Like `_measure_growth`, for `rows` with the padding that joining has added. Return NaN if the loss refuses it."""
+    try:
+        return _measure_growth(loss, joined.select_rows(torch.tensor(rows)), joined_gradient[rows.start :])
+    except Exception:  # a loss may require that the longest clip fills the padded tensors
+        return math.nan
 
 
 def _join_arguments(first: Arguments, second: Arguments, label_padding: int) -> Arguments:

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from kinetic.backends.pytorch.buffer_changes import SUM_RULE, BufferChange, apply_change, create_change
 from kinetic.backends.pytorch.buffer_policy import BufferPolicy
@@ -66,6 +66,11 @@ class ReplicaBuffers:
         for name in previous | self._changed_frozen:
             # Not in place, because `initial` shares the memory of the factory's parameters.
             self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
+
+    def run_load_hooks(self, module: nn.Module) -> None:
+        """Let `module` derive its unsaved state from the selected values, if they are not those of the factory."""
+        if any(values is not self._state.initial[name] for name, values in self._values.items()):
+            self.repeat_pass(lambda: module.load_state_dict(module.state_dict()), {})
 
     def run_pass(self, function: Callable[[], T], microbatch: int) -> tuple[T, BufferEffect]:
         """Call `function`, which makes a new forward pass. No later pass sees its effect until that is kept."""

@@ -27,13 +27,13 @@ from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY
 from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
 from kinetic.backends.pytorch.heads import Head
+from kinetic.backends.pytorch.loss_scale import LossScaler
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.named_inputs import copy_named_inputs
 from kinetic.backends.pytorch.parameters import (
     FlatParameters,
     allow_retained_graphs,
-    compute_gradients,
     flatten_gradients,
 )
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
@@ -70,6 +70,7 @@ class PytorchStash:
     buffer_effect: BufferEffect
     forward_pass: ForwardPass | None = None
     graph_bytes: int = 0
+    saved_versions: list[tuple[Tensor, int]] = field(default_factory=list)  # the graph's tensors and their `_version`
     estimate: Estimate = field(default_factory=Estimate)
     interim: bytes = b""
     is_head_unused: bool = False
@@ -121,6 +122,10 @@ class PytorchStage:
         self._active_weights: Weights | None = None
         self._head_weights: Weights | None = None
         self._named_clip_count = 0
+        self._scaler = LossScaler(is_enabled=loss.profile.uses_float16, microbatch_count=self._step_microbatches)
+        self._retains_graphs = not self._is_last and self._index not in loss.profile.recomputed_stages
+        # A head must not train the weights behind an output that the newest true gradient did not reach.
+        self._detached_outputs = loss.profile.detached_outputs[self._index] if loss.profile.detached_outputs else []
         self._meter = DenominatorMeter(loss, dataset, self._device)
 
     def load_weights(self, data: bytes) -> Weights:
@@ -149,8 +154,8 @@ class PytorchStage:
         is_shedding: bool = False,
     ) -> tuple[bytes, PytorchStash]:
         self._activate_weights(weights)
-        saved_sizes: dict[int, int] | None = None if is_backlogged or self._is_last else {}
-        forward_pass, effect = self._buffers.run_pass(partial(self._run_module, ids, payload, saved_sizes), ids.start)
+        saved: list[Tensor] | None = [] if self._retains_graphs and not is_backlogged else None
+        forward_pass, effect = self._buffers.run_pass(partial(self._run_module, ids, payload, saved), ids.start)
         stash = PytorchStash(weights, ids, payload, BufferEffect(ids.start, effect.start_values))
         if self._head is None and not self._is_last:
             stash.buffer_effect = effect
@@ -171,20 +176,25 @@ class PytorchStage:
         elif self._head is not None and accumulate:
             stash.is_head_unused = not weights.needs_head
             stash.estimate = self._sums.add_shed(forward_pass.targets.label_count)
-        if saved_sizes is not None:
-            for tensor in (*forward_pass.inputs, *forward_pass.outputs, forward_pass.targets.labels):
-                _record_size(saved_sizes, tensor)
+        if saved is not None:
+            tensors = (*saved, *forward_pass.inputs, *forward_pass.outputs, forward_pass.targets.labels)
+            storages = [tensor.untyped_storage() for tensor in tensors if tensor.layout == torch.strided]
+            sizes = {storage.data_ptr(): storage.nbytes() for storage in storages}
             for parameter in self._module.parameters():
-                saved_sizes.pop(parameter.untyped_storage().data_ptr(), None)
-            stash.forward_pass, stash.graph_bytes = forward_pass, sum(saved_sizes.values())
+                sizes.pop(parameter.untyped_storage().data_ptr(), None)
+            stash.forward_pass, stash.graph_bytes = forward_pass, sum(sizes.values())
+            stash.saved_versions = [(tensor, tensor._version) for tensor in saved]
         return result, stash
 
     @convert_memory_errors()
     def backward(self, stash: PytorchStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         loss_or_trust, gradients, count_ratio = boundary.decode_gradients(gradient, self._device)
         forward_pass = stash.forward_pass
+        if any(tensor._version != version for tensor, version in stash.saved_versions):
+            forward_pass = None  # a later pass has overwritten a tensor, which autograd does not check under hooks
         if not is_interim:
-            stash.forward_pass = None
+            stash.forward_pass, stash.saved_versions = None, []
+            self._detached_outputs = [index for index, item in enumerate(gradients) if item is None]
         if not (accumulate or is_interim):
             self._buffers.revert_effect(stash.ids.start)
         if self._index == 0 and not accumulate:
@@ -212,10 +222,12 @@ class PytorchStage:
             self._buffers.load_values(stage_values)
             self._head_buffers.load_values(head_values)
             self._weights.load_items(weights.items[: self._size])
+            if self._active_weights is None:
+                self._buffers.run_load_hooks(self._module)
             self._active_weights = weights
 
-    def _run_module(self, ids: range, payload: bytes, saved_sizes: dict[int, int] | None) -> ForwardPass:
-        """Run the forward pass. If `saved_sizes` is given, record the size of each storage that its graph holds."""
+    def _run_module(self, ids: range, payload: bytes, saved: list[Tensor] | None) -> ForwardPass:
+        """Run the forward pass. If `saved` is given, append each tensor that its graph holds."""
         inputs: list[Tensor] = []
         if self._index:
             tensors, targets = boundary.decode_payload(payload, self._device)
@@ -229,11 +241,11 @@ class PytorchStage:
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
         seed = derive_seed(self._seed, self._index, ids.start)
-        with seed_generators(seed, self._device, self._generators), _measure_graph(saved_sizes):
+        with seed_generators(seed, self._device, self._generators), _record_saved_tensors(saved):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
             loss_sum, count_ratio = self._compute_loss(ids, outputs, targets) if self._is_last else (None, 1.0)
         if loss_sum is None:
-            check_finite(get_differentiable(outputs), "stage's output")
+            boundary.check_outputs(outputs)
         else:
             check_finite([loss_sum], "loss")
         return ForwardPass(inputs, outputs, targets, seed, loss_sum, count_ratio)
@@ -249,8 +261,6 @@ class PytorchStage:
 
     def _get_sum_factor(self, ids: range, label_count: float) -> float:
         """Return the gradient of a batch's summed loss over the gradient that autograd gets."""
-        if self._loss.profile.uses_float16:  # the sum does the work of a GradScaler: a mean's gradient would underflow
-            return 1.0
         return label_count * self._step_microbatches / len(ids)
 
     def _backpropagate_loss(self, forward_pass: ForwardPass, loss_sum: Tensor, ids: range, accumulate: bool) -> bytes:
@@ -278,7 +288,10 @@ class PytorchStage:
         (loss, synthetic, head_gradients), effect = self._head_buffers.run_pass(predict_gradients, stash.ids.start)
         inputs, outputs = forward_pass.inputs if needs_interim else [], get_differentiable(forward_pass.outputs)
         factor = self._get_sum_factor(stash.ids, targets.label_count)
-        synthetic = [None if gradient is None else gradient / factor for gradient in synthetic]
+        synthetic = [
+            None if gradient is None or index in self._detached_outputs else gradient / factor
+            for index, gradient in enumerate(synthetic)
+        ]
         stash.interim, arrays = self._backpropagate(
             inputs, outputs, synthetic, weights.interim_trust, 1.0, factor if accumulate else None
         )
@@ -298,12 +311,11 @@ class PytorchStage:
         sum_factor: float | None,
     ) -> tuple[bytes, Gradients]:
         """Return the encoded gradients of `inputs`, and the weight gradients times `sum_factor` unless that is None."""
-        results = compute_gradients(outputs, gradients, [*inputs, *(self._weights.parameters if sum_factor else [])])
-        input_gradients = [
-            torch.zeros_like(tensor) if result is None else result.to_dense()
-            for tensor, result in zip(inputs, results, strict=False)
-        ]
-        check_finite(input_gradients, "gradient of the stage's input")
+        results = self._scaler.compute_gradients(
+            outputs, gradients, [*inputs, *(self._weights.parameters if sum_factor else [])]
+        )
+        input_gradients = [None if result is None else result.to_dense() for result in results[: len(inputs)]]
+        check_finite([item for item in input_gradients if item is not None], "gradient of the stage's input")
         encoded = (
             boundary.encode_gradients(loss_or_trust, input_gradients, self._wire_dtype, count_ratio) if inputs else b""
         )
@@ -329,14 +341,13 @@ class PytorchStage:
         self._side_sums.skipped.add_clips(SkippedClips(len(indices), names))
 
 
-def _record_size(sizes: dict[int, int], tensor: Tensor) -> Tensor:
-    if tensor.layout == torch.strided:
-        storage = tensor.untyped_storage()
-        sizes[storage.data_ptr()] = storage.nbytes()
-    return tensor.detach()  # the tensor itself would form a reference cycle with its graph
-
-
-def _measure_graph(sizes: dict[int, int] | None) -> Any:
-    if sizes is None:
+def _record_saved_tensors(saved: list[Tensor] | None) -> Any:
+    if saved is None:
         return nullcontext()
-    return torch.autograd.graph.saved_tensors_hooks(lambda tensor: _record_size(sizes, tensor), lambda tensor: tensor)
+
+    def pack_tensor(tensor: Tensor) -> Tensor:
+        saved.append(tensor.detach())  # the tensor itself would form a reference cycle with its graph
+        return saved[-1]
+
+    saved.clear()
+    return torch.autograd.graph.saved_tensors_hooks(pack_tensor, lambda tensor: tensor)

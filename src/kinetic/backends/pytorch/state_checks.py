@@ -1,6 +1,7 @@
 """The part of the dry run that refuses a stage, a loss or an optimizer hook whose results depend on unsaved state."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -67,6 +68,19 @@ class StateChecker:
                     self._microbatch_count,
                 )
         return runs
+
+    def list_recomputed_stages(self, pipeline: Pipeline, runs: Sequence[tuple[Batch, DryRun]]) -> list[int]:
+        """Return the stages whose backward pass may be wrong after the forward pass of another batch."""
+        (batch, run), (other_batch, other_run) = runs[0], runs[-1]
+        stages = set(run.checkpointed_stages)
+        for stage in set(range(len(pipeline.stages) - 1)) - stages:
+            run_other = partial(run_chain, pipeline, other_batch, self._devices, (other_run, stage))
+            with suppress(ConfigError):  # autograd raises if a saved tensor was overwritten
+                (norms,) = run_chain(pipeline, batch, self._devices, (run, stage), run_other).gradient_norms
+                if not self._is_different(run.gradient_norms[stage], norms):
+                    continue
+            stages.add(stage)
+        return sorted(stages)
 
     def check_loss(self, pipeline: Pipeline, loss: Loss, batch: Batch, other_batch: Batch) -> None:
         device, generators = self._devices[-1], find_module_generators(loss.module)

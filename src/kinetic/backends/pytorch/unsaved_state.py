@@ -8,6 +8,7 @@ job, and refused only if a result then differs.
 import inspect
 import itertools
 import operator
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from types import CellType, ModuleType
@@ -25,6 +26,8 @@ STATE_REMEDY = (
     "(register_buffer) of Pipeline.model, and update it in forward"
 )
 _OBJECT_COUNT_MAX = 200_000
+_COLLECTION_TYPES = (list, tuple, deque, dict, set, str, bytearray)
+_ADDED_ITEMS_MAX = 1 << 20
 _COMMON_MULTIPLE = 2**10 * 3**2 * 5**5  # of the periods that a test such as `step % 500 == 0` is likely to have
 
 
@@ -39,7 +42,7 @@ Variables = dict[tuple[int, Any], _Variable]  # by the id of the owner and the k
 
 
 def list_variables(roots: Mapping[str, Any]) -> Variables:
-    """Return the numbers and arrays in the attributes, containers, closures and globals that `roots` refer to."""
+    """Return the numbers, arrays and collections in attributes, items, closures and globals that `roots` refer to."""
     objects = list(iterate_objects(roots, _OBJECT_COUNT_MAX))
     saved_ids = {
         id(tensor)
@@ -122,6 +125,8 @@ def _summarize_value(value: Any) -> str | None:
         return f"{value.shape} {value.detach().sum().item()}"
     if issubclass(kind, np.ndarray) and value.dtype.kind in "iuf" and not issubclass(kind, np.memmap):
         return f"{value.shape} {value.sum().item()}"
+    if issubclass(kind, _COLLECTION_TYPES):
+        return f"{len(value)} items"
     return repr(value) if issubclass(kind, int | float | np.number | itertools.count) else None
 
 
@@ -129,10 +134,23 @@ def _copy_value(value: Any) -> Any:
     return value.detach().clone() if isinstance(value, Tensor) else value.copy() if hasattr(value, "copy") else value
 
 
+def _extend_collection(values: Any, count: int) -> Any:
+    """Return a copy with `count` more items, which repeat the last one."""
+    result = _copy_value(values)
+    if isinstance(values, dict | set):
+        item = next(reversed(values.values()), None) if isinstance(values, dict) else None
+        result.update(dict.fromkeys(range(-count, 0), item))
+    else:
+        result += (list(values) if isinstance(values, deque) else values)[-1:] * count
+    return result
+
+
 def _extrapolate_value(start: Any, end: Any, count: int | None) -> Any:
     """Continue from `end` for `count` calls. With None, an integer stops one call short of `_COMMON_MULTIPLE`."""
     if isinstance(end, itertools.count):
         return itertools.count(count or _COMMON_MULTIPLE - 1)
+    if isinstance(end, _COLLECTION_TYPES):
+        return _extend_collection(end, min(count or 0, _ADDED_ITEMS_MAX))
     dtype_name = str(getattr(end, "dtype", type(end).__name__))
     if "bool" in dtype_name or np.shape(start) != np.shape(end):
         return _copy_value(end)
