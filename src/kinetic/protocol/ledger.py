@@ -1,17 +1,33 @@
 """Sets of batch indices, as compressed bitmaps."""
 
+import struct
+
 from pyroaring import AbstractBitMap, BitMap
 
 from kinetic.protocol.plan import Plan
 
+# The Roaring format takes 14 bytes for every 65,536 indices of a range, so a long prefix is stored as its length.
+_PREFIX_HEADER = struct.Struct("<4sI")
+_PREFIX_MAGIC = b"KIDS"  # no Roaring bitmap starts with it
+_PREFIX_COUNT_MIN = 1 << 20
+
 
 def encode_ids(ids: AbstractBitMap) -> bytes:
+    """The size depends on the gaps in `ids`, and not on the length of the prefix that it contains."""
+    header = b""
+    if ids.contains_range(0, _PREFIX_COUNT_MIN):
+        prefix_count = ids.flip(0, len(ids) + 1).min()
+        header, ids = _PREFIX_HEADER.pack(_PREFIX_MAGIC, prefix_count), ids.flip(0, prefix_count)
     ids.run_optimize()
-    return ids.serialize()
+    return header + ids.serialize()
 
 
 def decode_ids(data: bytes) -> BitMap:
-    return BitMap.deserialize(data)
+    if not data.startswith(_PREFIX_MAGIC):
+        return BitMap.deserialize(data)
+    ids = BitMap.deserialize(data[_PREFIX_HEADER.size :])
+    ids.add_range(0, _PREFIX_HEADER.unpack_from(data)[1])
+    return ids
 
 
 EMPTY_IDS = encode_ids(BitMap())
