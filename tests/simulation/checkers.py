@@ -49,9 +49,14 @@ class DurabilityChecker:
         if first_data != data:
             raise Violation("P1", f"stage {request.stage} wrote two different versions as {request.id}")
         worker_ids.add(disk.worker_id)
+        self.check_deletions(disk, deleted_keys)
+
+    def check_deletions(self, disk, deleted_keys):
         for stage, commit_id in deleted_keys:
             commit_record = self._cluster.commit_records[stage]
-            if commit_id >= commit_record.commit.id:
+            saved_id = commit_record.commit.id if commit_record.commit else (0, 0)
+            # Only the current term can still acknowledge a later commit.
+            if commit_id == saved_id or (commit_id > saved_id and commit_id.term >= commit_record.term):
                 raise Violation(
                     "P1", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which may be the commit record"
                 )
@@ -476,7 +481,10 @@ class Checkers:
             )
         if not previous_commit_record:  # a first claim, or a commit record that an earlier release has left
             return
-        if commit_record.commit != parent:
+        if parent and replace(commit_record.commit, locations=parent.locations) == parent:
+            if commit_record.commit != parent:  # it has been copied again
+                self.durability.check_copies(stage, commit_record.commit)
+        elif commit_record.commit:
             records = self.durability.check_commit(stage, parent, commit_record.commit)
             self.feedback.check_commit(stage, commit_record.commit, records)
             if any(record.applied or record.fed_back for record, _ in records):

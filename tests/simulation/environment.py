@@ -3,7 +3,7 @@
 import heapq
 import itertools
 
-from kinetic.protocol.version_format import select_obsolete_files
+from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files
 
 STORE_TIMEOUT_SECONDS = 0.5
 
@@ -98,11 +98,12 @@ class Disk:
         """Store the version, and return the keys of the files that this deletes."""
         stage = request.stage
         self.files[stage, request.id] = data
-        if not request.confirmed:
-            return []
-        self.acknowledged_ids[stage] = max(request.confirmed, self.acknowledged_ids.get(stage, request.confirmed))
         commit_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
-        keys = [(stage, commit_id) for commit_id in select_obsolete_files(commit_ids, request.confirmed, request.pins)]
+        deleted_ids = select_abandoned_files(commit_ids, request.confirmed, request.id.term)
+        if request.confirmed:
+            self.acknowledged_ids[stage] = max(request.confirmed, self.acknowledged_ids.get(stage, request.confirmed))
+            deleted_ids += select_obsolete_files(commit_ids, request.confirmed, request.pins)
+        keys = [(stage, commit_id) for commit_id in deleted_ids]
         for key in keys:
             del self.files[key]
         return keys

@@ -3,7 +3,7 @@
 from functools import partial
 
 from kinetic.protocol.node import Node
-from kinetic.protocol.records import StageState
+from kinetic.protocol.records import StageState, get_commit_record_key
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.rollback import NO_COMMIT_ID, get_position
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
@@ -17,7 +17,7 @@ class NodeHost:
         self._cluster, self.process, self.stage, self.address = cluster, process, stage, member.address
         self._claimed_term = 0
         self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
-        self.copy_version = process.files.copy_version
+        self.copy_version, self.check_versions = process.files.copy_version, process.files.check_versions
         on_forward = partial(cluster.checkers.check_forward, self)
         self.model = FakeStageModel(cluster.scenario, stage, on_forward, process.passes.add_work)
         threshold_bytes = cluster.scenario.spill_threshold_bytes
@@ -58,7 +58,7 @@ class NodeHost:
 
     def swap_record(self, key, revision, value, on_result):
         def handle_swap(new_revision):
-            if new_revision is not None:
+            if new_revision is not None and key == get_commit_record_key(self.stage):
                 self._claimed_term = self._cluster.terms_by_revision[new_revision]
             on_result(new_revision)
 

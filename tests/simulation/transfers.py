@@ -4,7 +4,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from kinetic.protocol.host import CopyResult
+from kinetic.protocol.host import CheckResult, CopyResult
 from kinetic.protocol.version_format import compute_checksum
 from tests.simulation.model import Blob
 
@@ -35,6 +35,18 @@ class FileService:
             on_result(replace(result, is_snapshot_lost=bool(result.error) and not (request.sources or self.snapshot)))
 
         self._call_service(address, ("serve_copy", request, self._process.address), handle_reply)
+
+    def check_versions(self, address, stage, checksums, on_result):
+        self._call_service(address, ("serve_check", stage, checksums), on_result)
+
+    def serve_check(self, stage, checksums, on_result):
+        disk = self._process.disk
+        valid_ids = [
+            commit_id
+            for commit_id, sha256 in checksums
+            if compute_checksum(disk.files.get((stage, commit_id), b"")) == sha256
+        ]
+        self._call_later(0, on_result, CheckResult(disk.worker_id, disk.host, valid_ids))
 
     def fetch_file(self, key, sha256, addresses, on_data):
         def handle_reply(data):

@@ -53,6 +53,12 @@ class CopyResult(Struct, frozen=True, array_like=True):
     is_snapshot_lost: bool = False  # the requester can no longer read its snapshot, so every further copy would fail
 
 
+class CheckResult(Struct, frozen=True, array_like=True):
+    worker_id: str
+    host: str
+    valid_ids: list[CommitId]  # of the version files that exist and have the expected SHA-256
+
+
 class Host(Protocol):
     @property
     def now(self) -> float:
@@ -107,6 +113,15 @@ class Host(Protocol):
 
     def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
         """Make a durable copy on the disk of the worker at `address`, which may be this one."""
+
+    def check_versions(
+        self,
+        address: str,
+        stage: int,
+        checksums: list[tuple[CommitId, str]],
+        on_result: Callable[[CheckResult | None], None],
+    ) -> None:
+        """Ask the disk at `address` which of these version files it holds. The result is None without an answer."""
 
     def load_version(
         self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None]

@@ -1,4 +1,4 @@
-"""The byte formats of version files and step record blocks, and the rule for deleting version files."""
+"""The byte formats of version files and step record blocks, and the rules for deleting version files."""
 
 import hashlib
 import zlib
@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.records import FORMAT_VERSION, TAG, CommitId, RecordBlock, StageState
+from kinetic.protocol.records import FORMAT_VERSION, TAG, CommitId, CommitRecord, RecordBlock, StageState
 from kinetic.protocol.tag_format import PackedTags, pack_tags, parse_tags, serialize_tags, unpack_tags
 from kinetic.protocol.tensor_format import decode_tensors, encode_tensors
 
@@ -76,3 +76,17 @@ def select_obsolete_files(files: Iterable[CommitId], confirmed: CommitId, pins: 
     The newest of them is left out, so that a client that has just read a commit record still finds its file.
     """
     return sorted({file for file in files if file < confirmed}.difference(pins))[:-1]
+
+
+def select_abandoned_files(files: Iterable[CommitId], confirmed: CommitId | None, term: int) -> list[CommitId]:
+    """Return the files of commits that earlier terms left unacknowledged. The leader of `term` names `confirmed`."""
+    return sorted(file for file in files if file.term < term and (confirmed is None or file > confirmed))
+
+
+def select_unlisted_files(files: Iterable[CommitId], commit_record: CommitRecord, worker_id: str) -> list[CommitId]:
+    """Return the files that a disk which gets no further commits need not keep: it keeps the pins that list it."""
+    commit = commit_record.commit
+    if not commit or worker_id in commit.locations:
+        return []
+    pins = {pin.id for pin in commit_record.pins if worker_id in pin.locations}
+    return sorted(file for file in files if file < commit.id and file not in pins)

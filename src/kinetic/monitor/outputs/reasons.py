@@ -50,6 +50,8 @@ def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
         for name, stage in groups
         if stage.reason and stage.state not in ("running", "waiting")
     ]
+    if status.copy_warning not in (None, status.reason):
+        reasons.append(("missing", str(status.copy_warning)))
     for is_shedding in (True, False):
         if lagging := [stage for stage in status.stages if is_slow(stage) and stage.is_shedding == is_shedding]:
             reasons.append(("lagging", describe_lag(lagging)))

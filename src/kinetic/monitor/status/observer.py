@@ -18,6 +18,7 @@ from kinetic.monitor.status.meters import IdleMeter, RateMeter, RoundTripMeter, 
 from kinetic.monitor.status.reports import (
     create_stage_status,
     create_worker_status,
+    describe_missing_copies,
     get_saved_state,
     list_checkpoint_pending_stages,
     select_newest_pins,
@@ -42,6 +43,7 @@ class Observer:
         self._revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first read
         self._advanced_stages: set[int] = set()
         self._stale_commit_records: dict[int, float] = {}
+        self._keeps_result = False  # the job is complete, and a cluster's workers keep its copies
         self._reset_meters()
         self._message_counts: dict[str, int] = {}  # by worker id
         self._workers: dict[str, WorkerRecord] = {}
@@ -69,7 +71,8 @@ class Observer:
             awaits_progress = status.state == "running" and not self._idle_meter.has_progressed
             is_decided &= not awaits_progress or status.idle_seconds > _PROGRESS_WAIT_SECONDS
             is_settled = is_decided and not (awaits_rates and status.is_training and None in rates)
-            if is_settled or not (status.is_training or status.state == "starting"):
+            is_served = status.is_training or status.state == "starting" or self._keeps_result
+            if is_settled or not is_served:
                 return status
             time.sleep(_POLL_SECONDS)
 
@@ -98,6 +101,12 @@ class Observer:
         complete_count = count_microbatches(plan, decode_ids(states[0].complete))
         state, reason = self._classify_run(commit_records, control, stale_commit_records)
         is_live = state == "running"
+        has_workers = not (self._run.access.run_directory or control.is_stopped or control.failure)
+        self._keeps_result = state == "complete" and has_workers
+        if is_live or self._keeps_result:
+            for index in live_commit_records.keys() - stale_commit_records.keys():
+                stages[index].copy_count = commit_records[index].copy_count
+        copy_warning = describe_missing_copies(plan, stages, reports_unchecked=self._keeps_result)
         if not is_live:
             self._reset_meters()
         goodput = self._goodput_meter.measure_rate(started_at, saved_count)
@@ -117,7 +126,7 @@ class Observer:
         run_state, reason = (
             diagnose_run(self._job, stages, live_commit_records, control.resumed_terms, bottleneck, idle_seconds)
             if bottleneck
-            else (state, reason)
+            else (state, reason or copy_warning)
         )
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
             self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter(plan.commit_seconds)
@@ -157,6 +166,7 @@ class Observer:
             round_trip_p99_ms=compute_percentile(round_trips, 0.99),
             stages=stages,
             spares=[create_worker_status(worker) for worker in self._workers.values() if worker.stage is None],
+            copy_warning=copy_warning,
         )
 
     def _find_stale_commit_records(self, revisions: Mapping[int, int], read_started_at: float) -> dict[int, float]:

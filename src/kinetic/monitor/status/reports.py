@@ -51,6 +51,23 @@ def create_stage_status(
     )
 
 
+def describe_missing_copies(plan: Plan, stages: Sequence[StageStatus], *, reports_unchecked: bool) -> str | None:
+    counts = [
+        (stage.copy_count, stage.stage)
+        for stage in stages
+        if stage.copy_count is not None and stage.copy_count < plan.durable_copies
+    ]
+    if counts:
+        count, index = min(counts)
+        problem = f"a saved version of stage {index} has only {count} of durable_copies={plan.durable_copies} copies"
+        problem += f" ({len(counts)} stages lack copies)" if len(counts) > 1 else ""
+    elif reports_unchecked and (unchecked := [stage.stage for stage in stages if stage.copy_count is None]):
+        problem = f"no running leader has verified the copies of stage {unchecked[0]}"
+    else:
+        return None
+    return f"{problem}; remove no further disk until they are repaired"
+
+
 def list_checkpoint_pending_stages(control: Control, states: Sequence[StageState]) -> list[int]:
     if control.checkpoint_request > states[0].checkpoint_request:
         return list(range(len(states)))

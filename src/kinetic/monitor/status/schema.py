@@ -56,6 +56,7 @@ class StageStatus(Struct, kw_only=True):
     term: int = 0
     step: int = 0
     saved_step: int = 0
+    copy_count: int | None = None  # the fewest failure domains with a saved version; None while no leader checks them
     staleness_steps: int = 0  # 0 for a stage without a predictor
     state: StageActivity = "starting"
     reason: str | None = None
@@ -109,6 +110,7 @@ class RunStatus(Struct, kw_only=True):
     round_trip_p99_ms: float | None
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # workers whose latest registration has no stage
+    copy_warning: str | None = None  # set while a saved version has fewer verified copies than `durable_copies`
 
     @property
     def is_training(self) -> bool:

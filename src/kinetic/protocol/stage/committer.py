@@ -40,7 +40,7 @@ class Committer:
         self._failed_at: dict[Member, float] = {}
         self._disk_error: str | None = None
         self.stall = Stall()
-        self._is_repairing = self.has_lost_snapshot = False
+        self.has_lost_snapshot = False
 
     @property
     def is_idle(self) -> bool:
@@ -50,6 +50,9 @@ class Committer:
         seconds = min(self._durations, default=0)
         period_seconds = max(self._plan.commit_seconds, min(_PERIOD_DURATIONS * seconds, seconds + _GAP_SECONDS_MAX))
         return (self._host.now - self._started_at) / period_seconds
+
+    def get_disks(self) -> list[Member]:
+        return self._disks
 
     def set_disks(self, replicas: Iterable[ReplicaReport], borrowed: Iterable[ReplicaReport]) -> None:
         """Prefer this worker's disk, then its stage's, then those of other stages, and slow workers' last."""
@@ -62,11 +65,6 @@ class Committer:
         limit = SLOWDOWN_RATIO * min(slowdowns.values())
         self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)
         self._failed_at = {disk: time for disk, time in self._failed_at.items() if disk in slowdowns}
-
-    def has_lost_copy(self, commit: Commit) -> bool:
-        """Return whether disks that hold `commit` have left, and others could take their place."""
-        hosts = {disk.host for disk in self._disks if disk.worker_id in commit.locations}
-        return len(hosts) < self._plan.durable_copies <= len({disk.host for disk in self._disks})
 
     def describe_stall(self) -> str | None:
         timeout = self._plan.failure_timeout_seconds  # an unreachable disk fails about this often
@@ -115,24 +113,6 @@ class Committer:
         if len(hosts) < self._plan.durable_copies:
             self.stall.add_failure(now)
 
-    def repair_pins(self) -> None:
-        """Make one more copy of a pinned version that has lost one."""
-        commit_record = self._writer.confirmed
-        for pin in commit_record.pins if commit_record.commit and not self._is_repairing else ():
-            sources = [disk for disk in self._disks if disk.worker_id in pin.locations]
-            targets = [disk for disk in self._list_disks() if all(disk.host != source.host for source in sources)]
-            if commit_record.commit and sources and targets and self.has_lost_copy(pin):
-                addresses, pins = (
-                    tuple(source.address for source in sources),
-                    tuple(other.id for other in commit_record.pins),
-                )
-                request = CopyRequest(
-                    self._context.stage, pin.id, pin.sha256, addresses, b"", commit_record.commit.id, pins
-                )
-                self._is_repairing = True
-                self._host.copy_version(targets[0].address, request, partial(self._handle_repair, pin, targets[0]))
-                return
-
     def _list_disks(self) -> list[Member]:
         """Return the disks that may be asked now, with those that have failed last."""
         never, limit = float("-inf"), self._host.now - self._plan.heartbeat_seconds
@@ -167,17 +147,3 @@ class Committer:
         is_pin = state.pinned_cut > (commit_record.commit.state.pinned_cut if commit_record.commit else 0)
         pins = (*commit_record.pins, commit)[-PIN_COUNT:] if is_pin else commit_record.pins
         self._writer.propose_commit_record(replace(commit_record, commit=commit, pins=pins))
-
-    def _handle_repair(self, pin: Commit, disk: Member, result: CopyResult) -> None:
-        self._is_repairing = False
-        if result.error:
-            self._failed_at[disk] = self._host.now
-            return
-        # A disk that seems to have left may return, so it stays listed, behind the live ones.
-        live_ids = {other.worker_id for other in self._disks}
-        locations = sorted({*pin.locations, result.worker_id}, key=lambda name: (name not in live_ids, name))
-        repaired = replace(pin, locations=tuple(locations[: 2 * self._plan.durable_copies]))
-        commit_record = self._writer.proposed
-        self._writer.propose_commit_record(
-            replace(commit_record, pins=tuple(repaired if old.id == pin.id else old for old in commit_record.pins))
-        )

@@ -15,7 +15,7 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
-from kinetic.protocol.records import CONTROL_KEY, CommitRecord, Control, StageState, get_commit_record_key
+from kinetic.protocol.records import CONTROL_KEY, Commit, CommitRecord, Control, StageState, get_commit_record_key
 from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
@@ -23,7 +23,9 @@ from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers
+from kinetic.protocol.stage.leaderless_repairer import LeaderlessRepairer
 from kinetic.protocol.stage.loader import Loader
+from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
@@ -33,6 +35,7 @@ ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
 
 _COMMITS_PER_HORIZON = 4
 _SYNC_SECONDS_PER_FOLLOWER = 0.005
+_SCANNED_STAGE_COUNT = 16  # further commit records that each poll reads while a repair needs a disk
 _IDLE_COMMIT_PERIODS = 2  # a version that differs only in its feedback waits this long for a step to join it
 
 
@@ -55,6 +58,12 @@ class Leader:
             context, commit_record, revision, self._describe_commit_record, self._handle_saved
         )
         self._committer = Committer(context, self._writer)
+        self._repairer = Repairer(
+            context, context.stage, lambda: self._writer.confirmed, self._committer.get_disks, self._set_locations
+        )
+        self._leaderless_repairers: dict[int, LeaderlessRepairer] = {}  # by stage
+        self._scan_offset = 0
+        self._saved_id = commit_record.commit.id if commit_record.commit else None
         self.followers = Followers(context)
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
@@ -111,7 +120,9 @@ class Leader:
         return not is_incomplete or self._host.now - self._started_at > self._plan.failure_timeout_seconds
 
     def close(self) -> None:
-        self._writer.is_fenced = True
+        self._writer.is_fenced = self._repairer.is_closed = True
+        for repairer in self._leaderless_repairers.values():
+            repairer.close()
         self._stepper = self._allocator = None
         self._contributions.clear()
         self._host.release_snapshot()
@@ -169,6 +180,8 @@ class Leader:
             self._loader.handle_tick()
         self._writer.handle_tick()
         self._committer.request_copies()
+        if not self._is_leaving:
+            self._repairer.handle_tick()
         self._poll_store()
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
@@ -284,7 +297,7 @@ class Leader:
         if self._allocator and self._has_unsaved_completion:
             return len(self._allocator.complete) == plan.batch_count or periods >= _IDLE_COMMIT_PERIODS
         commit = self._writer.confirmed.commit
-        return periods >= 1 and commit is not None and self._has_settled() and self._committer.has_lost_copy(commit)
+        return periods >= 1 and commit is not None and self._repairer.is_lost(commit)
 
     def _has_settled(self) -> bool:
         """Return whether the replicas and the other stages' disks have had time to become known."""
@@ -297,7 +310,15 @@ class Leader:
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot = state
 
+    def _set_locations(self, version: Commit) -> None:
+        self._writer.propose_commit_record(self._writer.proposed.replace_version(version))
+        if self._loader and self._loader.commit.id == version.id:
+            self._loader.commit = version
+
     def _handle_saved(self) -> None:
+        if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:
+            self._saved_id = commit.id
+            self._repairer.record_commit(commit.id)
         self._send_syncs()
         if self._is_leaving:
             self.prepare_exit()
@@ -370,6 +391,7 @@ class Leader:
         commit_record = replace(
             commit_record, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue
         )
+        commit_record = replace(commit_record, copy_count=self._repairer.copy_count)
         if not (stepper := self._stepper):
             return replace(
                 commit_record, pause_reason=self._loader.describe_wait() if self._loader else "loading the model"
@@ -383,6 +405,27 @@ class Leader:
         commit_record = replace(commit_record, step=stepper.step, feedback_step=feedback_step, pause_reason=reason)
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning)
 
+    def _list_watched_stages(self) -> list[int]:
+        """Return the following stages up to the first that has a leader. The first stage follows the last."""
+        stages = []
+        for offset in range(1, self._plan.stage_count):
+            stages.append(stage := (self._context.stage + offset) % self._plan.stage_count)
+            if stage not in self._leaderless_repairers or not self._leaderless_repairers[stage].is_silent:
+                break
+        return stages
+
+    def _repair_leaderless_stages(self, records: Records) -> None:
+        repairers, stages = self._leaderless_repairers, self._list_watched_stages()
+        for stage in repairers.keys() - stages:
+            repairers.pop(stage).close()
+        for stage in stages:
+            if record := records.get(get_commit_record_key(stage)):
+                commit_record = msgspec.msgpack.decode(record[0], type=CommitRecord)
+                if stage not in repairers:
+                    get_disks = self._committer.get_disks
+                    repairers[stage] = LeaderlessRepairer(self._context, stage, commit_record, get_disks)
+                repairers[stage].handle_read(commit_record, record[1], self._polled_at)
+
     def _poll_store(self) -> None:
         """Read the control record, the commit records of the neighbouring stages, and those that name other disks."""
         plan, now, stage = self._plan, self._host.now, self._context.stage
@@ -390,8 +433,12 @@ class Leader:
             return
         self._is_polling, self._polled_at = True, now
         count = -(-(plan.durable_copies + 2) // plan.replica_count)
-        count = plan.stage_count if self._committer.describe_stall() else count
-        stages = {(stage + offset) % plan.stage_count for offset in range(1, count + 1)} - {stage}
+        count = plan.stage_count if self._committer.describe_stall() else max(count, len(self._list_watched_stages()))
+        offsets = list(range(1, count + 1))
+        if self._repairer.needs_disks or any(item.needs_disks for item in self._leaderless_repairers.values()):
+            offsets += range(self._scan_offset, self._scan_offset + _SCANNED_STAGE_COUNT)
+            self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count
+        stages = {(stage + offset) % plan.stage_count for offset in offsets} - {stage}
         keys = map(get_commit_record_key, sorted(stages | {stage - 1} if stage else stages))
         self._host.read_records([CONTROL_KEY, *keys], partial(self._handle_records, stages))
 
@@ -411,5 +458,5 @@ class Leader:
             self._stepper.update_metrics()
         if self._allocator:
             self._allocator.place_cut(self.control.checkpoint_request, self.followers.members)
-        if self._has_settled():
-            self._committer.repair_pins()
+        if not self._is_leaving:
+            self._repair_leaderless_stages(records)

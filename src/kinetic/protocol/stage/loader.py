@@ -16,7 +16,7 @@ class Loader:
     def __init__(
         self, context: Context, commit: Commit, reports: Iterable[ReplicaReport], on_loaded: Callable[[Tensors], None]
     ) -> None:
-        self._context, self._host, self._commit, self._on_loaded = context, context.host, commit, on_loaded
+        self._context, self._host, self.commit, self._on_loaded = context, context.host, commit, on_loaded
         self._retry_at: float | None = context.host.now  # None while a request is outstanding
         self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
             context.member.worker_id: 0.0
@@ -25,7 +25,7 @@ class Loader:
         self._problem: str | None = None
 
     def describe_wait(self) -> str:
-        step = self._commit.state.step
+        step = self.commit.state.step
         return (
             f"waiting for a valid copy of saved step {step} ({self._problem})"
             if self._problem
@@ -35,7 +35,7 @@ class Loader:
     def handle_tick(self) -> None:
         if self._retry_at is not None and self._host.now >= self._retry_at:
             self._retry_at = None
-            self._host.read_records([WORKER_PREFIX + name for name in self._commit.locations], self._request_version)
+            self._host.read_records([WORKER_PREFIX + name for name in self.commit.locations], self._request_version)
 
     def _request_version(self, records: Records | None) -> None:
         if not records:
@@ -43,7 +43,7 @@ class Loader:
             return
         members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
         members.sort(key=lambda member: self._slowdowns.get(member.worker_id, 1.0))
-        self._host.load_version(self._commit, [member.address for member in members], self._handle_result)
+        self._host.load_version(self.commit, [member.address for member in members], self._handle_result)
 
     def _handle_result(self, result: Tensors | str) -> None:
         if not isinstance(result, str):
@@ -51,6 +51,6 @@ class Loader:
             self._on_loaded(result)
             return
         if result != self._problem:
-            self._host.log_event(f"cannot load saved step {self._commit.state.step}: {result}", "warning")
+            self._host.log_event(f"cannot load saved step {self.commit.state.step}: {result}", "warning")
         self.stall.add_failure(self._host.now)
         self._problem, self._retry_at = result, self._host.now + self._context.plan.heartbeat_seconds

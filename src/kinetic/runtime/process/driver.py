@@ -13,7 +13,7 @@ from typing import Any, Literal, TypeVar
 
 from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
-from kinetic.protocol.host import CopyRequest, CopyResult, Link, Records
+from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Link, Records
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
@@ -25,6 +25,7 @@ from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.pruning import prune_periodically
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
 
@@ -55,7 +56,7 @@ class Driver:
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
         self._store_threads = ThreadPoolExecutor(3, "store")
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = {self._loop.create_task(prune_periodically(disk, store, job.plan.failure_timeout_seconds))}
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.
         self._passes: deque[job_thread.Job] = deque()
         self._steps: deque[job_thread.Job] = deque()
@@ -119,6 +120,15 @@ class Driver:
 
     def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
         self._start_task(self.versions.copy_version(address, request), on_result)
+
+    def check_versions(
+        self,
+        address: str,
+        stage: int,
+        checksums: list[tuple[CommitId, str]],
+        on_result: Callable[[CheckResult | None], None],
+    ) -> None:
+        self._start_task(self.versions.check_versions(address, stage, checksums), on_result)
 
     def load_version(
         self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None]

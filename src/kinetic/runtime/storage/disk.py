@@ -8,10 +8,12 @@ records/SEGMENT.log              a header, then blocks, each preceded by its len
 
 import errno
 import hashlib
+import math
 import os
 import secrets
 import struct
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -22,9 +24,9 @@ from msgspec import Struct
 
 from kinetic.errors import ConfigError
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId
+from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord
 from kinetic.protocol.rollback import NO_COMMIT_ID, find_acknowledged_id
-from kinetic.protocol.version_format import select_obsolete_files
+from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files, select_unlisted_files
 from kinetic.runtime.storage.files import PARTIAL_SUFFIX, create_directory, create_partial_path, write_all, write_file
 
 IDENTITY_NAME = "identity.json"
@@ -126,6 +128,7 @@ class Disk(DiskReader):
         self._segment: IO[bytes] | None = None
         self._files_lock = threading.Lock()
         self._files: dict[int, set[CommitId]] = {}  # by stage
+        self._written_at: dict[int, float] = {}  # by stage
         for pattern in ("*", "records/*", "versions/*/*"):
             for path in directory.glob(pattern + PARTIAL_SUFFIX):
                 path.unlink()
@@ -170,9 +173,9 @@ class Disk(DiskReader):
             if obsolete_ids:  # small files may be superseded faster than a client can fetch one
                 file_bytes = self._count_file_bytes(request.stage, obsolete_ids[-1])
                 obsolete_ids = obsolete_ids[: max(0, len(obsolete_ids) - SMALL_VERSION_BYTES // file_bytes)]
-            files.difference_update(obsolete_ids)
-        for commit_id in obsolete_ids:
-            self.get_version_path(request.stage, commit_id).unlink(missing_ok=True)
+            if not request.sources:  # only then has `confirmed_id` been checked against this disk
+                obsolete_ids += select_abandoned_files(files, request.confirmed, request.id.term)
+        self._delete_files(request.stage, obsolete_ids)
         create_directory(path.parent)
         return path
 
@@ -180,6 +183,7 @@ class Disk(DiskReader):
         """Register the file of `request`, which is durable, and append its block to the log."""
         with self._files_lock:
             self._files[request.stage].add(request.id)
+            self._written_at[request.stage] = time.monotonic()
         if request.block:
             with self._log_lock:
                 self._append_block(request.block)
@@ -187,6 +191,24 @@ class Disk(DiskReader):
     def write_version(self, request: CopyRequest, data: bytes | memoryview) -> None:
         write_file(self.prepare_version(request), data)
         self.record_version(request)
+
+    def list_idle_stages(self, idle_seconds: float) -> list[int]:
+        """Return the stages that have version files here, and have written none within `idle_seconds`."""
+        limit = time.monotonic() - idle_seconds
+        with self._files_lock:
+            stages = [stage for stage, files in self._files.items() if files]
+        return [stage for stage in stages if self._written_at.get(stage, -math.inf) <= limit]
+
+    def delete_unlisted_files(self, stage: int, commit_record: CommitRecord) -> None:
+        with self._files_lock:
+            commit_ids = select_unlisted_files(self._files[stage], commit_record, self.worker_id)
+        self._delete_files(stage, commit_ids)
+
+    def _delete_files(self, stage: int, commit_ids: list[CommitId]) -> None:
+        for commit_id in commit_ids:
+            self.get_version_path(stage, commit_id).unlink(missing_ok=True)
+            with self._files_lock:
+                self._files[stage].discard(commit_id)
 
     def _count_file_bytes(self, stage: int, commit_id: CommitId) -> int:
         with suppress(FileNotFoundError):

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
-from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.host import CheckResult, CopyRequest
 from kinetic.protocol.records import Commit, CommitId
 from kinetic.protocol.version_format import decode_version
 from kinetic.runtime.network.framing import allocate_buffer
@@ -41,6 +41,15 @@ class WriteVersion(_Message):
 class VersionWritten(_Message):
     worker_id: str
     host: str
+
+
+class CheckVersions(_Message):
+    stage: int
+    checksums: list[tuple[CommitId, str]]
+
+
+class VersionsChecked(_Message):
+    result: CheckResult
 
 
 class OpenVersion(_Message):
@@ -99,6 +108,8 @@ class TransferFailed(_Message):
 TransferMessage = (
     WriteVersion
     | VersionWritten
+    | CheckVersions
+    | VersionsChecked
     | OpenVersion
     | VersionOpened
     | ReadChunk

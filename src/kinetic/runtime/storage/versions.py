@@ -4,15 +4,15 @@ import asyncio
 import hashlib
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from io import FileIO
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.host import CopyRequest, CopyResult
+from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import compute_checksum, encode_version, iterate_version_parts
 from kinetic.runtime.network.links import SocketLink
@@ -28,10 +28,17 @@ _DISK_TIMEOUT_FACTOR = 8
 _TIMEOUT_SLICE_COUNT = 64  # so that a pass that holds the interpreter lock uses up one slice, however long it is
 _DISK_THREADS_MAX = 256  # started on demand; hung operations must leave threads for a snapshot in memory
 _SNAPSHOT_BYTES_PER_TIMEOUT = 256 << 20
+_SCRUB_TIMEOUTS = 400  # a file whose metadata is unchanged is hashed again after this many failure timeouts
 _INLINE_CHECKSUM_BYTES_MAX = 256 << 10  # hashing this much takes less time than passing it to another thread
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
+
+
+class _Checksum(NamedTuple):
+    sha256: str
+    signature: tuple[int, int, int]  # the file's inode, size and change time before it was hashed
+    expires_at: float
 
 
 class VersionService:
@@ -47,7 +54,14 @@ class VersionService:
         self._cached_path: Path | None = None  # the version file that was the previous snapshot
         self._idle_channels: dict[str, Channel] = {}  # by address, so that a commit needs no handshake
         self._tasks: set[asyncio.Task[None]] = set()
-        for request_type in (transfer.WriteVersion, transfer.OpenVersion, transfer.ListBlocks, transfer.ReadIdentity):
+        self._checksums: dict[int, dict[CommitId, _Checksum | None]] = {}  # by stage, of its newest check
+        for request_type in (
+            transfer.WriteVersion,
+            transfer.CheckVersions,
+            transfer.OpenVersion,
+            transfer.ListBlocks,
+            transfer.ReadIdentity,
+        ):
             network.services[request_type] = self._accept_link
 
     def create_snapshot(self, stage: int, commit_id: CommitId, state: StageState, tensors: Tensors) -> Snapshot:
@@ -87,16 +101,13 @@ class VersionService:
         self._snapshot, content = snapshot, snapshot.content
         if isinstance(content, bytes):
             return snapshot.sha256 or await asyncio.to_thread(compute_checksum, content)
-        digest = hashlib.sha256()
         try:
-            for offset in range(0, content.byte_count, CHUNK_BYTES):
-                await self._call_thread(lambda offset: digest.update(content.read_chunk(offset)), offset)
+            return await self._hash_file(content)
         except OSError as error:
             if self._snapshot is snapshot:
                 logger.warning("cannot read a snapshot: %s", error)
                 self.release_snapshot()
             return ""
-        return digest.hexdigest()
 
     def release_snapshot(self) -> None:
         snapshot, self._snapshot = self._snapshot, None
@@ -112,6 +123,14 @@ class VersionService:
         except OSError as error:
             return CopyResult(error=str(error), is_snapshot_lost=not (request.sources or self._snapshot))
 
+    async def check_versions(
+        self, address: str, stage: int, checksums: list[tuple[CommitId, str]]
+    ) -> CheckResult | None:
+        with suppress(TransferError), self._borrow_channel(address) as channel:
+            channel.send(transfer.CheckVersions(stage, checksums))
+            return (await channel.receive(transfer.VersionsChecked)).result
+        return None
+
     async def load_version(self, stage: int, commit: Commit, addresses: Sequence[str]) -> Tensors | str:
         own_first = sorted(addresses, key=lambda address: address != self._network.address)
         return await transfer.fetch_version(self._network, stage, commit, own_first, is_newest=True)
@@ -121,11 +140,22 @@ class VersionService:
             raise TransferError("the snapshot was released")
         return self._snapshot.content
 
-    async def _request_copy(self, address: str, request: CopyRequest, content: bytes | SourceFile) -> CopyResult:
+    @contextmanager
+    def _borrow_channel(self, address: str) -> Iterator[Channel]:
+        """Yield a channel for one exchange, and keep it for the next unless that raises."""
         channel = self._idle_channels.pop(address, None)
         if channel is None or channel.link.is_closed:
+            self._idle_channels = {key: item for key, item in self._idle_channels.items() if not item.link.is_closed}
             channel = open_channel(self._network, address)
         try:
+            yield channel
+            self._idle_channels.setdefault(address, channel)
+        finally:
+            if self._idle_channels.get(address) is not channel:
+                channel.link.close()
+
+    async def _request_copy(self, address: str, request: CopyRequest, content: bytes | SourceFile) -> CopyResult:
+        with self._borrow_channel(address) as channel:
             if isinstance(content, bytes):
                 channel.send(transfer.WriteVersion(request, len(content), content))
                 reply = await channel.receive_any()
@@ -134,11 +164,36 @@ class VersionService:
                 reply = await self._serve_chunks(channel, content)
             if not isinstance(reply, transfer.VersionWritten):
                 raise TransferError(f"expected VersionWritten, got {type(reply).__name__}")
-            self._idle_channels.setdefault(address, channel)
             return CopyResult(reply.worker_id, reply.host)
-        finally:
-            if self._idle_channels.get(address) is not channel:
-                channel.link.close()
+
+    async def _hash_file(self, source: SourceFile) -> str:
+        digest = hashlib.sha256()
+        for offset in range(0, source.byte_count, CHUNK_BYTES):
+            await self._call_thread(lambda offset: digest.update(source.read_chunk(offset)), offset)
+        return digest.hexdigest()
+
+    async def _read_checksum(self, stage: int, commit_id: CommitId) -> _Checksum | None:
+        """Return None for a missing or unreadable file. An unchanged file is hashed again only now and then."""
+        path, known = self._disk.get_version_path(stage, commit_id), self._checksums.get(stage, {}).get(commit_id)
+        try:
+            status = await self._call_disk(path.stat)
+            signature = status.st_ino, status.st_size, status.st_ctime_ns
+            if known and known.signature == signature and time.monotonic() < known.expires_at:
+                return known
+            source = await self._call_disk(SourceFile.open, path)
+            try:
+                sha256 = await self._hash_file(source)
+            finally:
+                self._threads.submit(source.close)
+        except OSError:
+            return None
+        return _Checksum(sha256, signature, time.monotonic() + _SCRUB_TIMEOUTS * self._network.failure_timeout_seconds)
+
+    async def _check_files(self, stage: int, expected: list[tuple[CommitId, str]]) -> CheckResult:
+        checksums = {commit_id: await self._read_checksum(stage, commit_id) for commit_id, _ in expected}
+        self._checksums[stage] = checksums
+        actual = {(commit_id, checksum.sha256) for commit_id, checksum in checksums.items() if checksum}
+        return CheckResult(self._disk.worker_id, self._disk.host, [item[0] for item in expected if item in actual])
 
     async def _serve_chunks(self, channel: Channel, source: SourceFile) -> object:
         """Answer requests for chunks, and return the first other message."""
@@ -210,6 +265,8 @@ class VersionService:
             else:
                 await self._pull_version(channel, message.request, message.byte_count)
             channel.send(transfer.VersionWritten(self._disk.worker_id, self._disk.host))
+        elif isinstance(message, transfer.CheckVersions):
+            channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
         elif isinstance(message, transfer.OpenVersion):
             if message.is_newest:
                 self._disk.require_newest_commit(message.stage, message.id)
