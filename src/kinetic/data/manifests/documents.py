@@ -6,11 +6,20 @@ from pathlib import Path
 from typing import Any
 
 from kinetic.data.manifests.parsing import normalize_column
-from kinetic.data.manifests.rows import AUDIO_COLUMNS, LABEL_COLUMNS, OTHER_TRANSCRIPT_COLUMNS, Row
+from kinetic.data.manifests.rows import (
+    AUDIO_COLUMNS,
+    CHANNEL_COLUMNS,
+    LABEL_COLUMNS,
+    OTHER_SPLIT_COLUMNS,
+    OTHER_TRANSCRIPT_COLUMNS,
+    Row,
+    parse_split,
+)
 from kinetic.errors import DataError
 
 # GigaSpeech and WenetSpeech list recordings under `audios`, and the clips of each under `segments`.
 CLIP_LIST_KEYS = ("audios", "segments", "data", "clips", "utterances", "items")
+_RECORDING_COLUMNS = (*AUDIO_COLUMNS, *CHANNEL_COLUMNS, "split", *OTHER_SPLIT_COLUMNS)  # they apply to its segments
 
 
 def parse_json(path: Path, lines: list[str], invalid_rows: list[str]) -> list[Row]:
@@ -41,10 +50,16 @@ def _is_clip(value: Any) -> bool:
     return isinstance(value, dict) and not all(isinstance(item, dict) for item in value.values())
 
 
+def _is_group(value: Any) -> bool:
+    """The key of a group of clips may name their split. The key of a clip or a recording is its id."""
+    return not isinstance(value, dict) or set(AUDIO_COLUMNS).isdisjoint(map(normalize_column, value))
+
+
 def _list_rows(source: str, value: Any, inherited: dict[str, Any], invalid_rows: list[str]) -> Iterator[Row]:
     if isinstance(value, list) or (isinstance(value, dict) and not _is_clip(value)):  # SpeechBrain has clips by id
         for key, item in enumerate(value) if isinstance(value, list) else value.items():
-            yield from _list_rows(f"{source}[{key!r}]", item, inherited, invalid_rows)
+            group = {"split": key} if parse_split(key) and _is_group(item) else {}
+            yield from _list_rows(f"{source}[{key!r}]", item, inherited | group, invalid_rows)
         return
     if not isinstance(value, dict):
         invalid_rows.append(f"{source}: expected one JSON object for each clip, found {type(value).__name__}")
@@ -57,7 +72,7 @@ def _list_rows(source: str, value: Any, inherited: dict[str, Any], invalid_rows:
     if list_key is None or values.keys() & {*LABEL_COLUMNS, *OTHER_TRANSCRIPT_COLUMNS}:
         yield source, inherited | values
     else:
-        shared = {name: item for name, item in values.items() if name in (*AUDIO_COLUMNS, "split", "channel")}
+        shared = {name: item for name, item in values.items() if name in _RECORDING_COLUMNS}
         yield from _list_rows(f"{source}[{list_key!r}]", values[list_key], inherited | shared, invalid_rows)
 
 

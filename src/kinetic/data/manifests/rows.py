@@ -30,8 +30,8 @@ CHANNEL_COLUMNS = ("channel", "channel_id", "channel_index", "channel_selector",
 OTHER_SPLIT_COLUMNS = ("set", "subset", "partition")  # used only if they name splits
 SPLIT_VALUES = {
     **dict.fromkeys(("train", "training"), "train"),
-    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
-    "test": "test",
+    **dict.fromkeys(("validation", "valid", "val", "dev", "devel", "development"), "validation"),
+    **dict.fromkeys(("test", "testing", "eval", "evaluation", "heldout", "holdout"), "test"),
 }
 _TIME_COLUMN = re.compile(
     r"(?:(?:seg|segment|utt|utterance|clip|audio)_?)?"
@@ -70,15 +70,18 @@ def _select_label_column(path: Path, columns: list[str], label_column: str | Non
     return matches[0]
 
 
-def _parse_split(value: object) -> str | None:
-    """A subset such as dev-clean belongs to the split that its first word names."""
-    return SPLIT_VALUES.get(re.split(r"[-_. ]", str(value).strip().lower())[0])
+def parse_split(value: object) -> str | None:
+    """Any word of a name such as clean-test gives its split. Kaldi's train_dev is held out, and train_no_dev is not."""
+    text = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", str(value)).lower()
+    words = re.findall(r"[a-z]+", re.sub(r"(?<![a-z])(no|held|hold)[-_. ](?=dev|out)", r"\1", text))
+    splits = [SPLIT_VALUES[name] for word in words if (name := word.removesuffix("set")) in SPLIT_VALUES]
+    return min(splits, key=lambda split: split == "train", default=None)
 
 
 def _select_split_column(columns: list[str], rows: Sequence[Row]) -> str:
     if "split" not in columns:
         for column in OTHER_SPLIT_COLUMNS:
-            if column in columns and any(_parse_split(values.get(column)) == "train" for _, values in rows):
+            if column in columns and any(parse_split(values.get(column)) for _, values in rows):
                 return column
     return "split"
 
@@ -198,7 +201,7 @@ def _create_clip(
     clip = parse_audio_location(audio, directories, source)
     label = parse_label(_get_text(row, [label_column]), source)
     split = None
-    if split_column in values and (split := _parse_split(split_text := _get_text(row, [split_column]))) is None:
+    if split_column in values and (split := parse_split(split_text := _get_text(row, [split_column]))) is None:
         raise InvalidClipError(f"{source}: {split_column} is {split_text!r}; expected train, validation or test")
     names = re.findall(r"[^\s,\[\]]+", _get_text(row, CHANNEL_COLUMNS).lower())
     channels = tuple(name.removesuffix(".0") for name in names if name not in ("average", "mono", "stereo", "both"))
