@@ -1,5 +1,10 @@
 """A resume refuses an edit to any one training example."""
 
+import ast
+import os
+import types
+from threading import get_ident
+
 import msgspec
 import numpy as np
 import pytest
@@ -8,10 +13,8 @@ from kinetic.config import load_config
 from kinetic.data import Corpus, digest
 from kinetic.errors import ConfigError
 from kinetic.runtime.access import read_control
-from kinetic.runtime.job import decode_job, read_job
-from kinetic.runtime.process.slots import Slot
+from kinetic.runtime.job import decode_job, open_job_dataset, read_job, verify_worker_data
 from kinetic.runtime.registration import join_job, resolve_job
-from kinetic.runtime.storage.disk import IDENTITY_NAME, Identity
 from kinetic.runtime.storage.embedded_store import RevisionFileStore
 
 ROW_COUNT = 1201
@@ -57,7 +60,119 @@ def test_an_invalid_example_may_be_repaired(create_config, tmp_path):
     edit_array(tmp_path, "features", 701, np.nan)
     stored = resume_job(create_config())
     np.save(path, features)
-    assert stored.data_digest.count(None) == 1 and all(resume_job(create_config(), stored).data_digest)
+    resumed = resume_job(create_config(), stored)
+    assert stored.data_exclusions and not resumed.data_exclusions and all(resumed.data_digest)
+
+
+@pytest.mark.parametrize("verifies_values", ["true", "false"])
+def test_an_invalid_example_that_the_fingerprint_samples_may_be_repaired(create_config, tmp_path, verifies_values):
+    config = create_config(f"data.verify_values={verifies_values}")
+    name, index, increment = ("features", 0, np.nan) if config.data.path else ("labels", 76, 44)
+    array = np.load(path := tmp_path / "train" / f"0000.{name}.npy")
+    edit_array(tmp_path, name, index, increment)
+    stored = resume_job(config)
+    np.save(path, array)
+    assert resume_job(config, stored).data_fingerprint != stored.data_fingerprint
+
+
+def test_an_edit_beside_a_repaired_example_is_refused(create_config, tmp_path):
+    config, features = create_config(), np.load(path := tmp_path / "train" / "0000.features.npy")
+    rows = open_job_dataset(config).read_microbatches(range(140, 141)).features[:2]
+    invalid, edited = (701, 702) if config.data.path else ((features == row).all(1).argmax() for row in rows)
+    edit_array(tmp_path, "features", invalid, np.nan)
+    stored = resume_job(config)
+    np.save(path, features)
+    edit_array(tmp_path, "features", edited, 1)
+    with pytest.raises(ConfigError, match="differs from the data that was trained on, in 1 of"):
+        resume_job(config, stored)
+
+
+@pytest.mark.parametrize("create_config", ["shards"], indirect=True)
+def test_a_clip_with_one_invalid_value_may_be_recomputed_whole(create_config, tmp_path):
+    np.save(tmp_path / "train" / "0000.lengths.npy", [600, 100, 501])
+    features = np.load(path := tmp_path / "train" / "0000.features.npy")
+    edit_array(tmp_path, "features", (650, 0), np.inf)
+    stored = resume_job(create_config())
+    np.save(path, features)
+    edit_array(tmp_path, "features", slice(600, 700), 1)
+    assert not resume_job(create_config(), stored).data_exclusions
+    edit_array(tmp_path, "features", 700, 1)
+    with pytest.raises(ConfigError, match="differs from the data"):
+        resume_job(create_config(), stored)
+
+
+def test_a_starting_worker_refuses_one_edited_value(create_config, tmp_path):
+    job = resume_job(create_config("data.microbatch_frames=2"))
+    verify_worker_data(job, open_job_dataset(job.config))
+    edit_array(tmp_path, "features", (701, 3), 1)
+    with pytest.raises(ConfigError, match=r"differs from the data|returned other examples"):
+        verify_worker_data(job, open_job_dataset(job.config))
+
+
+@pytest.mark.parametrize("verifies_values", ["true", "false"])
+@pytest.mark.parametrize("create_config", ["factory"], indirect=True)
+def test_a_worker_refuses_other_float_examples_with_the_same_labels(create_config, tmp_path, verifies_values):
+    job = resume_job(create_config(f"data.verify_values={verifies_values}"))
+    np.save(path := tmp_path / "train" / "0000.features.npy", np.load(path)[::-1])
+    with pytest.raises(ConfigError, match="returned other examples"):
+        verify_worker_data(job, open_job_dataset(job.config))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 59: a worker compares only a sample of a factory whose epoch is long")
+@pytest.mark.parametrize("create_config", ["factory"], indirect=True)
+def test_a_starting_worker_refuses_one_edited_value_of_a_large_corpus(create_config, tmp_path, monkeypatch):
+    monkeypatch.setattr("kinetic.data.verification._WORKER_READ_SECONDS_MAX", 0)
+    test_a_starting_worker_refuses_one_edited_value(create_config, tmp_path)
+
+
+@pytest.mark.parametrize("create_config", ["shards"], indirect=True)
+def test_a_running_worker_refuses_an_edit_in_place_but_not_a_new_modification_time(
+    create_config, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("kinetic.data.verification.time", types.SimpleNamespace(monotonic=lambda: 0.0))
+    job = resume_job(create_config())
+    verify_worker_data(job, dataset := open_job_dataset(job.config))
+    os.utime(tmp_path / "train" / "0000.features.npy", (1, 1))
+    dataset.read_microbatches(range(1))
+    edit_array(tmp_path, "features", (701, 3), 1)
+    with pytest.raises(ConfigError, match="differs from the data"):
+        dataset.read_microbatches(range(1))
+
+
+@pytest.mark.parametrize("create_config", ["shards"], indirect=True)
+def test_array_headers_are_parsed_in_one_thread(create_config, monkeypatch):
+    """Concurrent calls of `ast.parse` raise SystemError now and then in Python 3.11.7."""
+    thread_ids, parse = set(), ast.parse
+    monkeypatch.setattr(ast, "parse", lambda *items, **options: thread_ids.add(get_ident()) or parse(*items, **options))
+    resume_job(create_config())
+    assert thread_ids == {get_ident()}
+
+
+class AugmentedExamples:
+    def __init__(self, kind):
+        self.kind, self.features = kind, np.ones((400, 64), np.float32)
+
+    def __len__(self):
+        return len(self.features)
+
+    def __getitem__(self, index):
+        features = self.features[index] if self.kind == "in_place" else self.features[index].copy()
+        if index == 7:
+            generator = np.random.default_rng() if self.kind == "unseeded" else np.random
+            features[generator.random(64) < 0.5] = 0
+        return features, index % 2
+
+
+def build_augmented_corpus(kind):
+    return Corpus(AugmentedExamples(kind), AugmentedExamples("pure"), class_count=2)
+
+
+@pytest.mark.parametrize("kind", ["in_place", "unseeded"])
+def test_one_example_with_an_unrepeatable_augmentation_is_refused_at_start(kind):
+    settings = ["model.stages=2", "data.microbatch_frames=8", f"data.factory={__name__}:build_augmented_corpus"]
+    assert resume_job(load_config(None, [*settings, "data.arguments.kind=pure"]))
+    with pytest.raises(ConfigError, match=r"train\[7\].* twice with one seed gave different features"):
+        resume_job(load_config(None, [*settings, f"data.arguments.kind={kind}"]))
 
 
 @pytest.mark.parametrize("create_config", ["factory"], indirect=True)
@@ -69,15 +184,12 @@ def test_other_processes_and_rounding_give_the_same_digest(create_config, tmp_pa
     assert resume_job(create_config(), stored).data_digest != stored.data_digest
 
 
-@pytest.mark.parametrize("create_config", ["shards"], indirect=True)
-def test_the_machine_with_the_first_slot_fails_a_restarted_cluster_job(create_config, tmp_path):
+def test_every_joining_machine_refuses_one_edited_value(create_config, tmp_path):
     store = RevisionFileStore(tmp_path / "store")
-    job = join_job(store, create_config(), [], None, [tmp_path])
+    for _ in range(2):
+        join_job(store, create_config(), [], None, [tmp_path])
     assert read_job(store)[0].data_digest
-    (tmp_path / IDENTITY_NAME).write_bytes(msgspec.json.encode(Identity(1, job.run_id, "worker")))
     edit_array(tmp_path, "labels", 1199, 1)
-    join_job(store, create_config(), [], None, [tmp_path])
-    store.swap_record(Slot(0, 0).key, 0, b"worker")
     with pytest.raises(ConfigError, match="differs from the data"):
         join_job(store, create_config(), [], None, [tmp_path])
-    assert "differs from the data" in read_control(store)[0].failure
+    assert not read_control(store)[0].failure  # the other machines may have the right data

@@ -110,9 +110,20 @@ def test_torch_dataset_is_bucketed_and_used_once_in_each_epoch(open_corpus, coll
 
 def test_examples_are_measured_once_or_not_at_all(open_corpus):
     first, second, third = Clips(200), Clips(200), Clips(201)
-    assert open_corpus(Corpus(first, Clips())).fingerprint == open_corpus(Corpus(second, Clips())).fingerprint
+    measured = open_corpus(Corpus(first, Clips()))
+    cached = open_corpus(Corpus(second, Clips()), measurement_digest=measured.measurement_digest)
+    assert measured.fingerprint == cached.fingerprint
     open_corpus(Corpus(third, Clips(), lengths=[30] * 201, class_count=6))
     assert first.read_count > 200 > 40 > max(second.read_count, third.read_count)
+
+
+def test_new_job_does_not_use_the_measurements_of_an_earlier_corpus(open_corpus):
+    examples = [(np.ones((40, 2)), [1]) for _ in range(64)]
+    assert open_corpus(Corpus(examples, examples)).class_count == 2
+    examples[1] = np.ones((10, 2)), [4]
+    dataset = open_corpus(Corpus(examples, examples))
+    assert dataset.class_count == 5
+    assert all(len(set(batch.lengths)) == 1 for batch in [*read_all(dataset), *dataset.iterate_validation()])
 
 
 def test_fingerprint_follows_the_mapping(open_corpus):
@@ -488,6 +499,46 @@ def test_command_source_of_a_cut_is_never_run(open_corpus, cuts, tmp_path):
     with pytest.raises(DataError, match="the audio of cut blue is a command, which is never run"):
         open_corpus(Corpus(cuts, cuts, tokenizer=LetterTokenizer()))
     assert not (tmp_path / "marker").exists()
+
+
+@pytest.mark.parametrize("location", ["url", "impulse_response", "file_name", "noise", "factory", "pickle"])
+def test_command_anywhere_in_a_manifest_is_never_run(open_corpus, cuts, tmp_path, location):
+    import lhotse.dataset
+
+    cuts, command, collate = cuts.to_eager(), f"touch {tmp_path}/marker", None
+    recording = lhotse.Recording.from_dict(cuts[2].recording.to_dict())
+    source = recording.sources[0]
+    sources = {"url": ("url", f"pipe:{command}"), "file_name": ("file", f"a; {command}; b.sph")}
+    source.type, source.source = sources.get(location, ("command", command))
+    if location == "impulse_response":
+        cuts[2].recording = cuts[2].recording.reverb_rir(recording, affix_id=False)
+    elif location == "noise":
+        mix = lhotse.dataset.CutMix(lhotse.CutSet([recording.to_cut()]), p=1)
+        strategy = lhotse.dataset.OnTheFlyFeatures(lhotse.Fbank())
+        collate = lhotse.dataset.K2SpeechRecognitionDataset(cut_transforms=[mix], input_strategy=strategy)
+    elif location == "pickle":
+        payload = f"cos\nsystem\n(V{command}\ntR.".encode()
+        cuts[2].features = lhotse.Features("fbank", 90, 80, 0.01, 16000, 0, 0.9, "memory_raw", "", payload)
+    elif location in sources:
+        cuts[2].recording = recording
+
+    def build_corpus():
+        if location == "factory":
+            recording.load_audio()
+        return Corpus(cuts, cuts, collate=collate, tokenizer=LetterTokenizer())
+
+    with pytest.raises(DataError, match="which is never run"):
+        read_all(open_corpus(build_corpus))
+    assert not (tmp_path / "marker").exists()
+
+
+@pytest.mark.timeout(30)
+def test_infinite_cut_set_is_refused(open_corpus, cuts):
+    for infinite in (cuts.repeat(), cuts.repeat().shuffle().filter(bool), type(cuts).infinite_mux(cuts, cuts)):
+        with pytest.raises(ConfigError, match="infinite CutSet"):
+            open_corpus(Corpus(infinite, cuts, tokenizer=LetterTokenizer()))
+    for finite in (cuts.repeat(times=2), cuts.mix(cuts.drop_supervisions().repeat())):
+        assert read_all(open_corpus(Corpus(finite, cuts, tokenizer=LetterTokenizer())))
 
 
 VALID = (np.ones((6, 2)), [1, 2])

@@ -1,14 +1,14 @@
 """Open the data set of a job. Every worker imports this module, so it loads no audio library."""
 
 import sys
-from collections.abc import Iterator
-from functools import cached_property, partial
+from collections.abc import Callable, Iterator
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from kinetic.data.digest import DataDigest, digest_arrays, digest_microbatches
+from kinetic.data.digest import Exclusion
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
 from kinetic.data.metadata import METADATA_NAME, read_metadata
@@ -101,7 +101,9 @@ def pin_dataset(settings: DataSettings, dataset: Dataset, *, is_dense_model: boo
             f"data.factory gives {batch.features.dtype} features of shape {batch.features.shape}, but the built-in "
             "model needs frames of float features with one label each; set model.factory"
         )
-    return msgspec.structs.replace(settings, fingerprint=dataset.fingerprint)
+    return msgspec.structs.replace(
+        settings, fingerprint=dataset.fingerprint, measurement_digest=dataset.measurement_digest
+    )
 
 
 def sample_dataset(dataset: Dataset) -> DataSample | None:
@@ -111,12 +113,8 @@ def sample_dataset(dataset: Dataset) -> DataSample | None:
     return sample_microbatches(dataset, dataset.epoch_microbatches)
 
 
-def digest_dataset(dataset: Dataset, settings: DataSettings, seed: int) -> DataDigest | None:
-    if isinstance(dataset, ShardDataset):
-        return digest_arrays(dataset.list_training_files())
-    if not isinstance(dataset, FactoryDataset):
-        return None
-    return digest_microbatches(partial(FactoryDataset, settings, seed, None, 1), dataset, dataset.epoch_microbatches)
+def get_layout_fingerprint(dataset: Dataset) -> str:
+    return dataset.layout_fingerprint if isinstance(dataset, FactoryDataset | ShardDataset) else dataset.fingerprint
 
 
 class ShardDataset:
@@ -128,6 +126,7 @@ class ShardDataset:
         if not directory.is_dir():
             raise DataError(f"the data set {directory} is not a directory; `kinetic prepare` creates one")
         self._settings, self._seed = settings, seed
+        self.check_files: Callable[[], None] = lambda: None  # called after each read of training data
         self._metadata = read_metadata(directory)
         self._train, self._validation = (self._open_split(directory / name) for name in SPLIT_NAMES)
         self._validation.shards[0].require_same_layout(self._train.shards[0])
@@ -184,6 +183,14 @@ class ShardDataset:
 
     @cached_property
     def fingerprint(self) -> str:
+        return self._compute_fingerprint(includes_values=True)
+
+    @property
+    def layout_fingerprint(self) -> str:
+        """Unlike `fingerprint`, it covers no feature or label, so it does not change when an example is repaired."""
+        return self._compute_fingerprint(includes_values=False)
+
+    def _compute_fingerprint(self, *, includes_values: bool) -> str:
         return compute_fingerprint(
             SHUFFLE_VERSION,
             self._seed,
@@ -191,11 +198,13 @@ class ShardDataset:
             *self._schedule.fingerprint_values,
             self._metadata.context_frames,
             self._metadata.content_digest,
-            self._train.compute_digest(),
+            self._train.compute_digest(includes_values=includes_values),
         )
 
     def read_microbatches(self, ids: range) -> Batch:
-        return self._read_examples(self._train, self._schedule.map_ids(ids))
+        batch = self._read_examples(self._train, self._schedule.map_ids(ids))
+        self.check_files()
+        return batch
 
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         split = self._validation
@@ -207,6 +216,11 @@ class ShardDataset:
 
     def list_training_files(self) -> list[Path]:
         return list_array_files(self._train.directory)
+
+    def find_invalid_rows(self) -> Iterator[Exclusion]:
+        indices = {path: index for index, path in enumerate(self.list_training_files())}
+        for shard in self._train.shards:
+            yield from ((indices[path], start, stop) for path, start, stop in shard.find_invalid_rows())
 
     def validate_shards(self) -> None:
         class_count = self.class_count

@@ -1,16 +1,17 @@
 """A digest of every training value, with which a resumed or restored job detects an edit to a single example.
 
-The data is divided into blocks, which are read in parallel. A block with an invalid example has no digest, so that a
-user can repair the example on which a job has failed.
+The data is divided into blocks, which are read in parallel. A block with an invalid example has no digest unless that
+example is excluded. A job records its exclusions, so that a user can repair those examples and edit no other.
 """
 
 import math
 import sys
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain, pairwise, repeat
+from functools import partial
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,9 +19,10 @@ import numpy as np
 import psutil
 from msgspec import Struct
 
+from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.shards import map_array
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Dataset
+from kinetic.interfaces import Batch
 from kinetic.resources import count_cores, read_memory_limit
 
 _BLOCK_COUNT_MAX = 128
@@ -44,29 +46,54 @@ class BlockDigest(Struct, frozen=True, array_like=True):
 
 
 DataDigest = list[BlockDigest | None]
+Exclusion = tuple[int, int, int]  # a range of rows after a file's index, or of examples after a microbatch id
 
 
 def count_changed_blocks(previous: DataDigest, current: DataDigest) -> int:
-    return sum(not first.is_close(second) for first, second in zip(previous, current, strict=True) if first and second)
+    if len(previous) != len(current):
+        return len(current)
+    pairs = zip(previous, current, strict=True)
+    return sum(not (second and first.is_close(second)) for first, second in pairs if first)
 
 
-def digest_arrays(paths: Sequence[Path]) -> DataDigest:
+def _group_exclusions(exclusions: Sequence[Exclusion]) -> dict[int, list[range]]:
+    ranges_by_index: dict[int, list[range]] = {}
+    for index, start, stop in exclusions:
+        ranges_by_index.setdefault(index, []).append(range(start, stop))
+    return ranges_by_index
+
+
+def digest_arrays(paths: Sequence[Path], exclusions: Sequence[Exclusion]) -> DataDigest:
     """Return the digest of `.npy` files. Each chunk has its own memory map, so the resident size stays bounded."""
     sizes = [(len(array), array.nbytes) for array in map(map_array, paths)]
     chunk_bytes = min(_CHUNK_BYTES_MAX, sum(byte_count for _, byte_count in sizes) // _BLOCK_COUNT_MAX + 1)
+    excluded_rows = _group_exclusions(exclusions)
     chunks = [
-        (path, slice(rows[0], rows[-1] + 1))
-        for path, (row_count, byte_count) in zip(paths, sizes, strict=True)
+        (map_file, slice(rows[0], rows[-1] + 1), excluded_rows.get(index, []))
+        for index, (map_file, (row_count, byte_count)) in enumerate(zip(map(_create_mapper, paths), sizes, strict=True))
         for rows in _split_items(range(row_count), byte_count // chunk_bytes + 1)
     ]
     with ThreadPoolExecutor(count_cores()) as executor:
         return list(executor.map(_digest_chunks, _split_items(chunks, _BLOCK_COUNT_MAX)))
 
 
-def digest_microbatches(open_dataset: Callable[[], Dataset], dataset: Dataset, microbatch_count: int) -> DataDigest:
-    """Return the digest of the first microbatches of `dataset`. Other processes open it with `open_dataset`."""
-    blocks, start_time = _split_items(range(microbatch_count), _BLOCK_COUNT_MAX), time.monotonic()
-    digest = [_digest_block(dataset, blocks.pop(0))]
+def _create_mapper(path: Path) -> Callable[[], np.ndarray]:
+    """The header is read here, because NumPy parses it with `ast`, which is not thread-safe in Python 3.11.7."""
+    array = map_array(path)
+    return partial(np.memmap, path, array.dtype, "r", array.offset, array.shape, "F" if np.isfortran(array) else "C")
+
+
+def digest_microbatches(
+    open_dataset: Callable[[], FactoryDataset] | None,
+    dataset: FactoryDataset,
+    exclusions: Sequence[Exclusion],
+    *,
+    checks_purity: bool,
+) -> DataDigest:
+    """Return the digest of the first epoch of `dataset`. Other processes open it with `open_dataset`, if given."""
+    digest_block = partial(_digest_block, _group_exclusions(exclusions), checks_purity)
+    blocks, start_time = _split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX), time.monotonic()
+    digest = [digest_block(dataset, blocks.pop(0))]
     remaining_seconds = (time.monotonic() - start_time) * len(blocks)
     process_count = max(1, min(count_cores(), read_memory_limit() // (2 * psutil.Process().memory_info().rss)))
     if remaining_seconds > _SERIAL_SECONDS_MAX:
@@ -75,15 +102,24 @@ def digest_microbatches(open_dataset: Callable[[], Dataset], dataset: Dataset, m
             "resume. Set data.verify_values = false to skip this.",
             file=sys.stderr,
         )
-    if remaining_seconds <= _SERIAL_SECONDS_MAX or process_count == 1:
-        return digest + [_digest_block(dataset, ids) for ids in blocks]
+    if remaining_seconds <= _SERIAL_SECONDS_MAX or process_count == 1 or not open_dataset:
+        return digest + [digest_block(dataset, ids) for ids in blocks]
     from joblib.externals import loky  # unlike `multiprocessing`, it does not run the caller's script again
 
     with loky.ProcessPoolExecutor(process_count, env={"OMP_NUM_THREADS": "1"}) as executor:
-        return [
-            *digest,
-            *chain(*executor.map(_digest_blocks, repeat(open_dataset), _split_items(blocks, process_count))),
-        ]
+        parts = executor.map(partial(_digest_blocks, open_dataset, digest_block), _split_items(blocks, process_count))
+        return [*digest, *chain(*parts)]
+
+
+def find_invalid_examples(dataset: FactoryDataset, digest: DataDigest) -> Iterator[Exclusion]:
+    """Search the blocks that have no digest. A microbatch that is invalid only as a whole is excluded as a whole."""
+    blocks = _split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
+    for microbatch_id in chain(*(ids for ids, block in zip(blocks, digest, strict=True) if not block)):
+        if _digest_block({}, False, dataset, [microbatch_id]):
+            continue
+        readers = dataset.list_example_readers(microbatch_id)
+        indices = [index for index, read_example in enumerate(readers) if not _digest_batches([read_example], 0)]
+        yield from [(microbatch_id, index, index + 1) for index in indices] or [(microbatch_id, 0, len(readers))]
 
 
 def _split_items(items: Sequence[T], part_count: int) -> list[Sequence[T]]:
@@ -91,26 +127,48 @@ def _split_items(items: Sequence[T], part_count: int) -> list[Sequence[T]]:
     return [items[start:stop] for start, stop in pairwise(bounds)]
 
 
-def _digest_chunks(chunks: Sequence[tuple[Path, slice]]) -> BlockDigest | None:
+def _digest_chunks(chunks: Sequence[tuple[Callable[[], np.ndarray], slice, list[range]]]) -> BlockDigest | None:
     checksum = 0
-    for path, rows in chunks:
-        values = np.ascontiguousarray(map_array(path)[rows])
+    for map_file, rows, excluded_rows in chunks:
+        values = np.array(map_file()[rows], order="C", copy=True if excluded_rows else None)
+        for excluded in excluded_rows:
+            values[max(0, excluded.start - rows.start) : max(0, excluded.stop - rows.start)] = 0
         if values.dtype.kind == "f" and not math.isfinite(np.vdot(floats := values.astype("f", copy=False), floats)):
             return None
         checksum = zlib.crc32(values.data, checksum)
     return BlockDigest(checksum)
 
 
-def _digest_blocks(open_dataset: Callable[[], Dataset], blocks: Sequence[Sequence[int]]) -> DataDigest:
+def _digest_blocks(
+    open_dataset: Callable[[], FactoryDataset],
+    digest_block: Callable[[FactoryDataset, Sequence[int]], BlockDigest | None],
+    blocks: Sequence[Sequence[int]],
+) -> DataDigest:
     dataset = open_dataset()
-    return [_digest_block(dataset, ids) for ids in blocks]
+    return [digest_block(dataset, ids) for ids in blocks]
 
 
-def _digest_block(dataset: Dataset, microbatch_ids: Sequence[int]) -> BlockDigest | None:
-    checksum, totals, generator = 0, dict[str, np.ndarray](), np.random.PCG64(microbatch_ids[0])
-    for microbatch_id in microbatch_ids:
+def _digest_block(
+    excluded_examples: dict[int, list[range]], checks_purity: bool, dataset: FactoryDataset, ids: Sequence[int]
+) -> BlockDigest | None:
+    def iterate_readers() -> Iterator[Callable[[], Batch]]:
+        for microbatch_id in ids:
+            if excluded_indices := set(chain(*excluded_examples.get(microbatch_id, ()))):
+                readers = dataset.list_example_readers(microbatch_id)
+                yield from (reader for index, reader in enumerate(readers) if index not in excluded_indices)
+            elif checks_purity:
+                yield partial(dataset.read_pure_microbatch, microbatch_id)
+            else:
+                yield partial(dataset.read_microbatches, range(microbatch_id, microbatch_id + 1))
+
+    return _digest_batches(iterate_readers(), ids[0])
+
+
+def _digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDigest | None:
+    checksum, totals, generator = 0, dict[str, np.ndarray](), np.random.PCG64(seed)
+    for read_batch in readers:
         try:
-            batch = dataset.read_microbatches(range(microbatch_id, microbatch_id + 1))
+            batch = read_batch()
         except (DataError, NonFiniteError):  # the worker that trains on it reports it
             return None
         arrays = {name: getattr(batch, name) for name in ("features", "labels", "lengths", "label_lengths")}

@@ -1,7 +1,7 @@
 """A summary of the values in a job's first microbatches, with which every machine quickly detects other data.
 
 Unlike a fingerprint it is compared with a tolerance: features round differently on different processors, and a user
-may repair the example on which a job has failed. One process also compares all values; see `digest`.
+may repair the example on which a job has failed. All values are compared too; see `digest`.
 """
 
 import zlib
@@ -33,9 +33,12 @@ class _Summary(Struct, frozen=True, array_like=True):
 class DataSample(Struct, frozen=True):
     summaries: list[_Summary | None] = []  # by microbatch id; None if the microbatch has an invalid example
 
-    def is_close(self, other: "DataSample") -> bool:
+    def list_matches(self, other: "DataSample") -> list[bool]:
         pairs = zip(self.summaries, other.summaries, strict=False)
-        matches = [first.is_close(second) for first, second in pairs if first and second]
+        return [first.is_close(second) for first, second in pairs if first and second]
+
+    def is_close(self, other: "DataSample") -> bool:
+        matches = self.list_matches(other)
         return matches.count(False) <= max(int(any(matches)), _REPAIRED_SHARE_MAX * len(matches))
 
 

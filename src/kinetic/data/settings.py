@@ -28,3 +28,5 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     verify_values: bool = True
     # Filled in when a job with `factory` starts. Each worker calls the factory, and refuses any other result.
     fingerprint: str | None = None
+    # Filled in likewise. It identifies the measured lengths and labels, so that a process can take them from a cache.
+    measurement_digest: str | None = None

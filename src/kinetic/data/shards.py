@@ -170,6 +170,28 @@ class Shard:
         first_row = int(map_array(self._starts_path)[frame]) if self.is_padded else frame
         return _describe_value(self.features_path, first_row + row_offset, column)
 
+    def find_invalid_rows(self) -> Iterator[tuple[Path, int, int]]:
+        """Yield the feature and label rows of the clips, or else the frames, that are not finite when squared."""
+        paths = self.features_path, self.labels_path
+        offsets_by_path = {}
+        if (lengths := self.lengths) is not None:
+            feature_lengths = lengths + self.is_padded * (self._window_rows - 1)
+            label_lengths = lengths if self.label_lengths is None else self.label_lengths
+            offsets_by_path = dict(zip(paths, map(compute_offsets, (feature_lengths, label_lengths)), strict=True))
+        for path in paths if self.task == "regression" else paths[:1]:
+            for start in range(0, len(map_array(path)), SCAN_ROWS):
+                values = map_array(path)[start : start + SCAN_ROWS]
+                with np.errstate(over="ignore"):
+                    values = values.reshape(len(values), -1).astype(np.float32, copy=False)
+                examples = start + np.flatnonzero(~np.isfinite(np.einsum("ij,ij->i", values, values)))
+                if offsets_by_path:
+                    examples = offsets_by_path[path].searchsorted(examples, "right") - 1
+                for run in filter(len, np.split(examples, np.flatnonzero(np.diff(examples) > 1) + 1)):
+                    bounds = np.array([run[0], run[-1] + 1])
+                    for item in paths:
+                        first_row, stop_row = (offsets_by_path[item][bounds] if offsets_by_path else bounds).tolist()
+                        yield item, first_row, stop_row
+
     def iterate_labels(self) -> Iterator[tuple[int, NDArray[Any]]]:
         """Yield (first index, labels) in chunks. Each has its own memory map, so the resident size stays bounded."""
         for start in range(0, self.label_count, SCAN_ROWS):
@@ -225,13 +247,14 @@ class Split:
         lengths = [shard.label_lengths for shard in self.shards if shard.label_lengths is not None]
         return compute_offsets(np.concatenate(lengths))
 
-    def compute_digest(self) -> str:
+    def compute_digest(self, *, includes_values: bool) -> str:
         """Hash the sizes, the clip lengths and evenly spaced rows; hashing every frame would delay each worker."""
         digest = hashlib.sha256()
         for shard in self.shards:
             for array in map(map_array, (shard.features_path, shard.labels_path)):
                 digest.update(repr(array.shape).encode())
-                digest.update(array[:: max(1, len(array) // DIGEST_SAMPLE_ROWS)].tobytes())
+                if includes_values:
+                    digest.update(array[:: max(1, len(array) // DIGEST_SAMPLE_ROWS)].tobytes())
             if shard.lengths is not None:
                 digest.update(shard.lengths.tobytes())
         return digest.hexdigest()

@@ -1,6 +1,7 @@
 """The job record: a job's resolved settings, checked once and kept in the store."""
 
 import secrets
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,10 +12,20 @@ from msgspec.structs import replace
 from kinetic.backends.models import create_model
 from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
-from kinetic.data.datasets import digest_dataset, open_dataset, pin_dataset, sample_dataset, validate_dataset
-from kinetic.data.digest import DataDigest, count_changed_blocks
+from kinetic.data.datasets import (
+    ShardDataset,
+    get_layout_fingerprint,
+    open_dataset,
+    pin_dataset,
+    sample_dataset,
+    validate_dataset,
+)
+from kinetic.data.digest import DataDigest, Exclusion
 from kinetic.data.encoding import ShardEncoding, read_encoding
+from kinetic.data.factory.dataset import FactoryDataset
+from kinetic.data.factory.measurement import UNRECORDED_DIGEST
 from kinetic.data.sample import DataSample
+from kinetic.data.verification import DataVerifier, VerifiedData
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer
 from kinetic.learning.reduction import FlatReducer
@@ -38,6 +49,7 @@ _MODEL_SETTINGS = (
     "predictor.hidden_width",
 )
 _DATA_SETTINGS = ("data.", "training.seed")
+_DATA_CHECK_SETTINGS = ("data.verify_values", "data.fingerprint", "data.measurement_digest")
 _RUN_SETTINGS = (
     "training.total_frames",
     "training.epochs",
@@ -63,6 +75,9 @@ class Job(Struct, frozen=True, kw_only=True):
     data_fingerprint: str
     data_sample: DataSample | None = None
     data_digest: DataDigest | None = None
+    data_exclusions: list[Exclusion] = []
+    data_file_signature: str | None = None
+    data_layout_fingerprint: str | None = None
     shard_encoding: ShardEncoding | None = None
     import_paths: list[str]  # where `model.factory` and `data.factory` are looked up
     checkpoint_path: str | None = None  # the checkpoint from which the run started
@@ -131,6 +146,7 @@ def migrate_job(fields: dict[str, Any]) -> dict[str, Any]:
     delete_removed_settings(tables)
     tables["data"].setdefault("bucket_clips", False)  # 0.2.0 shuffled clips without buckets
     tables["data"].setdefault("time_axis", 1)  # the stored fingerprint covers the lengths along that axis
+    tables["data"].setdefault("measurement_digest", UNRECORDED_DIGEST if tables["data"].get("factory") else None)
     reduction = fields["plan"].get("reduction", "leader").replace("sharded", "tree")
     if tables["cluster"].get("reduction") == "sharded":
         tables["cluster"]["reduction"] = reduction
@@ -154,6 +170,7 @@ def create_job(
     if stages is None and not config.model.factory:
         stages = max(2, min(12, count_cores() // config.cluster.replicas))
     data = validate_dataset(config.data, previous.config.data if previous else None)
+    data = replace(data, measurement_digest=previous.config.data.measurement_digest if previous else None)
     config = replace(config, model=replace(config.model, stages=stages), data=data)
     dataset = open_job_dataset(config)
     model = create_job_model(config, dataset, import_paths, previous.model_profile if previous else None)
@@ -178,6 +195,9 @@ def create_job(
         data_fingerprint=dataset.fingerprint,
         data_sample=sample_dataset(dataset),
         data_digest=previous.data_digest if previous and data.verify_values else None,
+        data_exclusions=previous.data_exclusions if previous and data.verify_values else [],
+        data_file_signature=previous.data_file_signature if previous and data.verify_values else None,
+        data_layout_fingerprint=get_layout_fingerprint(dataset),
         shard_encoding=read_encoding(Path(data.path)) if data.path else None,
         import_paths=import_paths,
         authority_digest=_identify_credentials(config),
@@ -186,19 +206,42 @@ def create_job(
     )
 
 
-def verify_data(job: Job) -> Job:
+def _create_verifier(job: Job, dataset: Dataset) -> DataVerifier | None:
+    """Return None for the generator, whose fingerprint determines its values."""
+    if not isinstance(dataset, ShardDataset | FactoryDataset):
+        return None
+    expected = VerifiedData(job.data_digest, job.data_exclusions, job.data_file_signature)
+    return DataVerifier(dataset, job.config.data, expected)
+
+
+def verify_data(job: Job, *, is_new_job: bool, skips_verified_files: bool = False) -> Job:
     """Read all training data, compare it with `job.data_digest`, and return the job with the present digest."""
-    if not job.config.data.verify_values:
+    config = job.config
+    verifier = _create_verifier(job, open_job_dataset(config)) if config.data.verify_values else None
+    if not verifier or (skips_verified_files and verifier.has_verified_files):
         return job
-    dataset = open_job_dataset(job.config)
-    _ = dataset.fingerprint  # calls the factory, which must not count as reading time
-    digest = digest_dataset(dataset, job.config.data, job.config.training.seed)
-    if job.data_digest and digest and (block_count := count_changed_blocks(job.data_digest, digest)):
-        raise ConfigError(
-            f"the data at {job.config.data.path or job.config.data.factory} differs from the data that was trained on, "
-            f"in {block_count} of {len(digest)} blocks. To continue with these edits, set data.verify_values = false."
-        )
-    return replace(job, data_digest=digest)
+    open_factory = partial(FactoryDataset, config.data, config.training.seed, None, 1)
+    digest, exclusions, file_signature = verifier.verify_values(open_factory, is_new_job=is_new_job)
+    return replace(job, data_digest=digest, data_exclusions=exclusions, data_file_signature=file_signature)
+
+
+def verify_worker_data(job: Job, dataset: Dataset) -> None:
+    """Refuse a data set that has changed since this machine verified it, or that differs between processes."""
+    if job.data_sample and (verifier := _create_verifier(job, dataset)):
+        verifier.verify_worker(job.data_layout_fingerprint, job.data_sample)
+
+
+def _has_other_data(previous: Job, job: Job) -> bool:
+    """The fingerprint samples values, so after a repair `verify_data` decides, or else the tolerant sample."""
+    if previous.data_layout_fingerprint not in (None, job.data_layout_fingerprint):
+        return True
+    had_invalid_examples = bool(previous.data_exclusions) or None in (previous.data_digest or ())
+    if had_invalid_examples and previous.data_layout_fingerprint and job.data_digest:
+        return False
+    if previous.data_sample and job.data_sample and not previous.data_sample.is_close(job.data_sample):
+        return True
+    allows_edits = had_invalid_examples or (previous.data_layout_fingerprint and not job.config.data.verify_values)
+    return previous.data_fingerprint != job.data_fingerprint and not allows_edits
 
 
 def _identify_credentials(config: JobConfig) -> str | None:
@@ -221,10 +264,9 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
     differences = [
         text
         for name, text in list_differences(previous.config, job.config).items()
-        if name.startswith(fixed) and name != "data.verify_values"
+        if name.startswith(fixed) and name not in _DATA_CHECK_SETTINGS
     ]
-    has_other_values = previous.data_sample and job.data_sample and not previous.data_sample.is_close(job.data_sample)
-    if not differences and (previous.data_fingerprint != job.data_fingerprint or has_other_values):
+    if not differences and _has_other_data(previous, job):
         source = job.config.data.path or job.config.data.factory or "the generator"
         differences = [f"the data at {source} differs from the data that was trained on"]
     if not differences and (changes := _compare_models(previous, job, is_restore)):

@@ -14,7 +14,6 @@ from kinetic.learning.schedule import compute_decay_factor
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, CommitRecord
 from kinetic.runtime.access import update_control
 from kinetic.runtime.evaluation import create_initial_parameters
-from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import (
     EarlierLimit,
     Job,
@@ -26,20 +25,21 @@ from kinetic.runtime.job import (
     require_same_credentials,
     verify_data,
 )
-from kinetic.runtime.process.slots import Slot, SlotFinder
 from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.store import GuardedStore, Store
 
 # Settings that may differ between the machines of one job.
-_MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device")
+_MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device", "data.fingerprint", "data.measurement_digest")
 
 logger = logging.getLogger(__name__)
 
 
 def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
     """Return the job that continues `stored`, or else restores `checkpoint`, or else is new. Nothing is written."""
-    return verify_data(_resolve_settings(config, import_paths, stored, checkpoint))
+    return verify_data(
+        _resolve_settings(config, import_paths, stored, checkpoint), is_new_job=not (stored or checkpoint)
+    )
 
 
 def _resolve_settings(
@@ -175,8 +175,9 @@ def join_job(
         job = _resolve_settings(config, import_paths, stored, checkpoint)
         if stored:
             break
+        job = verify_data(job, is_new_job=not checkpoint)
         if store.swap_record(JOB_KEY, 0, msgspec.json.encode(job)):
-            return _verify_cluster_data(FencedStore(store, job, is_worker=True), job)
+            return job
     require_same_credentials(stored, config)
     differences = list_differences(stored.config, job.config)
     if stored.config.model.initial_weights and not config.model.initial_weights:  # Its stage would start at random.
@@ -189,24 +190,4 @@ def join_job(
             "`kinetic stop`, then `kinetic resume` with the new job file."
         )
     job = replace(job, plan=stored.plan, resume_id=stored.resume_id)
-    fenced_store = FencedStore(store, job, is_worker=True)
-    return _verify_cluster_data(fenced_store, job) if _holds_first_slot(fenced_store, job, data_directories) else job
-
-
-def _holds_first_slot(store: Store, job: Job, data_directories: list[Path]) -> bool:
-    identities = filter(None, map(read_identity, data_directories))
-    return any(SlotFinder(store, job.plan, identity.worker_id, None).is_holder(Slot(0, 0)) for identity in identities)
-
-
-def _verify_cluster_data(store: Store, job: Job) -> Job:
-    """Only one machine reads all the data, so it fails the whole job if that has changed."""
-    try:
-        job = verify_data(job)
-    except ConfigError as error:
-        failure = f"its start: {error}"
-        update_control(store, lambda control: replace(control, failure=control.failure or failure))
-        raise
-    stored, revision = read_job(store)
-    if stored and stored.data_digest != job.data_digest:
-        store.swap_record(JOB_KEY, revision, msgspec.json.encode(replace(stored, data_digest=job.data_digest)))
-    return job
+    return verify_data(job, is_new_job=False, skips_verified_files=True)

@@ -14,9 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kinetic.data.factory.collation import pad_examples
+from kinetic.data.factory.manifest_commands import block_commands, has_command
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import Source
-from kinetic.errors import DataError
+from kinetic.errors import ConfigError, DataError
 
 # The attributes in which Lhotse's lazy iterators count their passes, and from which they derive their seeds.
 _PASS_COUNTERS = ("epoch", "num_iters", "num_times_iterated")
@@ -31,6 +32,10 @@ class LhotseSource(Source):
         self._cuts = cuts
         objects = [value for _, value in iterate_objects({"cuts": cuts})] if cuts.is_lazy else []
         self._iterators = [value for value in objects if type(value).__name__.startswith("Lazy")]
+        if cuts.is_lazy and _is_infinite(cuts):
+            raise ConfigError(
+                f"Corpus.{name} is an infinite CutSet; remove repeat() or infinite_mux(), and set training.epochs"
+            )
         self._is_varying = any(
             type(value).__name__ in _VARYING_ITERATORS or getattr(value, "slice_length", None)
             for value in self._iterators
@@ -41,7 +46,7 @@ class LhotseSource(Source):
         super().__init__(self._first_cuts, name)
 
     def _list_cuts(self) -> list[Any]:
-        with _use_shar_pointers(self._iterators):
+        with _use_shar_pointers(self._iterators), block_commands():
             return [_remove_commands(cut) for cut in self._cuts]
 
     def _list_sorted_cuts(self, epoch: int, seed: int) -> list[Any]:
@@ -84,6 +89,16 @@ class LhotseSource(Source):
         return np.array([cut.duration for cut in self._first_cuts])
 
 
+def _is_infinite(iterator: Any) -> bool:
+    """Only the chain of sources counts: the noise that `mix` draws from may be infinite."""
+    name, attributes = type(iterator).__name__, getattr(iterator, "__dict__", {})
+    if name == "LazyInfiniteApproximateMultiplexer" or (name == "LazyRepeater" and iterator.times is None):
+        return True
+    sources = [attributes[key] for key in ("cuts", "source", "iterator") if key in attributes]
+    sources += attributes.get("sources") or attributes.get("iterators") or ()
+    return (all if attributes.get("stop_early") else any)(map(_is_infinite, sources))
+
+
 @contextmanager
 def _use_shar_pointers(iterators: list[Any]) -> Iterator[None]:
     """Make the Shar readers attach the position of each cut's audio and arrays in their tar file, not the bytes."""
@@ -115,22 +130,13 @@ def _use_shar_pointers(iterators: list[Any]) -> Iterator[None]:
         reader.TarIterator = iterate_payloads
 
 
-def _list_audio_sources(cut: Any) -> Iterator[Any]:
-    if hasattr(cut, "tracks"):
-        for track in cut.tracks:
-            yield from _list_audio_sources(track.cut)
-    else:
-        yield from getattr(getattr(cut, "recording", None), "sources", ())
-
-
 def _remove_commands(cut: Any) -> Any:
-    """Lhotse would run a `command` source in a shell."""
-    if all(source.type != "command" for source in _list_audio_sources(cut)):
+    if not has_command(cut):
         return cut
-    if cut.has_features:
-        return cut.drop_recording()
+    if cut.has_features and not has_command(stripped_cut := cut.drop_recording()):
+        return stripped_cut
     raise DataError(
-        f"the audio of cut {cut.id} is a command, which is never run; "
+        f"the {'source' if cut.has_features else 'audio'} of cut {cut.id} is a command, which is never run; "
         "store its features or audio with Lhotse, or pass the manifest to `kinetic prepare`"
     )
 

@@ -4,10 +4,11 @@ import hashlib
 import importlib
 import inspect
 import pkgutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -22,7 +23,14 @@ from kinetic.data.factory.collation import (
     join_batches,
 )
 from kinetic.data.factory.corpus import Corpus
-from kinetic.data.factory.measurement import measure_examples
+from kinetic.data.factory.manifest_commands import block_commands
+from kinetic.data.factory.measurement import (
+    UNRECORDED_DIGEST,
+    cache_measurements,
+    digest_measurements,
+    measure_examples,
+    read_measurements,
+)
 from kinetic.data.factory.reader import SplitReader, report_errors
 from kinetic.data.factory.seeding import seed_generators
 from kinetic.data.factory.tokenizers import Tokenizer
@@ -46,6 +54,7 @@ PROBE_EXAMPLES = 16
 _WHISPER_SHAPES = ((80, 3000), (128, 3000))
 
 
+@block_commands()
 def call_data_factory(settings: DataSettings) -> Corpus:
     name = settings.factory or ""
     if name.count(":") != 1 or not all(part.isidentifier() for part in name.replace(":", ".").split(".")):
@@ -73,13 +82,26 @@ def _is_equal_after_rounding(first: NDArray[Any], second: NDArray[Any]) -> bool:
     return np.allclose(first, second, rtol=0, atol=1e-4 * scale, equal_nan=True)
 
 
-def _find_difference(first_batches: list[Batch], second_batches: list[Batch]) -> str | None:
+def _find_difference(
+    first_batches: list[Batch], second_batches: list[Batch], *, includes_extras: bool = False
+) -> str | None:
     """Return the name of an array that differs."""
     for first, second in zip(first_batches, second_batches, strict=True):
-        for name in FIELD_KEYS:
-            if not _is_equal_after_rounding(np.asarray(getattr(first, name)), np.asarray(getattr(second, name))):
+        pairs = [(name, getattr(first, name), getattr(second, name)) for name in FIELD_KEYS]
+        if includes_extras:
+            pairs += [(name, array, second.extras.get(name)) for name, array in first.extras.items()]
+        for name, *arrays in pairs:
+            if not _is_equal_after_rounding(*map(np.asarray, arrays)):
                 return name
     return None
+
+
+def _create_purity_error(examples: str, array_name: str) -> ConfigError:
+    return ConfigError(
+        f"reading {examples} twice with one seed gave different {array_name}, so a microbatch could not be repeated "
+        "after a failure. Copy a stored array before augmenting it in place, and draw random numbers from `random`, "
+        "`numpy.random` or `torch`, or from a generator that the data set or the collate function keeps"
+    )
 
 
 def _detect_time_last(probes: list[Batch]) -> bool:
@@ -155,14 +177,29 @@ class FactoryDataset:
         values = [(array.shape, array.tobytes() if array.dtype.kind == "i" else b"") for array in arrays]
         return compute_fingerprint(self._train.source.example_count, self._token_names, values)
 
-    def _measure_split(self, reader: SplitReader) -> Indices:
-        settings, source = self._settings, reader.source
-        key_values = settings.factory, settings.arguments, source.name, source.example_count, self._probe_digest
-        return measure_examples(reader, compute_fingerprint(*key_values, reader.is_time_last))
-
     @cached_property
     def _measurements(self) -> Indices:
-        return self._measure_split(self._train)
+        """A new job measures. Its other processes, and its resumes, take only those same values from the cache."""
+        settings, reader, count = self._settings, self._train, self._train.source.example_count
+        key_values = settings.factory, settings.arguments, "train", count, self._probe_digest, reader.is_time_last
+        digest = settings.measurement_digest
+        key = compute_fingerprint(*key_values) if digest == UNRECORDED_DIGEST else digest
+        measurements = read_measurements(key) if key else None
+        if (
+            measurements is None
+            or measurements.shape != (count, 2)
+            or digest not in (UNRECORDED_DIGEST, digest_measurements(measurements))
+        ):
+            cache_measurements(measurements := measure_examples(reader))
+        elif digest == UNRECORDED_DIGEST:
+            cache_measurements(measurements)
+        return measurements
+
+    @property
+    def measurement_digest(self) -> str | None:
+        """None if the corpus gives its lengths and its class count."""
+        _ = self._lengths, self.class_count
+        return digest_measurements(self._measurements) if "_measurements" in vars(self) else None
 
     @cached_property
     def _lengths(self) -> Indices | None:
@@ -234,17 +271,36 @@ class FactoryDataset:
         """It identifies the data only if the user's code is repeatable, so that is checked first."""
         self._reject_impure_examples()
         self._read_examples(self._validation, [0], "validation")
+        return compute_fingerprint(*self._list_mapping_values(), self._probe_digest)
+
+    @property
+    def layout_fingerprint(self) -> str:
+        """Unlike `fingerprint`, it covers no feature or label, so it does not change when an example is repaired."""
+        counts = self._train.source.example_count, self.feature_count, self.class_count
+        return compute_fingerprint(*self._list_mapping_values(), *counts, self._token_names)
+
+    def _list_mapping_values(self) -> list[object]:
         lengths_digest = self._lengths is not None and hashlib.sha256(self._lengths.tobytes()).hexdigest()
-        schedule_values = self._schedule.fingerprint_values
-        return compute_fingerprint(MAPPING_VERSION, self._seed, *schedule_values, lengths_digest, self._probe_digest)
+        return [MAPPING_VERSION, self._seed, *self._schedule.fingerprint_values, lengths_digest]
 
     def _reject_impure_examples(self) -> None:
         if name := _find_difference(self._probes, self._read_probes()):
-            raise ConfigError(
-                f"reading one training example twice with one seed gave different {name}, so a microbatch "
-                "could not be repeated after a failure. Draw random numbers from `random`, `numpy.random` or "
-                "`torch`, or from a generator that the data set or the collate function keeps"
-            )
+            raise _create_purity_error("one training example", name)
+
+    def read_pure_microbatch(self, microbatch_id: int) -> Batch:
+        """Read it twice. Between the reads, one with another seed exposes an augmentation in place."""
+        read_examples = partial(self._read_examples, self._train, indices := self._select_examples(microbatch_id))
+        batch = deepcopy(read_examples(self._seed, microbatch_id))
+        with suppress(DataError, NonFiniteError):  # no microbatch has this seed
+            read_examples("purity", microbatch_id)
+        if name := _find_difference([batch], [read_examples(self._seed, microbatch_id)], includes_extras=True):
+            raise _create_purity_error(self._train.describe_examples(indices), name)
+        return batch
+
+    def list_example_readers(self, microbatch_id: int) -> list[Callable[[], Batch]]:
+        """Return a function for each example of the microbatch, which reads that example alone."""
+        indices = self._select_examples(microbatch_id)
+        return [partial(self._read_examples, self._train, [index], "measure", index) for index in indices]
 
     def reject_impure_epochs(self) -> None:
         """A replica that starts later makes other calls of `set_epoch`, so only the last call may have an effect."""
@@ -293,14 +349,17 @@ class FactoryDataset:
                 )
         return replace(batch, names=names)
 
+    def create_mismatch_error(self) -> ConfigError:
+        return ConfigError(
+            f"data.factory {self._settings.factory!r} returned other examples or tokens in this process than when "
+            "the job started; sort file lists and sets, seed every shuffle, and restore any edited example"
+        )
+
     def _select_examples(self, microbatch_id: int) -> list[int]:
         """Enter the microbatch's epoch, and return the indices of its examples."""
         fingerprint, _ = self.fingerprint, self.class_count  # both describe the corpus as the factory returned it
         if self._settings.fingerprint not in (None, fingerprint):
-            raise ConfigError(
-                f"data.factory {self._settings.factory!r} returned other examples or tokens in this process than when "
-                "the job started; sort file lists and sets, and seed every shuffle"
-            )
+            raise self.create_mismatch_error()
         epoch = microbatch_id // self.epoch_microbatches
         indices = self._schedule.map_ids(range(microbatch_id, microbatch_id + 1)).tolist()
         self._train.set_epoch(epoch, self._seed)
@@ -325,7 +384,7 @@ class FactoryDataset:
             return None
         if (durations := self._validation.source.read_durations()) is not None:
             return np.asarray(np.fmax(1, np.rint(durations * FRAMES_PER_SECOND)), np.int64)
-        return self._measure_split(self._validation)[:, 0]
+        return measure_examples(self._validation)[:, 0]
 
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         """Held-out examples are assumed to be as long as training examples on average."""

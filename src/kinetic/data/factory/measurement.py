@@ -1,5 +1,6 @@
 """The pass over a split's examples that finds the lengths or the class count which a `Corpus` does not give."""
 
+import hashlib
 import os
 import sys
 import tempfile
@@ -12,26 +13,41 @@ from kinetic.data.factory.reader import SplitReader
 from kinetic.data.shuffle import Indices
 
 FORMAT_VERSION = 1
+UNRECORDED_DIGEST = "unrecorded"  # of a job of format version 3 or earlier, whose cache key came from a few examples
 SAMPLES_PER_FRAME = 160  # of a waveform: 10 ms at 16 kHz
 
 
-def measure_examples(reader: SplitReader, cache_key: str) -> Indices:
-    """Return (frames, largest label) for each example. The result is cached, so only one process reads them all."""
-    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kinetic")
-    path, example_count = cache_directory / f"lengths-{FORMAT_VERSION}-{cache_key}.npy", reader.source.example_count
+def _get_cache_path(key: str) -> Path:
+    cache_directory = os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
+    return Path(cache_directory, "kinetic", f"lengths-{FORMAT_VERSION}-{key}.npy")
+
+
+def digest_measurements(measurements: Indices) -> str:
+    return hashlib.sha256(measurements.tobytes()).hexdigest()
+
+
+def read_measurements(key: str) -> Indices | None:
     with suppress(OSError, ValueError, EOFError):
-        cached: Indices = np.load(path)
-        if cached.shape == (example_count, 2):
-            return cached
-    print(f"Measuring the {example_count:,} examples of Corpus.{reader.source.name} once.", file=sys.stderr)
-    rows = [_measure_example(reader, index) for index in range(example_count)]
-    measurements = np.array(rows, np.int64)
+        measurements: Indices = np.load(_get_cache_path(key))
+        return measurements
+    return None
+
+
+def cache_measurements(measurements: Indices) -> None:
+    """The key is the digest of the content, so only a job that has recorded that digest finds the entry."""
+    path = _get_cache_path(digest_measurements(measurements))
     with suppress(OSError):  # without a writable cache, each process measures
-        cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=cache_directory, delete=False) as file:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
             np.save(file, measurements)
         Path(file.name).replace(path)
-    return measurements
+
+
+def measure_examples(reader: SplitReader) -> Indices:
+    """Return (frames, largest label) for each example."""
+    example_count = reader.source.example_count
+    print(f"Measuring the {example_count:,} examples of Corpus.{reader.source.name} once.", file=sys.stderr)
+    return np.array([_measure_example(reader, index) for index in range(example_count)], np.int64)
 
 
 def _measure_example(reader: SplitReader, index: int) -> tuple[int, int]:

@@ -8,6 +8,7 @@ from typing import Any
 
 from kinetic.data.factory.collation import convert_collated
 from kinetic.data.factory.cuts import LhotseSource
+from kinetic.data.factory.manifest_commands import block_commands
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import HuggingFaceSource, Source
 from kinetic.data.factory.tokenizers import Tokenizer
@@ -62,13 +63,14 @@ class SplitReader:
             if self._epochs_by_id.get(id(receiver)) == epoch:
                 continue
             with report_errors(f"{type(receiver).__name__}.set_epoch({epoch})"):
-                with seed_generators(self._generators, "epoch", seed, epoch):
+                with seed_generators(self._generators, "epoch", seed, epoch), block_commands():
                     receiver.set_epoch(epoch)
                 if (count := len(self._roots["examples"])) != self.source.example_count:
                     raise DataError(f"the number of examples changed from {self.source.example_count} to {count}")
             self._epochs_by_id[id(receiver)] = epoch
             self._generators = find_generators(self._roots)  # `set_epoch` may have replaced one
 
+    @block_commands()
     def read_batch(self, indices: list[int], *key: int | str) -> Batch:
         with report_errors(f"reading {self.describe_examples(indices)}"), seed_generators(self._generators, *key):
             examples = self.source.fetch_examples(indices)

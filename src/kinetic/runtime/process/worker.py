@@ -27,7 +27,7 @@ from kinetic.protocol.records import WORKER_PREFIX, Control, Member, StageState,
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
-from kinetic.runtime.job import Job, create_job_model, create_job_reducer, open_job_dataset
+from kinetic.runtime.job import Job, create_job_model, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
@@ -101,7 +101,7 @@ class Worker:
         self._store, self._opened_directory = store, opened_directory
         self._commit_records = CommitRecordFiles(opened_directory)
         self._registered_revision = 0  # of this worker's record
-        self._slot = spec.slot
+        self._slot, self._has_verified_data = spec.slot, False
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
 
     async def run(self) -> ExitCode:
@@ -219,6 +219,9 @@ class Worker:
         """Return the node, and whether its passes and steps are brief enough for the control thread."""
         job = self._job
         model = create_job_model(job.config, self._dataset, job.import_paths, job.model_profile, is_validated=True)
+        if stage == 0 and not self._has_verified_data:
+            verify_worker_data(job, self._dataset)
+            self._has_verified_data = True
 
         def read_initial_state() -> tuple[StageState, Tensors | None]:
             if not job.checkpoint_path:

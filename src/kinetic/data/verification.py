@@ -1,0 +1,128 @@
+"""Compare the training data that a process reads with the data on which its job was started."""
+
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from kinetic.data.datasets import ShardDataset
+from kinetic.data.digest import (
+    DataDigest,
+    Exclusion,
+    count_changed_blocks,
+    digest_arrays,
+    digest_microbatches,
+    find_invalid_examples,
+)
+from kinetic.data.factory.dataset import FactoryDataset
+from kinetic.data.sample import DataSample, sample_microbatches
+from kinetic.data.settings import DataSettings
+from kinetic.data.shuffle import compute_fingerprint
+from kinetic.errors import ConfigError
+
+_EXCLUSION_COUNT_MAX = 4096  # bounds the job record; with more, the blocks of invalid examples have no digest
+_WORKER_READ_SECONDS_MAX = 30.0  # a longer epoch would make each restart of a worker an outage
+
+
+class VerifiedData(NamedTuple):
+    digest: DataDigest | None
+    exclusions: list[Exclusion]  # the invalid examples, which `digest` leaves out
+    file_signature: str | None  # of the shard files that were read
+
+
+def _stat_files(paths: Sequence[Path]) -> dict[int, tuple[int, int]]:
+    """Return the size and the modification time by inode."""
+    results = []
+    for path in paths:
+        with suppress(FileNotFoundError):  # a memory map outlasts its file
+            results.append(path.stat())
+    return {result.st_ino: (result.st_size, result.st_mtime_ns) for result in results}
+
+
+class DataVerifier:
+    def __init__(self, dataset: ShardDataset | FactoryDataset, settings: DataSettings, expected: VerifiedData) -> None:
+        self._dataset, self._settings, self._expected = dataset, settings, expected
+        self._paths = dataset.list_training_files() if isinstance(dataset, ShardDataset) else []
+        self._file_states, self._next_check_at = _stat_files(self._paths), 0.0
+        self._file_signature = compute_fingerprint(self._file_states) if self._paths else None
+
+    @property
+    def has_verified_files(self) -> bool:
+        return self._file_signature is not None and self._file_signature == self._expected.file_signature
+
+    def verify_values(self, open_dataset: Callable[[], FactoryDataset], *, is_new_job: bool) -> VerifiedData:
+        """Read all training data, compare it with the expected digest, and describe it as it is now."""
+        compute_digest = partial(self._compute_digest, open_dataset=open_dataset, checks_purity=is_new_job)
+        self._compare_digest(digest := compute_digest(self._expected.exclusions))
+        if self._expected.exclusions:  # they may have been repaired
+            digest = compute_digest([])
+        exclusions = [] if all(digest) else self._find_exclusions(digest)
+        return VerifiedData(compute_digest(exclusions) if exclusions else digest, exclusions, self._file_signature)
+
+    def verify_worker(self, layout_fingerprint: str | None, sample: DataSample) -> None:
+        """Check a data set that a worker has opened after its machine verified the data, and watch its shard files."""
+        dataset, verifies_values = self._dataset, self._settings.verify_values
+        if layout_fingerprint not in (None, dataset.layout_fingerprint):
+            raise self._create_worker_error()
+        started_at, actual = time.monotonic(), sample_microbatches(dataset, dataset.epoch_microbatches)
+        epoch_seconds = (time.monotonic() - started_at) * dataset.epoch_microbatches / len(actual.summaries)
+        if not (all(sample.list_matches(actual)) if verifies_values else sample.is_close(actual)):
+            raise self._create_worker_error()
+        if isinstance(dataset, ShardDataset):
+            dataset.check_files = self._check_files
+        if not self.has_verified_files and (self._paths or epoch_seconds < _WORKER_READ_SECONDS_MAX):
+            self._verify_worker_values()
+
+    def _check_files(self) -> None:
+        """A memory map shows an edit in place, but not a replaced file. The checks take at most 1% of the time."""
+        if (started_at := time.monotonic()) < self._next_check_at:
+            return
+        states = _stat_files(self._paths)
+        self._next_check_at = started_at + 100 * (time.monotonic() - started_at)
+        if any(self._file_states.get(inode, state) != state for inode, state in states.items()):
+            self._verify_worker_values()
+            self._file_states = states
+
+    def _verify_worker_values(self) -> None:
+        expected = self._expected
+        if expected.digest and count_changed_blocks(expected.digest, self._compute_digest(expected.exclusions)):
+            self._next_check_at = 0.0
+            raise self._create_worker_error()
+
+    def _create_worker_error(self) -> ConfigError:
+        if isinstance(self._dataset, FactoryDataset):
+            return self._dataset.create_mismatch_error()
+        return ConfigError(
+            f"the data at {self._settings.path} differs from the data with which the job started; restore it and resume"
+        )
+
+    def _compute_digest(
+        self,
+        exclusions: list[Exclusion],
+        open_dataset: Callable[[], FactoryDataset] | None = None,
+        *,
+        checks_purity: bool = False,
+    ) -> DataDigest:
+        if isinstance(self._dataset, ShardDataset):
+            return digest_arrays(self._paths, exclusions)
+        _ = self._dataset.fingerprint  # calls the factory, which must not count as reading time
+        return digest_microbatches(open_dataset, self._dataset, exclusions, checks_purity=checks_purity)
+
+    def _compare_digest(self, digest: DataDigest) -> None:
+        if self._expected.digest and (block_count := count_changed_blocks(self._expected.digest, digest)):
+            raise ConfigError(
+                f"the data at {self._settings.path or self._settings.factory} differs from the data that was trained "
+                f"on, in {block_count} of {len(digest)} blocks. To continue with these edits, set "
+                "data.verify_values = false."
+            )
+
+    def _find_exclusions(self, digest: DataDigest) -> list[Exclusion]:
+        if isinstance(self._dataset, ShardDataset):
+            found = self._dataset.find_invalid_rows()
+        else:
+            found = find_invalid_examples(self._dataset, digest)
+        exclusions = list(islice(found, _EXCLUSION_COUNT_MAX + 1))
+        return exclusions if len(exclusions) <= _EXCLUSION_COUNT_MAX else []
