@@ -8,6 +8,7 @@ import typer
 
 from kinetic.commands import cluster, monitoring, prepare, training
 from kinetic.errors import KineticError
+from kinetic.runtime.process.forks import isolate_forks
 
 app = typer.Typer(
     help="Train deep chain models on unreliable clusters.",
@@ -34,6 +35,7 @@ def main() -> None:
     os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # like Ctrl-C: save and stop
+    isolate_forks()
     try:
         app()
     except (KineticError, OSError) as error:

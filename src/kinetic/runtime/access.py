@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kinetic.config import ClusterSettings
 from kinetic.errors import ConfigError
@@ -22,6 +23,7 @@ from kinetic.runtime.storage.transfer import TransferMessage
 STORE_NAME = "store"
 SECRET_NAME = "secret"
 WORKERS_NAME = "workers"
+_FAILURE_PART_LENGTH = 16_000  # characters kept from each end of a failure's text
 
 
 class Access(Struct, frozen=True):
@@ -82,5 +84,15 @@ def update_control(store: Store, update: Callable[[Control], Control]) -> Contro
     while True:
         control, revision = read_control(store)
         updated = update(control)
+        if updated.failure and updated.failure != control.failure:
+            updated = replace(updated, failure=_truncate_failure(updated.failure))
         if updated == control or store.swap_record(CONTROL_KEY, revision, msgspec.msgpack.encode(updated)):
             return updated
+
+
+def _truncate_failure(text: str) -> str:
+    """Return `text` within etcd's request limit, and without the surrogates of an undecodable file name."""
+    text = text.encode(errors="backslashreplace").decode()
+    if (omitted_count := len(text) - 2 * _FAILURE_PART_LENGTH) <= 0:
+        return text
+    return f"{text[:_FAILURE_PART_LENGTH]} [{omitted_count:,} characters omitted] {text[-_FAILURE_PART_LENGTH:]}"

@@ -59,6 +59,7 @@ def _fetch_cut(
     commits: dict[int, Commit] = {}
     versions: dict[int, Tensors] = {}
     revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first seen
+    first_revision = 0  # of the first stage's commit record
     while True:
         try:
             records = run.read_commit_revisions()
@@ -67,13 +68,18 @@ def _fetch_cut(
                 if revisions.get(stage, (0, 0))[0] != revision:
                     revisions[stage] = revision, time.monotonic()
             is_queued = False
+            # A restored store names old request numbers until the first stage's leader has rewritten its commit record.
+            first_record, revision = records.get(0, (None, 0))
+            first_revision = first_revision or revision
+            if first_record and first_record.commit and not is_final:
+                lease.skip_served_requests(first_record.commit.state.checkpoint_request)
             if run.is_complete(commit_records):
                 selected = {
                     stage: commit_record.commit
                     for stage, commit_record in commit_records.items()
                     if commit_record.commit
                 }
-            elif is_final or (is_queued := not lease.issue_request()):
+            elif is_final or revision == first_revision or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
                 selected = _select_pins(commit_records, lease.request)

@@ -53,8 +53,14 @@ class ExportLease:
             return False
         if blocking:
             self._write_entry(removed_ids=dict(blocking))
-        update_control(self._store, lambda old: replace(old, checkpoint_request=max(old.checkpoint_request, request)))
+        self._raise_request(request)
         return True
+
+    def skip_served_requests(self, served_request: int) -> None:
+        """Raise the request number of a restored store to `served_request`, which the caller has just read."""
+        if read_control(self._store)[0].checkpoint_request < served_request:
+            self.request = 0
+            self._raise_request(served_request)
 
     def close(self) -> None:
         self._is_closed.set()
@@ -62,6 +68,9 @@ class ExportLease:
         if self.request:
             with suppress(StoreUnavailableError):
                 self._write_entry(removed_ids=[self._exporter_id])
+
+    def _raise_request(self, request: int) -> None:
+        update_control(self._store, lambda old: replace(old, checkpoint_request=max(old.checkpoint_request, request)))
 
     def _renew_periodically(self) -> None:
         while not self._is_closed.wait(self._renewal_seconds):

@@ -3,7 +3,8 @@
 import shlex
 import shutil
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.evaluation import Evaluator, create_initial_parameters
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.runtime.storage.files import DirectoryHandle
 from kinetic.training import retention
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score, ScoreTable
 from kinetic.training.verdict import Comparison
@@ -30,6 +32,7 @@ class CheckpointSelector:
         self.directory = output_directory / CHECKPOINTS_NAME
         self.table = ScoreTable(self.directory, run.job.run_id, self._settings)
         self._lock = threading.Lock()  # held while the table or the set of checkpoints changes
+        self.output_handle = DirectoryHandle(output_directory)
         self.has_current_scores = not self.table.scores
         self._evaluated_path: Path | None = None
         for pattern in (".periodic-*.partial-*", ".final.partial-*"):  # left by a killed monitor
@@ -47,7 +50,7 @@ class CheckpointSelector:
 
     def remove_stale_scores(self) -> None:
         """Remove each score whose name now belongs to another checkpoint, or is about to."""
-        with self._lock:
+        with self._lock_checkpoints():
             for score in self.table.scores:
                 path = self.directory / score.name
                 if self.table.has_directory(score):
@@ -63,12 +66,12 @@ class CheckpointSelector:
 
     def take_checkpoint(self, on_wait: Callable[[str], None]) -> Path:
         path, run_id = retention.choose_checkpoint_path(self.directory), self._run.job.run_id
-        with self._lock:
+        with self._lock_checkpoints():
             if self.table.get_score(path.name):  # the user has renamed or deleted an earlier checkpoint of this name
                 self.table.remove_score(path.name)
                 self.table.write_scores()
         export_checkpoint(self._run, path, on_wait=on_wait)
-        with self._lock:
+        with self._lock_checkpoints():
             retention.mark_checkpoint(path, run_id)
             if self.has_current_scores:
                 self._delete_old_checkpoints()
@@ -94,21 +97,21 @@ class CheckpointSelector:
             if new_scores[0].has_same_metrics(old_scores[0]):
                 self.has_current_scores = True
                 return []
-        with self._lock:
+        with self._lock_checkpoints():
             self.table.scores, self.table.lowest_sample, self.has_current_scores = new_scores, None, True
             self.table.write_scores()
         return new_scores
 
     def score_sample(self, microbatch_count: int, parameters: Tensors, on_batch: Callable[[], None]) -> Score:
         score = self.evaluate_parameters("", microbatch_count, parameters, on_batch, 1, self._settings.evaluate_frames)
-        with self._lock:
+        with self._lock_checkpoints():
             self.table.add_sample(score)
             self.table.write_scores()
         return score
 
     def record_training_loss(self, loss: float | None) -> None:
         """Record the training loss of weights that have a held-out score."""
-        with self._lock:
+        with self._lock_checkpoints():
             lowest = self.table.evaluated_training_loss
             if loss is not None and (lowest is None or loss < lowest):
                 self.table.evaluated_training_loss = loss
@@ -141,7 +144,7 @@ class CheckpointSelector:
         )
 
     def score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> Score:
-        with self._lock:
+        with self._lock_checkpoints():
             self._evaluated_path = path
         try:
             return self._add_score(self._evaluate_checkpoint(path, on_batch, thread_count))
@@ -174,6 +177,7 @@ class CheckpointSelector:
             return None
         if link.exists() and not link.is_symlink():
             raise ConfigError(f"{link} exists and is not a symbolic link; the best checkpoint is {best.name}")
+        self.output_handle.require_same_directory()
         partial_link = self.directory / f".{BEST_NAME}.partial"
         partial_link.unlink(missing_ok=True)
         partial_link.symlink_to(best.name)
@@ -227,11 +231,18 @@ class CheckpointSelector:
             f"rate: {action}."
         )
 
+    @contextmanager
+    def _lock_checkpoints(self) -> Iterator[None]:
+        """Raise `OSError` if another run's directory has taken the path of the output directory."""
+        with self._lock:
+            self.output_handle.require_same_directory()
+            yield
+
     def _has_restored_checkpoint(self) -> bool:
         return _read_digest(Path(self._run.job.checkpoint_path or "")) == self._run.job.checkpoint_digest
 
     def _add_score(self, score: Score) -> Score:
-        with self._lock:
+        with self._lock_checkpoints():
             self.table.add_score(score)
             self.table.write_scores()
         return score

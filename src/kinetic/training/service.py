@@ -49,6 +49,7 @@ class MonitorService:
         self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()
         self._selector = CheckpointSelector(run, config, output_directory)
+        publisher.require_same_directory = self._selector.output_handle.require_same_directory
         self._entries: queue.SimpleQueue[Entry] = queue.SimpleQueue()
         self._closed = threading.Event()
         self._due_at: dict[str, float] = {}

@@ -35,6 +35,7 @@ class Publisher:
     def __init__(self, output_directory: Path, on_update: UpdateHandler, callbacks: Sequence[MetricsHandler]) -> None:
         self._log_path, self._on_update, self._callbacks = output_directory / LOG_NAME, on_update, callbacks
         self._event_file = EventFile(output_directory / TENSORBOARD_NAME)
+        self.require_same_directory: Callable[[], None] = lambda: None  # set once the directory is locked
         self._point_indices: dict[str, int] = {}
         self._callback_step = 0
         self._has_write_failed = False
@@ -50,6 +51,7 @@ class Publisher:
             return []
         had_failed, self._has_write_failed = self._has_write_failed, False
         try:
+            self.require_same_directory()
             append_entries(self._log_path, entries)
             for entry in entries:
                 self._write_scalars(status, entry)

@@ -233,7 +233,7 @@ class Driver:
             self.network.flush()
             is_step, job_started_at, thread_seconds = bool(self._steps), time.monotonic(), time.thread_time()
             function, on_result = (self._steps if is_step else self._passes).popleft()
-            result, now = function(), time.monotonic()
+            result, now = job_thread.call_job(function), time.monotonic()
             if is_step:
                 meter.step_seconds += now - job_started_at
             else:

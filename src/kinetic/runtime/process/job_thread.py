@@ -16,6 +16,16 @@ Job = tuple[Callable[[], Any], Callable[[Any], None]]  # a function, and the cal
 T = TypeVar("T")
 
 
+def call_job(function: Callable[[], T]) -> T:
+    """Call `function`, and convert `SystemExit` and its relatives, which would end the thread silently."""
+    try:
+        return function()
+    except Exception:
+        raise
+    except BaseException as error:
+        raise RuntimeError(f"the model's or the data's code raised {error!r}") from error
+
+
 class JobThread:
     """`call_node(callback, result)` and `on_error` run on the event loop. The thread ends with the process."""
 
@@ -43,7 +53,7 @@ class JobThread:
         def call_function() -> None:
             self._activity.toggle_job(SETUP_QUEUE)
             try:
-                future.set_result(function())
+                future.set_result(call_job(function))
             except Exception as error:
                 future.set_exception(error)
             self._activity.toggle_job(SETUP_QUEUE)
@@ -64,7 +74,7 @@ class JobThread:
         if self._queue == PASS_QUEUE:
             meter.running_since = started_at
         self._activity.toggle_job(self._queue)
-        result = function()
+        result = call_job(function)
         self._activity.toggle_job(self._queue)
         seconds = time.monotonic() - started_at
         if self._queue == PASS_QUEUE:

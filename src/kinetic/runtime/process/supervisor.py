@@ -14,7 +14,7 @@ import subprocess
 import sys
 import traceback
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -27,10 +27,11 @@ from kinetic.native.loader import load_kernels
 from kinetic.resources import read_memory_limit
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
+from kinetic.runtime.process.forks import isolate_forks, terminate_orphans
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _STATE_COPY_COUNT = 2  # of a node that leads: the optimizer's, and about as much in weights, gradients and messages
 _THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -101,6 +102,7 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec, activity: Activity) -
     try:
         _die_with_parent(parent_pid)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        isolate_forks()
         exit_code = run_worker(assignment.access, assignment.job, spec, activity)
     except KineticError as error:
         print(f"Error: {error}", file=sys.stderr)
@@ -108,8 +110,10 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec, activity: Activity) -
     except BaseException:
         traceback.print_exc()
     finally:
-        sys.stdout.flush()
-        sys.stderr.flush()
+        activity.mark_return()
+        with suppress(OSError, ValueError):  # An exception here would continue in the supervisor's code.
+            sys.stdout.flush()
+            sys.stderr.flush()
         os._exit(exit_code)
 
 
@@ -156,7 +160,12 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
         elif number == signal.SIGALRM:
             _kill_hung_workers(workers, plan.failure_timeout_seconds)
         while workers and (status := os.waitpid(-1, os.WNOHANG))[0]:
-            child, exit_code = workers.pop(status[0]), os.waitstatus_to_exitcode(status[1])
+            if not (child := workers.pop(status[0], None)):
+                continue
+            exit_code = os.waitstatus_to_exitcode(status[1])
+            cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
+            if exit_code >= 0 and not child.activity.has_returned:
+                exit_code = ExitCode.CRASHED
             if result is not None:
                 continue
             if exit_code == ExitCode.FAILED:
@@ -170,10 +179,12 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
                     can_lend = child.spec.can_lend and not child.activity.has_guest
                     start_worker(replace(child.spec, can_lend=can_lend), crash_count)
                     continue
-                cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
                 reason = f"has crashed {crash_count} times without training a batch (last: {cause})"
                 print(f"Error: the worker of {child.spec.data_directory} {reason}", file=sys.stderr)
                 result = stop_workers(ExitCode.CRASHED)
+        if number == signal.SIGCHLD:
+            terminate_orphans(workers)
+    terminate_orphans(workers)
     return result or ExitCode.STOPPED
 
 
@@ -181,6 +192,7 @@ def main() -> ExitCode:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the launcher turns Ctrl-C into an orderly stop
     assignment = msgspec.json.decode(sys.stdin.buffer.read(), type=Assignment)
     _die_with_parent(assignment.launcher_pid)
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if assignment.job.config.model.factory:
         importlib.import_module("torch")

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from kinetic.protocol.plan import Plan
 
 PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE = range(3)
-_PROGRESS_INDEX, _GUEST_INDEX = 3, 4
+_PROGRESS_INDEX, _GUEST_INDEX, _RETURN_INDEX = 3, 4, 5
 _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
 _SETUP_FACTOR = 10  # building a model may download its weights and index the data
@@ -33,6 +33,14 @@ class Activity:
     @has_guest.setter
     def has_guest(self, value: bool) -> None:
         self._counters[_GUEST_INDEX] = value
+
+    @property
+    def has_returned(self) -> bool:
+        """Whether the worker has chosen its exit code. If not, the user's code has called `os._exit`."""
+        return bool(self._counters[_RETURN_INDEX])
+
+    def mark_return(self) -> None:
+        self._counters[_RETURN_INDEX] = 1
 
     def toggle_job(self, queue: int) -> None:
         """Call it when a job starts, and again when it ends."""

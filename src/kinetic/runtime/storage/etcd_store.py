@@ -12,6 +12,7 @@ import time
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
@@ -106,12 +107,9 @@ class EtcdStore:
         # Each client has its own order, which spreads clients over members both initially and after a failure.
         random.SystemRandom().shuffle(self._endpoints)
         self._endpoint_index = 0
-        self._pool = urllib3.PoolManager(
-            num_pools=len(self._endpoints),
-            maxsize=_POOLED_CONNECTIONS_MAX,
-            retries=False,
-            ssl_context=_create_tls_context(ca_file, certificate_file, key_file) if store_url.uses_tls else None,
-        )
+        self._tls_files = (ca_file, certificate_file, key_file) if store_url.uses_tls else None
+        self._tls_contents = self._read_tls_files()
+        self._pool = self._create_pool()
 
     def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]:
         records: dict[str, Record] = {}
@@ -163,6 +161,26 @@ class EtcdStore:
 
     def close(self) -> None:
         self._pool.clear()
+
+    def _create_pool(self) -> urllib3.PoolManager:
+        return urllib3.PoolManager(
+            num_pools=len(self._endpoints),
+            maxsize=_POOLED_CONNECTIONS_MAX,
+            retries=False,
+            ssl_context=_create_tls_context(*self._tls_files) if self._tls_files else None,
+        )
+
+    def _read_tls_files(self) -> list[bytes]:
+        with suppress(OSError):  # `_create_tls_context` reports it
+            return [Path(path).read_bytes() for path in self._tls_files or () if path]
+        return []
+
+    def _reload_tls_files(self) -> None:
+        """Use certificates that were renewed in place. While a renewal is incomplete, the previous ones stay in use."""
+        if (contents := self._read_tls_files()) != self._tls_contents:
+            with suppress(ConfigError):
+                previous_pool, self._pool, self._tls_contents = self._pool, self._create_pool(), contents
+                previous_pool.clear()
 
     def _require_server_compaction(self, revision: int) -> None:
         """etcd does not report its settings, so the only evidence is that an old revision is no longer readable."""
@@ -225,6 +243,7 @@ class EtcdStore:
             try:
                 response = self._call_member(self._endpoints[index], path, request)
             except _RequestError as error:
+                self._reload_tls_files()
                 failures.append(f"{self._endpoints[index]}: {error}")
                 gatewayless_count += isinstance(error, _NoGatewayError)
                 self._endpoint_index = (index + 1) % len(self._endpoints)

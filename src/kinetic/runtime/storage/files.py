@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from io import FileIO
 from pathlib import Path
 from typing import IO, Self
+from weakref import WeakSet, finalize
 
 from kinetic.errors import ConfigError
 
@@ -56,6 +57,18 @@ def resolve_error_paths() -> Iterator[None]:
         if isinstance(error.filename, str | Path):
             error.filename = os.path.realpath(error.filename)
         raise
+
+
+class DirectoryHandle:
+    """Detects that `directory` was moved or replaced. The open descriptor keeps its inode number from being reused."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory, self._descriptor = directory.absolute(), os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        finalize(self, os.close, self._descriptor)
+
+    def require_same_directory(self) -> None:
+        if not os.path.samestat(os.fstat(self._descriptor), self._directory.stat()):
+            raise FileNotFoundError(f"{self._directory} is no longer the directory that this process has locked")
 
 
 def write_back_range(descriptor: int, offset: int) -> None:
@@ -155,9 +168,20 @@ def read_into(descriptor: int, buffer: memoryview, offset: int) -> None:
         buffer, offset = buffer[byte_count:], offset + byte_count
 
 
+def _close_inherited_locks() -> None:
+    """A forked child shares its parent's flock(2) locks, and would hold them after the parent has exited."""
+    for file in _lock_files:
+        file.close()
+
+
+_lock_files: WeakSet[FileIO] = WeakSet()
+os.register_at_fork(after_in_child=_close_inherited_locks)
+
+
 def lock_directory(directory: Path, timeout_seconds: float) -> IO[bytes]:
     """Return a file that holds the directory's lock until it is closed. The timeout lets a killed holder exit."""
-    file = (directory / _LOCK_NAME).open("ab")
+    file = FileIO(directory / _LOCK_NAME, "a")
+    _lock_files.add(file)
     deadline = time.monotonic() + timeout_seconds
     while True:
         try:

@@ -1,0 +1,53 @@
+"""Keeps the processes that a user's code starts from acting as, or outliving, the process that started them."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Container
+from contextlib import suppress
+
+import psutil
+
+_PARENT_POLL_SECONDS = 0.1
+
+
+def isolate_forks() -> None:
+    """Make each later fork of this process handle SIGTERM by default, and exit when its parent has.
+
+    An inherited handler would ignore `Pool.terminate`, and pass the signal to the parent's event loop. Inherited
+    sockets would keep a dead worker's port and links open.
+    """
+    state = threading.local()
+
+    def block_signal() -> None:
+        state.mask, state.parent_pid = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM}), os.getpid()
+
+    def restore_mask() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, state.mask)
+
+    def initialize_child() -> None:
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        threading.Thread(target=_exit_with_parent, args=(state.parent_pid,), daemon=True).start()
+        restore_mask()
+
+    os.register_at_fork(before=block_signal, after_in_parent=restore_mask, after_in_child=initialize_child)
+
+
+def _exit_with_parent(parent_pid: int) -> None:
+    """PR_SET_PDEATHSIG would kill this process as soon as the thread that forked it ends."""
+    while os.getppid() == parent_pid:
+        time.sleep(_PARENT_POLL_SECONDS)
+    os._exit(1)
+
+
+def terminate_orphans(worker_pids: Container[int]) -> None:
+    """Terminate the processes that this subreaper has adopted, except daemons, which have left its session.
+
+    SIGKILL would keep the resource tracker of `multiprocessing` from deleting a dead worker's shared memory.
+    """
+    for child in psutil.Process().children():
+        with suppress(psutil.Error, OSError):
+            if child.pid not in worker_pids and os.getsid(child.pid) == os.getsid(0):
+                child.terminate()

@@ -1,0 +1,99 @@
+"""A user's code that exits, forks or raises a very long error neither hangs a worker nor leaves it locked."""
+
+import os
+import signal
+
+import psutil
+import pytest
+
+from kinetic import api
+from tests.cluster.support import THROTTLED, is_running, wait_until
+from tests.etcd import EtcdCluster
+
+FACTORY = """
+import multiprocessing
+import os
+import subprocess
+import sys
+import time
+
+import numpy as np
+
+from kinetic.data import Corpus
+
+IS_WORKER, CONTEXT, resources = "supervisor" in sys.argv[0], multiprocessing.get_context("fork"), []
+
+
+class Examples:
+    read_count = 0
+
+    def __len__(self):
+        return 200
+
+    def __getitem__(self, index):
+        self.read_count += 1
+        if IS_WORKER and self.read_count > 2000:
+            {pass_code}
+        return np.full(8, index % 4, np.float32), index % 4
+
+
+def terminate_child():
+    child = CONTEXT.Process(target=time.sleep, args=(1000,))
+    child.start()
+    child.terminate()
+    child.join(30)
+    assert child.exitcode == -15
+
+
+def build_data():
+    {build_code}
+    return Corpus(Examples(), Examples(), class_count=4)
+"""
+
+
+def create_factory_job(create_job, settings=(), pass_code="pass", build_code="pass", **options):
+    factory_settings = {"model.stages": 1, "cluster.replicas": 1, "data.factory": "faulty_data:build_data"}
+    job = create_job(factory_settings | dict(settings), **options)
+    (job.directory / "faulty_data.py").write_text(FACTORY.format(pass_code=pass_code, build_code=build_code))
+    return job
+
+
+@pytest.mark.parametrize("location", ["pass_code", "build_code"])
+def test_sys_exit_fails_the_job_with_its_message(create_job, location):
+    job = create_factory_job(create_job, **{location: "IS_WORKER and sys.exit('Loss is nan')"})
+    result = job.run_training()
+    assert result.returncode == 1 and "SystemExit('Loss is nan')" in result.stderr
+    assert job.get_status()["state"] == "failed"
+
+
+def test_os_exit_with_code_0_counts_as_a_crash(create_job):
+    result = create_factory_job(create_job, build_code="IS_WORKER and os._exit(0)").run_training()
+    assert result.returncode == 1 and "crashed 5 times without training a batch (last: exit code 0)" in result.stderr
+
+
+def test_sigterm_ends_a_forked_child_and_not_its_parent(create_job):
+    result = create_factory_job(create_job, build_code="terminate_child()", microbatch_count=200).run_training()
+    assert result.returncode == 0, result.stderr
+
+
+def test_children_of_a_killed_worker_end_and_do_not_block_its_restart(create_job):
+    code = "IS_WORKER and resources.extend([CONTEXT.Manager(), subprocess.Popen(['sleep', '1000'])])"
+    job = create_factory_job(create_job, THROTTLED, build_code=code)
+    job.start_training()
+    term = job.wait_for_progress()[0].term
+    (pid,) = job.get_pids(0)
+    children = psutil.Process(pid).children()
+    assert len(children) >= 2
+    os.kill(pid, signal.SIGKILL)
+    job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.id.term > term)
+    wait_until(lambda: not any(map(is_running, children)))
+
+
+def test_error_above_the_request_limit_of_etcd_fails_the_job(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_factory_job(create_job, settings, "raise ValueError('start' + 3_000_000 * 'x' + 'end')")
+        assert job.start_worker("machine").wait_for_exit() == 1
+        failure = job.run.read_control().failure
+    assert "ValueError: startxxx" in failure and "xxxend" in failure

@@ -1,0 +1,110 @@
+"""A process reads and writes a store only while that holds its own run."""
+
+import secrets
+from contextlib import closing
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from kinetic.config import load_config
+from kinetic.errors import FencedError, StoreUnavailableError
+from kinetic.protocol.records import JOB_KEY
+from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.job import create_job, read_job
+from kinetic.runtime.network.framing import PeerError
+from kinetic.runtime.network.handshake import Handshake
+from kinetic.runtime.registration import resume_job
+from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.runtime.storage.store import Guard, GuardError
+from tests.etcd import EtcdCluster
+
+
+@pytest.fixture(scope="module")
+def etcd_cluster(tmp_path_factory):
+    with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["embedded", "etcd"])
+def store(request, tmp_path):
+    if request.param == "embedded":
+        yield open_embedded_store(tmp_path)
+    else:
+        with closing(request.getfixturevalue("etcd_cluster").open_store(secrets.token_hex(4))) as etcd_store:
+            yield etcd_store
+
+
+@pytest.fixture
+def job():
+    return create_job(load_config(None, ["model.stages=2"]), [])
+
+
+def write_job(store, job):
+    assert store.swap_record(JOB_KEY, read_job(store)[1], msgspec.json.encode(job))
+
+
+def assert_requests_fail(store, fenced_store, error_type, text):
+    expected = store.list_records("")
+    for request in (
+        lambda: fenced_store.swap_record("new", 0, b"value"),
+        lambda: fenced_store.get_records(["key"]),
+        lambda: fenced_store.list_records(""),
+    ):
+        with pytest.raises(error_type, match=text):
+            request()
+    assert store.list_records("") == expected
+
+
+@pytest.mark.parametrize("value", [None, b"run-a:", b"run-c:"])
+def test_guard_rejects_an_absent_a_lower_and_a_higher_value(store, value):
+    guard = Guard("guard", b"run-b")
+    revision = store.swap_record("guard", 0, value) if value else 0
+    with pytest.raises(GuardError):
+        store.swap_record("key", 0, b"value", guard)
+    with pytest.raises(GuardError):
+        store.get_records(["key"], guard)
+    with pytest.raises(GuardError):
+        store.list_records("key", guard)
+    store.swap_record("guard", revision, b"run-b:")
+    assert store.swap_record("key", 0, b"value", guard) and not store.swap_record("key", 0, b"other", guard)
+
+
+def test_store_without_a_job_counts_as_unavailable_until_its_data_returns(store, job):
+    fenced_store = FencedStore(store, job, is_worker=True)
+    assert_requests_fail(store, fenced_store, StoreUnavailableError, "no longer has the job")
+    write_job(store, job)
+    assert fenced_store.swap_record("key", 0, b"value")
+
+
+@pytest.mark.parametrize("is_worker", [False, True])
+def test_store_of_another_run_gets_no_write(store, job, is_worker):
+    write_job(store, job)
+    fenced_store = FencedStore(store, job, is_worker=is_worker)
+    assert fenced_store.swap_record("key", 0, b"value")
+    write_job(store, replace(job, run_id="other"))
+    assert_requests_fail(store, fenced_store, FencedError, "now holds run other")
+
+
+def test_resume_fences_workers_and_gives_clients_the_new_job(store, job):
+    job, jobs = resume_job(store, job, 0), []
+    worker_store = FencedStore(store, job, is_worker=True)
+    client_store = FencedStore(store, job, is_worker=False, on_job=jobs.append)
+    assert worker_store.swap_record("key", 0, b"value") and client_store.get_records(["key"])
+    resumed_job = resume_job(store, job, read_job(store)[1])
+    assert_requests_fail(store, worker_store, FencedError, "the job was resumed")
+    assert client_store.swap_record("new", 0, b"value")
+    assert [item.resume_id for item in jobs] == [job.resume_id, resumed_job.resume_id]
+
+
+def test_handshake_refuses_a_worker_of_an_earlier_resume_but_not_a_client():
+    def send_hello(own_address):
+        acceptor = Handshake("run", None, "a:1", is_dialer=False, own_address="a:1", resume_id="new")
+        dialer = Handshake("run", None, "a:1", is_dialer=True, own_address=own_address, resume_id="old")
+        hello = dialer.process_frame(msgspec.msgpack.encode(acceptor.nonce))
+        acceptor.process_frame(msgspec.msgpack.encode(hello))
+        return acceptor.is_complete
+
+    assert send_hello("")
+    with pytest.raises(PeerError, match="last resume"):
+        send_hello("b:1")

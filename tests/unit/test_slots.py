@@ -1,0 +1,112 @@
+"""Which slots a spare takes, on a simulated clock."""
+
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from kinetic.errors import StoreUnavailableError
+from kinetic.protocol.records import (
+    WORKER_PREFIX,
+    CommitRecord,
+    Member,
+    ProcessLoad,
+    ReplicaReport,
+    WorkerRecord,
+    get_commit_record_key,
+)
+from kinetic.runtime.process import slots
+from kinetic.runtime.process.slots import Slot, SlotFinder
+from kinetic.runtime.storage.embedded_store import open_embedded_store
+from tests.simulation.scenario import DEFAULT_PLAN
+
+PLAN = replace(DEFAULT_PLAN, stage_count=2, replica_count=2, durable_copies=3)
+
+
+class SlotTable:
+    """A job with every slot held, in the failure domains a, b, c and c. The commit records list `members`."""
+
+    def __init__(self, directory):
+        self.store, self.now, self.busy_addresses, self.members = open_embedded_store(directory), 0.0, set(), {}
+        self.spare = SlotFinder(self.store, PLAN, "spare", None)
+        for index, host in enumerate("abcc"):
+            slot = Slot(*divmod(index, 2))
+            member = self.members[slot] = Member(f"worker{index}", f"address{index}", host, slot.number)
+            self.write_record(slot.key, member.worker_id.encode())
+            record = WorkerRecord(member, slot.stage, 0, "")
+            self.write_record(WORKER_PREFIX + member.worker_id, msgspec.msgpack.encode(record))
+
+    def write_record(self, key, value):
+        assert self.store.swap_record(key, self.store.get_records([key]).get(key, (None, 0))[1], value)
+
+    async def probe_process(self, address, timeout_seconds):
+        return "busy" if address in self.busy_addresses else None
+
+    def poll_slots(self, timeout_count, host="a"):
+        """Return the slot that the spare takes within `timeout_count` failure timeouts."""
+        for _ in range(timeout_count):
+            self.now += PLAN.failure_timeout_seconds
+            for stage in range(PLAN.stage_count):
+                if members := [member for slot, member in self.members.items() if slot.stage == stage]:
+                    reports = tuple(ReplicaReport(member, None, *[0] * 9, {}, ProcessLoad()) for member in members)
+                    record = CommitRecord(1, members[0], replicas=reports)
+                    self.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(record))
+            if slot := self.spare.claim_slot(host):
+                return slot
+        return None
+
+
+@pytest.fixture
+def table(tmp_path, monkeypatch):
+    table = SlotTable(tmp_path)
+    monkeypatch.setattr(slots, "time", SimpleNamespace(monotonic=lambda: table.now))
+    monkeypatch.setattr(slots, "probe_process", table.probe_process)
+    return table
+
+
+def test_holder_whose_build_holds_the_interpreter_lock_keeps_its_slot_until_it_is_silent(table):
+    table.busy_addresses.add(table.members.pop(Slot(1, 1)).address)
+    assert table.poll_slots(20) is None
+    table.busy_addresses.clear()
+    assert table.poll_slots(2) is None
+    assert table.poll_slots(7) == Slot(1, 1)
+
+
+def test_restart_of_the_holder_restarts_the_timeout(table):
+    holder = SlotFinder(table.store, PLAN, table.members.pop(Slot(1, 1)).worker_id, None)
+    assert table.poll_slots(7) is None
+    assert holder.claim_slot("c") == Slot(1, 1)
+    assert table.poll_slots(7) is None
+
+
+def test_outage_of_the_store_does_not_count_against_a_holder(table):
+    del table.members[Slot(1, 1)]
+    assert table.poll_slots(1) is None
+    with (
+        mock.patch.object(table.store, "list_records", side_effect=StoreUnavailableError),
+        pytest.raises(StoreUnavailableError),
+    ):
+        table.poll_slots(1)
+    table.now += 60
+    assert table.poll_slots(2) is None
+
+
+def test_slot_whose_holder_serves_another_slot_is_refilled(table):
+    del table.members[Slot(1, 1)]
+    table.write_record(Slot(1, 1).key, b"worker0")
+    assert table.poll_slots(9) == Slot(1, 1)
+
+
+def test_guest_of_another_stage_keeps_its_own_slot(table):
+    table.members[Slot(0, 5)] = replace(table.members.pop(Slot(1, 1)), slot=5)
+    assert table.poll_slots(12) is None
+
+
+def test_spare_replaces_a_live_worker_only_if_the_job_needs_its_failure_domain(table):
+    assert table.poll_slots(12, "d") is None
+    for slot in (Slot(1, 0), Slot(1, 1)):
+        table.members[slot] = replace(table.members[slot], host="a")
+    assert table.poll_slots(12, "b") is None
+    assert table.members[table.poll_slots(9, "c")].host == "a"
