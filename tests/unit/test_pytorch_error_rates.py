@@ -31,7 +31,7 @@ def test_a_start_token_that_the_loss_removes_is_not_scored(path, expected, monke
 
 
 @pytest.mark.parametrize(
-    ("tokens", "token_unit", "expected"), [("abc", "words", 0.25), ("123", None, 0.25), ("a|c", "characters", 1.0)]
+    ("tokens", "token_unit", "expected"), [("abc", "words", 0.25), ("123", None, 0.25), ("123", "characters", 1.0)]
 )
 def test_words_may_have_one_character(tokens, token_unit, expected, monkeypatch):
     monkeypatch.setattr(SampleDataset, "tokens", ["<blank>", *tokens], raising=False)

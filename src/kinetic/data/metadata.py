@@ -27,6 +27,7 @@ class Metadata(Struct, frozen=True, forbid_unknown_fields=True):
     format_version: Literal[1]
     context_frames: Annotated[int, Meta(ge=0)] = 0  # neighbouring frames on each side of an example
     class_names: list[str] | None = None  # by label; for transcripts, index 0 is the blank
+    token_unit: Literal["characters", "words"] | None = None  # of transcripts
     frame_counts: dict[str, int] = {}  # by split; detects a missing shard
     content_digest: str | None = None
     extraction: FeatureExtraction | None = None

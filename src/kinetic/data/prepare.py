@@ -136,6 +136,7 @@ def _write_dataset(
         format_version=1,
         context_frames=context_frames,
         class_names=encoder.class_names,
+        token_unit=settings.token_unit if label_type == "transcript" else None,
         frame_counts={"train": train.frame_count, "validation": validation.frame_count},
         content_digest=train.digest,
         extraction=FeatureExtraction(

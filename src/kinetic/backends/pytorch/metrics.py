@@ -118,14 +118,14 @@ def _create_decoder(tokens: Sequence[str] | None, token_unit: str | None = None)
         return None
     texts = [" " if _SPACE_TOKEN.fullmatch(text) else text for text in tokens]
     ordinary = [text for text in texts[1:] if not _SPECIAL_TOKEN.fullmatch(text)]
+    has_characters = all(len(text) == 1 for text in ordinary)
+    is_digits = token_unit is None and "".join(ordinary).isdecimal()
     separator = next((item for item in _WORD_SEPARATORS if any(item in text for text in ordinary)), None)
-    if token_unit:  # `kinetic prepare` has recorded how it split the transcripts
-        texts = [f" {text}" if token_unit == "words" else text for text in tokens]
-    elif separator in (None, "|") and any(text.endswith("@@") and text.strip("@") for text in ordinary):  # subword-nmt
+    if separator in (None, "|") and any(text.endswith("@@") and text.strip("@") for text in ordinary):  # subword-nmt
         texts = [text[:-2] if text.endswith("@@") else f"{text} " for text in texts]
     elif separator in (None, "|") and any(text.startswith("##") and text.strip("#") for text in ordinary):  # WordPiece
         texts = [text[2:] if text.startswith("##") else f" {text}" for text in texts]
-    elif separator or (all(len(text) == 1 for text in ordinary) and not "".join(ordinary).isdecimal()):
+    elif separator or (has_characters and not is_digits and (token_unit != "words" or "_" in ordinary)):
         texts = [text.replace(separator or "_", " ") for text in texts]
     else:
         texts = [f" {text}" for text in texts]
