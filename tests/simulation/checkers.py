@@ -247,12 +247,12 @@ def iterate_feedback(state):
 
 
 def has_overlap(plan):
-    return plan.rule == "synthetic" and plan.replica_count > 1
+    return plan.rule == "synthetic" and plan.replica_count > 1 and plan.allows_old_weights
 
 
 def get_quorum(plan):
     count = plan.batches_per_step
-    if plan.rule == "backprop" or plan.replica_count == 1:
+    if plan.rule == "backprop" or plan.replica_count == 1 or not plan.allows_old_weights:
         return count
     return max(1, min(count + count // -plan.replica_count, count - round(0.15 * count)))
 
@@ -386,10 +386,13 @@ class PushbackChecker:
     def _list_reached_limits(self, stage):
         plan, history = self._plan, self._histories[stage]
         fed_back_step = max(history.fed_back.bit_length() - 1, 0) // plan.batches_per_step
-        lead_steps = find_open_step(plan, history.applied) - fed_back_step
-        is_stale = max(history.newest.step - history.feedback_step, lead_steps) >= plan.max_staleness_steps
+        open_step = find_open_step(plan, history.applied)
+        staleness_steps = max(history.newest.step - history.feedback_step, open_step - fed_back_step)
+        is_stale = staleness_steps >= plan.get_staleness_limit(open_step)
+        needs_feedback = not self._scenario.trust or plan.awaits_all_feedback(open_step)
         is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
-        return {name for name, is_reached in (("buffer", is_full), ("staleness", is_stale)) if is_reached}
+        limits = {"buffer": is_full, "staleness": is_stale, "feedback": needs_feedback}
+        return {name for name, is_reached in limits.items() if is_reached}
 
     def _get_batch_bytes(self, stage):
         return STASH_BYTES + (bool(stage) + self._output_count) * self._scenario.activation_bytes

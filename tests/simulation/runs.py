@@ -312,6 +312,7 @@ def start_run(scenario, random, is_tracing):
     if 0.2 <= draw < 0.24 and has_boundary:
         limits = {"buffer_bytes": UNLIMITED_BYTES, "max_staleness_steps": 1000, "max_unsaved_steps": 1000}
         limits["lends_workers"], stage = False, random.randrange(1, plan.stage_count)  # a lender slows itself
+        limits["trust"] = 1.0  # without trust, each step waits for its true gradients
         for is_slow_from_start in (True, False):
             limits["microbatch_count"] = plan.microbatch_count * (1 if is_slow_from_start else 3)
             baseline, cluster = create_cluster(**limits), create_cluster(**limits)

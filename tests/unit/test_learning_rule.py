@@ -50,11 +50,11 @@ def test_a_head_that_disagrees_leaves_the_late_gradient_at_a_rate_that_suits_its
 
 
 @pytest.mark.parametrize(
-    ("is_trusted", "lead_steps", "expected"), [(False, 3, False), (False, 100, True), (True, 3, True)]
+    ("is_trusted", "delay_steps", "expected"), [(False, 3, False), (False, 100, False), (True, 3, True)]
 )
-def test_pretrained_weights_use_a_weak_head_only_when_gradients_are_late(is_trusted, lead_steps, expected):
-    rule = run_rule([0.1, 0.05, 0.8], 3, step_count=300, is_trusted=is_trusted)[0]  # a cosine of 0.14
-    assert rule.is_head_useful(lead_steps) == expected
+def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_steps, expected):
+    rule = run_rule([0.1, 0.05, 0.8], delay_steps, step_count=300, is_trusted=is_trusted)[0]  # a cosine of 0.14
+    assert rule.is_head_useful == expected
 
 
 @pytest.mark.parametrize(("delay_steps", "expected"), [(2, 4 / 3), (96, 2 / 385**0.5)])

@@ -18,6 +18,8 @@ class Updater(Protocol):
     """An optimizer that owns no weights: it steps a flat buffer in place, from a flat gradient buffer."""
 
     is_scale_invariant: bool  # whether a constant factor on all gradients leaves the steps unchanged
+    is_adam: bool  # whether it divides a moving average of the gradient by its root mean square, as Adam does
+    momentum: float  # the highest decay rate of such an average, or 0
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
         """Descend `scale` times the gradient, and overwrite it with the change of the weights.
@@ -37,7 +39,7 @@ class AdamW:
     `rate_factors` multiply the learning rates of the parameters that they name, but not their weight decay.
     """
 
-    is_scale_invariant = True
+    is_scale_invariant = is_adam = True
 
     def __init__(
         self,
@@ -52,6 +54,7 @@ class AdamW:
         rate_factors: Mapping[str, float] | None = None,
     ) -> None:
         self._learning_rate, self._betas, self._prefix = learning_rate, betas, prefix
+        self.momentum = betas[0]
         self._moments = np.zeros((2, layout.size), np.float32)  # without their factors of 1 - beta
         self._views = list(zip(*map(layout.list_vectors, (weights, *self._moments, gradient)), strict=True))
         self._decays = [weight_decay * (len(shape) > 1) for shape in layout.shapes.values()]

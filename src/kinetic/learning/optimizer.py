@@ -14,11 +14,12 @@ from kinetic.learning.divergence import DivergenceDetector
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lookahead import Lookahead
-from kinetic.learning.rule import SyntheticRule, get_delay_steps
+from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
     StepRate,
     compute_decay_factor,
+    compute_late_factor,
     compute_schedule_factor,
     compute_warmup_factor,
     get_head_rate,
@@ -113,7 +114,10 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
-        lookahead_options = get_lookahead_steps(training), training.wire_dtype
+        late_factor = compute_late_factor(self._updater.momentum, is_adam=self._updater.is_adam)
+        # The last stage has no late gradients, and in a model with held stages no old weights either.
+        needs_damping = self._updater.is_adam and not (stage.is_last and stage.is_held)
+        lookahead_options = get_lookahead_steps(training, needs_damping=needs_damping), training.wire_dtype
         self._lookahead = Lookahead(self._weights, *lookahead_options, "optimizer/lookahead_weights")
         self._head_lookahead = Lookahead(self._head_weights, *lookahead_options, "optimizer/predictor_lookahead")
         self._rule = None
@@ -123,6 +127,7 @@ class FlatOptimizer:
                 true_weight=settings.bias_weight,
                 is_trusted=stage.has_random_weights,
                 late_gain=stage.late_gain,
+                late_factor=late_factor,
                 is_held=stage.is_held,
             )
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
@@ -192,7 +197,9 @@ class FlatOptimizer:
             )
         step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
         self._updater.apply_gradient(scale, has_gradient if rule_factor else [False] * parameter_count, step_rate)
-        self._lookahead.observe_step(self._gradient if rule_factor and any(has_gradient) else None)
+        has_changed = rule_factor and any(has_gradient)
+        is_synchronous = self._rule and not self._get_trust_factor(self._rule)  # then no gradient is late
+        self._lookahead.observe_step(self._gradient if has_changed and not is_synchronous else None)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
@@ -255,14 +262,16 @@ class FlatOptimizer:
             averages.release_factor = min(1.0, averages.release_factor + increment)
 
     def _get_trust_factor(self, rule: SyntheticRule) -> float:
-        """A weak head degrades pretrained weights, so those follow it only while it is better than late gradients."""
-        is_followed = self._stage.has_random_weights or self._is_head_useful(rule)
-        return is_followed * self._averages.release_factor
+        """Return 0 unless the stage can learn from its head alone. Its steps then wait for their true gradients."""
+        release_factor = self._averages.release_factor
+        # A pretrained stage waits until the end of the phase-in, so that its trust never rises without feedback.
+        is_released = release_factor > 0 if self._stage.has_random_weights else release_factor == 1
+        return max(USEFUL_TRUST, release_factor) if is_released and rule.is_head_useful else 0.0
 
     def _is_head_useful(self, rule: SyntheticRule) -> bool:
         """A short fine-tuning job releases its heads untrained, and one that only samples would never catch up."""
         is_untrained = not self._stage.has_random_weights and self._averages.update_count < HEAD_WARMUP_STEPS
-        return is_untrained or rule.is_head_useful(self._averages.delay_steps)
+        return is_untrained or rule.is_head_useful
 
     def _scale_gradient(
         self, updater: Updater, gradient: Array, usual_norm: float, step_count: float

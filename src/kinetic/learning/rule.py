@@ -28,6 +28,7 @@ from kinetic.learning.sums import Statistics
 from kinetic.learning.wire import add_items
 
 TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted
+USEFUL_TRUST, PRETRAINED_USEFUL_COSINE = 0.25, 0.7
 AVERAGE_STEPS_MIN = 20.0
 BIAS_RAMP_DELAYS = 10.0  # early corrections are outdated when they arrive
 BIAS_RAMP_STEPS, HELD_BIAS_RAMP_STEPS = 200.0, 1500.0
@@ -86,12 +87,21 @@ class SyntheticRule:
 
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
     `late_gain` is g. `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
+    `late_factor` multiplies c while the head has trust.
     """
 
     def __init__(
-        self, size: int, *, true_weight: float, is_trusted: bool, late_gain: float = 0.0, is_held: bool = False
+        self,
+        size: int,
+        *,
+        true_weight: float,
+        is_trusted: bool,
+        late_gain: float = 0.0,
+        late_factor: float = 1.0,
+        is_held: bool = False,
     ) -> None:
         self._size, self._true_weight, self._late_gain = size, true_weight, late_gain
+        self._late_factor = late_factor
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
@@ -107,11 +117,12 @@ class SyntheticRule:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
         return self.true_agreement.trust if self._true_weight else 1.0
 
-    def is_head_useful(self, lead_steps: float) -> bool:
-        """A step along S advances along F by its cosine, and a late step by c. Random weights need less agreement."""
+    @property
+    def is_head_useful(self) -> bool:
+        """Only arriving gradients change this. A weak head degrades pretrained weights, so they need more agreement."""
         if self._has_prior_trust or not self._true_weight:
-            return self.trust >= compute_late_weight(lead_steps)
-        return max(self.first_agreement.prior_trust, self.first_agreement.cosine) >= compute_late_weight(lead_steps)
+            return self.trust >= USEFUL_TRUST
+        return max(self.true_agreement.prior_trust, self.true_agreement.cosine) >= PRETRAINED_USEFUL_COSINE
 
     def add_interim(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
         delay_steps = get_delay_steps(arrival)
@@ -149,7 +160,8 @@ class SyntheticRule:
         step_trust = trust * synthetic_share
         delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
         late_gain = self._late_gain * step_trust / max(1.0, delay_steps / SHORT_DELAY_STEPS)
-        late_weight = arrivals.late_weight * (1 + late_gain)
+        late_rate = arrivals.late_weight * (self._late_factor if trust else 1.0)
+        late_weight = late_rate * (1 + late_gain)
         total_weight = math.hypot(step_trust, late_weight)
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
@@ -162,12 +174,14 @@ class SyntheticRule:
         first.estimate_rows += statistics.row_count
         arrivals.shed_share = shed_rows / first.estimate_rows
         correction_weight = arrivals.row_count and (1 - arrivals.shed_share) * first.weighted_rows / arrivals.row_count
-        arrivals.row_count *= 1 - _ARRIVAL_SHARE
-        arrivals.weighted_rows *= 1 - _ARRIVAL_SHARE
-        estimate_share, subtracted_share, release_share = first.advance_step(_ARRIVAL_SHARE, synthetic_share)
+        # Smoothing would delay the gradients for which a stage without trust has waited.
+        arrival_share = _ARRIVAL_SHARE if trust else 1.0
+        arrivals.row_count *= 1 - arrival_share
+        arrivals.weighted_rows *= 1 - arrival_share
+        estimate_share, subtracted_share, release_share = first.advance_step(arrival_share, synthetic_share)
         native.mix_gradient(
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
-            *(estimate_share, subtracted_share, _ARRIVAL_SHARE, correction_weight, release_share),
+            *(estimate_share, subtracted_share, arrival_share, correction_weight, release_share),
             *(synthetic_factor, bias_factor, total_weight and late_weight / total_weight),
         )
         if second.is_used:
@@ -175,7 +189,7 @@ class SyntheticRule:
             native.release_corrections(gradient, second.estimates, second.corrections, *shares)
         if self._true_weight:
             step_trust /= math.sqrt(1 + lead_steps / LEAD_STEPS)
-        return math.hypot(step_trust, arrivals.late_weight) if step_trust or has_arrivals else 0.0
+        return math.hypot(step_trust, late_rate) if step_trust or has_arrivals else 0.0
 
     def dump_state(self) -> Tensors:
         scalars = [*astuple(self.first_agreement), *astuple(self.true_agreement), *astuple(self._arrivals)]

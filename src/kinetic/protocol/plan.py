@@ -31,6 +31,9 @@ class Plan(Struct, frozen=True, kw_only=True):
     lends_workers: bool = False
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
+    lead_fraction_max: float | None = None  # of the job's remaining steps; see `get_staleness_limit`
+    allows_old_weights: bool = True  # whether a step may apply gradients of weights that are one step old
+    allows_shedding: bool = True
 
     @property
     def batch_count(self) -> int:
@@ -44,14 +47,14 @@ class Plan(Struct, frozen=True, kw_only=True):
     def quorum(self) -> int:
         """The number of batches without which a step cannot close. The rest is one replica's share, or 15%."""
         count = self.batches_per_step
-        if self.rule == "backprop" or self.replica_count == 1:
+        if self.rule == "backprop" or self.replica_count == 1 or not self.allows_old_weights:
             return count
         return max(1, count - max(self.get_share(self.replica_count), round(0.15 * count)))
 
     @property
     def has_overlap(self) -> bool:
         """Whether a replica may run the next step's batches while the open step is being reduced."""
-        return self.rule == "synthetic" and self.replica_count > 1
+        return self.rule == "synthetic" and self.replica_count > 1 and self.allows_old_weights
 
     @property
     def round_steps(self) -> int:
@@ -71,6 +74,18 @@ class Plan(Struct, frozen=True, kw_only=True):
     @property
     def tick_seconds(self) -> float:
         return min(self.commit_seconds / 2, self.heartbeat_seconds / 2, self.tick_seconds_max or math.inf)
+
+    def get_staleness_limit(self, step: int) -> int:
+        """Return K, or less if too few steps follow `step` to learn from that many outstanding true gradients."""
+        if self.lead_fraction_max is None:
+            return self.max_staleness_steps
+        round_trip_steps = 2 * self.stage_count + self.window_steps
+        lead_steps = int(self.lead_fraction_max * (self.step_count - step))
+        return min(self.max_staleness_steps, max(round_trip_steps, lead_steps))
+
+    def awaits_all_feedback(self, step: int) -> bool:
+        """Return whether `step` waits for every true gradient, because no later step could apply one."""
+        return self.lead_fraction_max is not None and step >= self.step_count - 1
 
     def has_predictor(self, stage: int) -> bool:
         return self.rule == "synthetic" and stage < self.stage_count - 1

@@ -20,7 +20,7 @@ WORKER_PREFIX = "workers/"
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
 TAG = struct.Struct("<II")
 
-Pause = Literal["leader", "buffer", "staleness", "stranded", "window"]
+Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
 
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
 
@@ -97,7 +97,8 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     member: Member
     # "leader": no weights from a current leader. "buffer": `buffer_bytes` holds a batch back. "staleness": K forbids
     # the next step. "stranded": it alone cannot reach the next stage or the leader, and has given its batches back.
-    # "window": the later stages have enough waiting work, and none of them lags.
+    # "window": the later stages have enough waiting work, and none of them lags. "feedback": the open step waits for
+    # true gradients, because the predictor has no trust or the step is the job's last.
     pause: Pause | None
     buffer_bytes: int
     inbox_batches: int
@@ -163,6 +164,7 @@ class StepRecord(Struct, array_like=True):
     tags: list[bytes]  # for each batch of `fed_back`
     buffer_bytes: int  # the fullest buffer that a contribution reported
     interim: list[int] = []
+    staleness_limit: int = 0  # the limit on this step if it was below K, else 0
 
 
 class RecordBlock(Struct):

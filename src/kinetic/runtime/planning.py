@@ -2,6 +2,7 @@
 
 from kinetic.config import JobConfig, parse_size
 from kinetic.errors import ConfigError
+from kinetic.learning.schedule import MOMENTUM, get_lookahead_steps
 from kinetic.protocol.plan import Plan
 from kinetic.resources import count_cores, read_memory_limit
 
@@ -10,6 +11,7 @@ _COMMITTED_BYTES_PER_SECOND = 10e6  # copying and hashing these takes up to a te
 _COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
+_DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4  # without and with `limits.max_staleness_steps`
 _TREE_REPLICAS_MIN = 8
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
 
@@ -55,6 +57,12 @@ def _scale_time(config: JobConfig) -> float:
     return max(1.0, _count_workers_per_core(config) / 4)
 
 
+def _is_overlap_stable(config: JobConfig) -> bool:
+    """Old weights need the look-ahead, which is tuned for the built-in model from random weights at `MOMENTUM`."""
+    is_tuned_model = not (config.model.factory or config.model.initial_weights)
+    return is_tuned_model and config.training.betas[0] <= MOMENTUM and get_lookahead_steps(config.training) > 0
+
+
 def create_plan(
     config: JobConfig,
     microbatch_count: int,
@@ -98,6 +106,9 @@ def create_plan(
         batch_microbatches=batch_microbatches,
         batches_per_step=config.training.microbatches_per_step // batch_microbatches,
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
+        lead_fraction_max=_EXPLICIT_LEAD_FRACTION if limits.max_staleness_steps else _DEFAULT_LEAD_FRACTION,
+        allows_old_weights=config.training.rule == "delayed" or _is_overlap_stable(config),
+        allows_shedding=not config.model.factory,
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,

@@ -61,6 +61,8 @@ class TorchUpdater:
                     _require_scheduler(create_scheduler(optimizer, self._step_count))
         self._schedulers, self._scheduler_step = _select_schedulers(schedulers, self.optimizers), 0
         self.is_scale_invariant = all(type(optimizer) is torch.optim.AdamW for optimizer in self.optimizers)
+        self.is_adam = all(isinstance(item, torch.optim.Adam | torch.optim.AdamW) for item in self.optimizers)
+        self.momentum = max(_get_momentum(group) for item in self.optimizers for group in item.param_groups)
         self._states = [OptimizerState(item, index, parameters) for index, item in enumerate(self.optimizers)]
 
     def advance_schedulers(self, progress: float) -> None:
@@ -101,6 +103,11 @@ class TorchUpdater:
             raise DataError(f"the saved state is for {saved_count} optimizers, but the stage has {len(self._states)}")
         for optimizer_state in self._states:
             optimizer_state.load_state(state)
+
+
+def _get_momentum(group: Mapping[str, Any]) -> float:
+    values = group.get("momentum"), group.get("beta1"), *tree_leaves(group.get("betas"))[:1]
+    return max((float(value) for value in values if isinstance(value, float | torch.Tensor)), default=0.0)
 
 
 def _step_optimizer(optimizer: torch.optim.Optimizer, rate_factor: float) -> None:

@@ -5,7 +5,7 @@ from itertools import accumulate
 import numpy as np
 
 from kinetic.monitor.audit.report import Findings
-from kinetic.protocol.records import RecordBlock, StageState
+from kinetic.protocol.records import RecordBlock, StageState, StepRecord
 from kinetic.protocol.tag_format import TagMatrix
 
 
@@ -25,7 +25,7 @@ class FeedbackAuditor:
         newest_steps = iter(np.maximum.reduceat(tags.steps[0], offsets).tolist() if tags else ())
         for record in block.records:
             if record.applied:
-                self._check_step(record.step, record.used_feedback_step, max_staleness_steps)
+                self._check_step(record, max_staleness_steps)
             if record.fed_back:
                 self._add_feedback(record.step, next(newest_steps))
 
@@ -36,7 +36,8 @@ class FeedbackAuditor:
             self.feedback_step = state.feedback_step
             self._feedback_steps.add(state.feedback_step)
 
-    def _check_step(self, step: int, used_step: int, limit: int) -> None:
+    def _check_step(self, record: StepRecord, limit: int) -> None:
+        step, used_step = record.step, record.used_feedback_step
         staleness_steps = step - used_step
         if staleness_steps > self.peak_staleness_steps:
             self.peak_staleness_steps = staleness_steps
@@ -45,6 +46,9 @@ class FeedbackAuditor:
                 f"step {step} used a predictor that was {staleness_steps} steps stale; max_staleness_steps={limit}"
             )
             self._findings.add_violation("P3", self._stage, message)
+        elif 0 < record.staleness_limit < staleness_steps:
+            message = f"step {step} used a predictor that was {staleness_steps} steps stale"
+            self._findings.add_violation("P3", self._stage, f"{message}; the lead limit was {record.staleness_limit}")
         if used_step not in self._feedback_steps and used_step >= self._known_from:
             message = f"step {step} claims used_feedback_step={used_step}, which the predictor has not had"
             self._findings.add_violation("P3", self._stage, message)

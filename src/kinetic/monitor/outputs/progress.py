@@ -30,8 +30,14 @@ def describe_binding_limit(plan: Plan, footprints: Sequence[Footprint]) -> str:
     step_bytes = max(share * item.batch_bytes + min(1, share) * item.weights_bytes for item in footprints[:-1])
     buffer_steps = int(plan.buffer_bytes / step_bytes)
     first = "K" if plan.max_staleness_steps <= buffer_steps else "the buffer"
+    lead_text = ""
+    if plan.rule == "synthetic" and plan.lead_fraction_max:
+        lead_steps = plan.get_staleness_limit(0)
+        lead_text = f"The lead limit is 1/{1 / plan.lead_fraction_max:g} of the remaining steps, "
+        lead_text += f"at most {lead_steps:,}. "
+        first = "the lead limit" if lead_steps < min(plan.max_staleness_steps, buffer_steps) else first
     return (
-        f"K is {plan.max_staleness_steps:,} steps; a {format_bytes(plan.buffer_bytes)} buffer holds about "
+        f"{lead_text}K is {plan.max_staleness_steps:,} steps; a {format_bytes(plan.buffer_bytes)} buffer holds about "
         f"{buffer_steps:,} steps of {format_bytes(step_bytes)}: {first} binds first."
     )
 

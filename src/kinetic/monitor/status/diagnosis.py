@@ -14,7 +14,7 @@ from kinetic.runtime.job import Job
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"
 _BUSIEST_PREDICATE = "is the busiest"
-_WINDOW_LIMIT = "window"
+_WINDOW_LIMIT, _LEAD_LIMIT, _FEEDBACK_LIMIT = "window", "lead", "feedback"
 _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
@@ -71,6 +71,8 @@ class Diagnoser:
                 if cause == _BUSIEST_PREDICATE and stage.stage_at_fault != self._busiest_stage:
                     cause += " of the later stages"
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
+                if stage.limit in (_LEAD_LIMIT, _FEEDBACK_LIMIT) and is_blocked(stages[stage.stage_at_fault]):
+                    stage.state = "paused"  # these limits also bind briefly in a healthy run
         return _find_bottleneck(stages, self._busiest_stage)
 
     def _update_busiest_stage(self, stages: Sequence[StageStatus]) -> None:
@@ -214,6 +216,13 @@ def _find_own_cause(
     return True
 
 
+def _has_lead_limit(plan: Plan, stage: StageStatus) -> bool:
+    """Return whether the stage's remaining steps limit its staleness to less than K."""
+    saved_batches = (stage.saved_microbatches - plan.first_microbatch) // plan.batch_microbatches
+    open_step = saved_batches // plan.batches_per_step + stage.step - stage.saved_step
+    return plan.get_staleness_limit(open_step + 1) < plan.max_staleness_steps
+
+
 def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     """Set the state of a stage that is healthy itself: it runs, or a declared limit makes it wait for a later one."""
     # A step needs the share of each replica in the routing table, so one that is held back holds its stage.
@@ -224,6 +233,9 @@ def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     elif has_work and stage.staleness_steps >= plan.max_staleness_steps:
         stage.state, stage.limit = "paused", _STALENESS_LIMIT
         stage.reason = f"staleness is {stage.staleness_steps} steps, max_staleness_steps={plan.max_staleness_steps}"
+    elif has_work and "staleness" in pauses and _has_lead_limit(plan, stage):
+        stage.state, stage.limit = "waiting", _LEAD_LIMIT
+        stage.reason = f"staleness is {stage.staleness_steps} steps, the lead limit for the rest of the job"
     elif "buffer" in pauses:
         stage.state, stage.limit = "paused", _BUFFER_LIMIT
         stage.reason = (
@@ -232,5 +244,9 @@ def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     elif "window" in pauses:
         stage.state, stage.limit = "waiting", _WINDOW_LIMIT
         stage.reason = "the window of work in flight is full"
+    elif has_work and "feedback" in pauses:
+        stage.state, stage.limit = "waiting", _FEEDBACK_LIMIT
+        cause = "it is the job's last" if stage.metrics.get("trust") else "the head is not trusted"
+        stage.reason = f"the step needs true gradients, because {cause}"
     else:
         stage.state, stage.reason = "running", stage.notice

@@ -211,7 +211,10 @@ class Replica:
             return "buffer"
         if oldest and not self._is_in_window(oldest, version):  # `needs_feedback` stays set until the next step
             return "window"
-        return "staleness" if version.message.needs_feedback else None
+        if not (weights := version.message).needs_feedback:
+            return None
+        is_last_step = self._plan.awaits_all_feedback(weights.step_limit - 1)
+        return "staleness" if weights.is_trusted and not is_last_step else "feedback"
 
     def _get_silence_seconds(self) -> float:
         return 0.0 if self._is_last else self._outbox.get_silence_seconds()
@@ -253,19 +256,15 @@ class Replica:
     def _is_shedding(self) -> bool:
         """A lagging stage skips its synthetic passes and steps from late gradients, provided that those arrive."""
         is_lagging = self.is_slow and self._sync is not None and self._sync.is_lagging
-        return is_lagging and self._has_predictor and not self._outbox.has_lag_downstream
+        can_shed = self._plan.allows_shedding and self._has_predictor
+        return is_lagging and can_shed and not self._outbox.has_lag_downstream
 
     def _has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
         return self._buffer.has_space(None if self._is_last else version, attempt_count)
 
     def _is_in_window(self, attempt: Attempt, version: Version) -> bool:
-        """Without trust a stage learns only from late gradients, so the chain then holds no more steps than fill it."""
         if not self._has_predictor:
             return True
-        if not (self._context.stage or version.message.is_trusted or self._outbox.has_lag_downstream):
-            fill_steps = 1 + math.ceil((self._plan.stage_count - 1) / self._plan.get_share(self._plan.replica_count))
-            if attempt.step >= self._buffer.get_oldest_step() + fill_steps:
-                return False
         if _is_early(attempt, version) and not self._outbox.admits_overlap(attempt.step):
             return False
         return self._outbox.admits_step(attempt.step)

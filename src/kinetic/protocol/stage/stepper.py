@@ -6,6 +6,9 @@ behind it matches them. P3 rests on `is_stale`, since the predictor's feedback i
 
 The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Sums
 that miss their step join the next one, and those that overtake it join the open one.
+
+A stage that does not trust its predictor can learn a batch only from its true gradient, so its steps wait for their own
+feedback. So does the job's last step, after which no gradient could take effect.
 """
 
 import math
@@ -24,7 +27,6 @@ from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, fin
 from kinetic.protocol.messages import Contribution, Kind, Weights
 from kinetic.protocol.records import StageState, StepRecord
 
-_TRUST_MIN = 0.1
 _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
 
 
@@ -56,6 +58,7 @@ class Stepper:
         self._cut_batches = self.applied.copy()
         self._interim = decode_ids(state.interim)
         self.metrics: dict[str, float] = {}
+        self.is_trusted = not self._has_predictor  # as of the newest published weights
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
         self._corrections: StepRecord | None = None  # the newest record, while it holds only corrections
@@ -74,8 +77,12 @@ class Stepper:
         return max(self.step - self.feedback_step, self._open_step - own_step)
 
     @property
+    def staleness_limit(self) -> int:
+        return self._plan.get_staleness_limit(self._open_step)
+
+    @property
     def is_stale(self) -> bool:
-        return self._has_predictor and self.staleness_steps >= self._plan.max_staleness_steps
+        return self._has_predictor and self.staleness_steps >= self.staleness_limit
 
     @property
     def is_finished(self) -> bool:
@@ -123,16 +130,17 @@ class Stepper:
 
     def close_due_step(self, *, can_pin: bool) -> bool:
         """Make the open step if it is due, and return whether it was. After a cut's step, take a snapshot at once."""
-        if not self._open_batches or self.is_stale or not self._is_step_due(can_pin):
+        if not self._open_batches or self.is_stale or not self._is_step_due(can_pin) or self._lacks_feedback():
             return False
         plan, batches = self._plan, self._open_batches
         progress = (plan.first_microbatch + len(self.applied) * plan.batch_microbatches) / plan.microbatch_count
         apply_update = partial(self.optimizer.apply_update, self.step, min(progress, 1.0))
         self.step, self.sequence, self._weights_term = self.step + 1, self.sequence + 1, self._term
         self.applied.update(batches)
-        self._records.append(
-            StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
-        )
+        record = StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
+        if self.staleness_limit < plan.max_staleness_steps:
+            record.staleness_limit = self.staleness_limit
+        self._records.append(record)
         self._open_batches, self._buffer_bytes, self._corrections = [], 0, None
         is_cut = (cut := len(self.applied)) in self.cuts and contains_prefix(self.applied, cut)
         if is_cut and self._cut_batches.contains_range(cut - plan.batches_per_step, cut):
@@ -205,6 +213,15 @@ class Stepper:
             return contains_prefix(accepted, end)
         return len(accepted) >= self._open_step * plan.batches_per_step + plan.quorum
 
+    def _needs_all_feedback(self) -> bool:
+        return self._has_predictor and self._plan.awaits_all_feedback(self._open_step)
+
+    def _lacks_feedback(self) -> bool:
+        fed_back = self.accepted[Kind.FEEDBACK]
+        if self._needs_all_feedback():
+            return len(fed_back) < self._plan.batch_count
+        return not (self.is_trusted or all(batch in fed_back for batch in self._open_batches))
+
     def _advance_open_step(self) -> None:
         plan = self._plan
         self.cuts = {cut for cut in self.cuts if not contains_prefix(self.applied, cut)}
@@ -215,7 +232,7 @@ class Stepper:
     def _queue_publication(self, apply_update: Callable[[], None] | None) -> None:
         plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit
         # Near K, a term that is computed early and arrives late would be refused.
-        is_near_limit = self._has_predictor and self.staleness_steps + plan.window_steps >= plan.max_staleness_steps
+        is_near_limit = self._has_predictor and self.staleness_steps + plan.window_steps >= self.staleness_limit
         allows_overlap = plan.has_overlap and not is_near_limit and step_limit * plan.batches_per_step not in self.cuts
 
         def create_weights() -> tuple[dict[str, float], bytes]:
@@ -225,11 +242,13 @@ class Stepper:
 
         def publish_weights(result: tuple[dict[str, float], bytes]) -> None:
             self.metrics, data = result  # a run is judged by the metrics that accompany its last commit
-            has_trust = self.metrics.get("trust", 1.0) >= _TRUST_MIN
+            self.is_trusted = is_trusted = not self._has_predictor or self.metrics.get("trust", 1.0) > 0
             seconds = self._host.now - self._queued_at.popleft()
             if apply_update:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
-            weights = Weights(weights_term, step, step_limit, allows_overlap, has_trust, self.is_stale, data)
+            needs_feedback = not self.is_finished and (self.is_stale or not is_trusted or self._needs_all_feedback())
+            has_overlap = allows_overlap and is_trusted
+            weights = Weights(weights_term, step, step_limit, has_overlap, is_trusted, needs_feedback, data)
             if plan.replica_count > 1:
                 weights.ledgers = [encode_ids(ids) for ids in (self.applied, *self.accepted[1:])]
             self._publish(weights)

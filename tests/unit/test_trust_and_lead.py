@@ -1,0 +1,108 @@
+"""When a stage may follow its head, how far it may lead, and how `status` and `audit` report that."""
+
+import numpy as np
+import pytest
+import torch
+from safetensors.numpy import save_file
+from torch import nn
+
+from kinetic.config import load_config
+from kinetic.interfaces import Arrival
+from kinetic.learning.sums import Statistics, encode_sums
+from kinetic.monitor.audit.footprint import Footprint
+from kinetic.monitor.outputs.progress import describe_binding_limit
+from kinetic.pytorch import Pipeline
+from kinetic.runtime.planning import create_plan
+from tests.learning_support import build_model, decode_sums, train_chain
+from tests.monitor_support import History, SyntheticRun
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
+from tests.unit.test_audit import assert_violation
+from tests.unit.test_monitor_status import read_status
+
+
+def plan_job(*overrides, step_count=1600):
+    config = load_config(None, ["model.stages=3", "cluster.replicas=2", *overrides])
+    return create_plan(config, 8 * step_count, 1 << 30, None, None)
+
+
+def test_rejected_head_gains_no_trust_while_feedback_is_absent(tmp_path):
+    path = str(tmp_path / "model.safetensors")
+    save_file(train_chain(build_model(2), 1, 0).get_parameters(), path)
+    model = build_model(2, model={"initial_weights": path})
+    stage, optimizer = model.create_stage(0), model.create_optimizer(0, None)
+    stage.forward(stage.load_weights(optimizer.dump_weights()), range(1), b"", accumulate=True, is_backlogged=False)
+    update = stage.take_update(is_remote=False)
+    row_count = decode_sums(update)[1].row_count
+    size = sum(values.size + 1 for name, values in optimizer.dump_state().items() if name.startswith("model/"))
+    statistics = Statistics(row_count, compared_rows=row_count, product=0.15, synthetic_square=1, gradient_square=1)
+    for step in range(1000):
+        if step < 500:
+            optimizer.add_feedback(encode_sums(np.ones(size, np.float32), statistics, "float32"), Arrival(1, 2, 2))
+        optimizer.add_update(update)
+        optimizer.apply_update(step, step / 10_000)
+        assert step < 499 or optimizer.get_metrics()["trust"] == 0
+
+
+OPTIMIZERS = {
+    "SGD": lambda parameters, rate: torch.optim.SGD(parameters.values(), rate, momentum=0.9),
+    "RMSprop": lambda parameters, rate: torch.optim.RMSprop(parameters.values(), rate),
+    "Adam": lambda parameters, rate: torch.optim.Adam(parameters.values(), rate),
+}
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_steps_without_trust_equal_those_of_backpropagation(name):
+    def build_pipeline():
+        stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 8), nn.Tanh()), nn.Linear(8, CLASS_COUNT)]
+        return Pipeline(stages, create_optimizer=OPTIMIZERS[name])
+
+    actual, expected = (
+        train_chain(create_model(build_pipeline, rule=rule), 30, 0, total_steps=1000).get_parameters()
+        for rule in ("synthetic", "backprop")
+    )
+    for parameter_name, values in expected.items():
+        np.testing.assert_allclose(actual[parameter_name], values, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "override",
+    ["model.factory=a:b", "model.initial_weights=a", "training.betas=[0.95,0.99]", "training.lookahead_steps=0"],
+)
+def test_only_the_tuned_configuration_uses_old_weights(override):
+    tuned, other = plan_job(), plan_job(override)
+    assert tuned.has_overlap and tuned.quorum < tuned.batches_per_step
+    assert not other.has_overlap and other.quorum == other.batches_per_step
+
+
+def test_pytorch_stages_do_not_shed():
+    assert plan_job().allows_shedding and not plan_job("model.factory=a:b").allows_shedding
+
+
+def test_lead_limit_follows_the_remaining_steps_and_is_printed():
+    plan, explicit = plan_job(), plan_job("limits.max_staleness_steps=100000")
+    assert [plan.get_staleness_limit(step) for step in (0, 800, 1599)] == [100, 50, 9]
+    assert [explicit.get_staleness_limit(step) for step in (0, 800, 1599)] == [400, 200, 9]
+    assert plan_job(step_count=50_000).get_staleness_limit(0) == 2000
+    text = describe_binding_limit(plan, [Footprint(10, 10)] * 3)
+    assert "1/16 of the remaining steps, at most 100" in text and text.endswith("the lead limit binds first.")
+
+
+def test_audit_reports_a_step_beyond_the_lead_limit():
+    history = History()
+    history.get_record(0, 5).staleness_limit = 1
+    assert_violation(history, "P3", 0, "the lead limit was 1")
+
+
+@pytest.mark.parametrize(
+    ("pause", "limit", "reason"),
+    [
+        ("staleness", "lead", "staleness is 10 steps, the lead limit for the rest of the job"),
+        ("feedback", "feedback", "the step needs true gradients, because the head is not trusted"),
+    ],
+)
+def test_status_names_the_limit_and_the_stage_that_is_cut_off(tmp_path, pause, limit, reason):
+    with SyntheticRun(tmp_path, lead_fraction_max=1 / 16) as run:
+        run.change_commit_record(0, metrics={"trust": 0.0})
+        run.change_replicas(0, pause=pause, downstream_silence_seconds=20.0)
+        stage = read_status(run).stages[0]
+    assert (stage.state, stage.limit, stage.reason) == ("paused", limit, f"{reason}; stage 1 does not answer")
