@@ -71,12 +71,17 @@ class AdamW:
                 self._views[index][-1].fill(0)
 
     def dump_state(self) -> Tensors:
-        return {f"{self._prefix}moments": self._moments, f"{self._prefix}counts": np.array(self._counts)}
+        arrays = {"moments": self._moments, "counts": np.array(self._counts), "betas": np.array(self._betas)}
+        return {self._prefix + name: values for name, values in arrays.items()}
 
     def load_state(self, state: Tensors) -> None:
-        arrays = self.dump_state()
-        copy_tensors(state, arrays)
+        arrays, betas_name = self.dump_state(), f"{self._prefix}betas"
+        copy_tensors({betas_name: arrays[betas_name]} | state, arrays)  # formats 1 to 3 have no betas
         self._counts = arrays[f"{self._prefix}counts"].tolist()
+        for (_, *moments, _), count in zip(self._views, self._counts, strict=True):
+            for moment, beta, saved_beta in zip(moments, self._betas, arrays[betas_name].tolist(), strict=True):
+                if count and beta != saved_beta:
+                    moment *= _sum_decay_weights(beta, count) / _sum_decay_weights(saved_beta, count)
 
     def _step_parameter(self, index: int, scale: float, learning_rate: float, decay: float) -> None:
         coefficients = self._get_coefficients(index, learning_rate)
@@ -85,6 +90,11 @@ class AdamW:
     def _get_coefficients(self, index: int, learning_rate: float) -> tuple[float, float, float, float]:
         """Return `beta1`, `beta2`, `epsilon` and `step_size` of `native.step_adamw`."""
         (beta1, beta2), count = self._betas, self._counts[index]
-        second_correction = math.sqrt((1 - beta2**count) / (1 - beta2))
+        second_correction = math.sqrt(_sum_decay_weights(beta2, count))
         step_size = self._rate_factors[index] * learning_rate * second_correction * (1 - beta1) / (1 - beta1**count)
         return beta1, beta2, EPSILON * second_correction, step_size
+
+
+def _sum_decay_weights(beta: float, count: float) -> float:
+    """Return the total weight of the `count` terms of a moment that decays by `beta` in each step."""
+    return float((1 - beta**count) / (1 - beta))

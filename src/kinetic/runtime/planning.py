@@ -57,8 +57,8 @@ def _scale_time(config: JobConfig) -> float:
     return max(1.0, _count_workers_per_core(config) / 4)
 
 
-def _is_overlap_stable(config: JobConfig) -> bool:
-    """Old weights need the look-ahead, which is tuned for the built-in model from random weights at `MOMENTUM`."""
+def _is_delay_damped(config: JobConfig) -> bool:
+    """Old weights and shedding need the look-ahead, which is tuned for the built-in model from random weights."""
     is_tuned_model = not (config.model.factory or config.model.initial_weights)
     return is_tuned_model and config.training.betas[0] <= MOMENTUM and get_lookahead_steps(config.training) > 0
 
@@ -107,8 +107,8 @@ def create_plan(
         batches_per_step=config.training.microbatches_per_step // batch_microbatches,
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         lead_fraction_max=_EXPLICIT_LEAD_FRACTION if limits.max_staleness_steps else _DEFAULT_LEAD_FRACTION,
-        allows_old_weights=config.training.rule == "delayed" or _is_overlap_stable(config),
-        allows_shedding=not config.model.factory,
+        allows_old_weights=config.training.rule == "delayed" or _is_delay_damped(config),
+        allows_shedding=_is_delay_damped(config),
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
