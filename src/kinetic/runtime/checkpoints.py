@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
@@ -21,6 +22,7 @@ from kinetic.runtime.storage.files import sync_directory
 
 CHECKPOINT_PREFIX = "checkpoints/"
 _POLL_SECONDS = 0.2
+_RECORD_COUNT_MAX = 32  # of requested checkpoints in the store
 
 
 def export_checkpoint(
@@ -184,6 +186,11 @@ def _describe_stage(
 
 
 def _record_manifest(run: Run, commits: Mapping[int, Commit]) -> None:
-    """Name the checkpoint's versions in the store, where the audit checks them."""
-    key = f"{CHECKPOINT_PREFIX}{commits[0].id.term:06d}-{commits[0].id.number:010d}"
-    run.store.swap_record(key, 0, msgspec.msgpack.encode([commits[stage] for stage in sorted(commits)]))
+    """Name the checkpoint's versions in the store, where the audit checks them. A later request reuses the key."""
+    state = commits[0].state
+    is_pin = len(decode_ids(state.applied)) == state.pinned_cut
+    key = CHECKPOINT_PREFIX + (f"{state.checkpoint_request % _RECORD_COUNT_MAX:02d}" if is_pin else "final")
+    value = msgspec.msgpack.encode([replace(commits[stage], locations=()) for stage in sorted(commits)])
+    previous_value, revision = run.store.get_records([key]).get(key, (None, 0))
+    if value != previous_value:
+        run.store.swap_record(key, revision, value)

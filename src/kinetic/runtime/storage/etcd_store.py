@@ -25,6 +25,7 @@ from kinetic.runtime.storage.store import Guard, GuardError, Record
 
 # Kinetic reads no old revision. These serve other programs that watch the same etcd.
 RETAINED_REVISION_COUNT = 30_000
+RETAINED_BYTES = 256 << 20  # lowers that count for the large commit records of many replicas
 # A prime, so that another program that writes in alternation with the job cannot get every multiple.
 COMPACTION_INTERVAL_REVISIONS = 2003
 # For a user who may not compact. It is half of etcd's default quota at 4 KiB a revision.
@@ -43,6 +44,8 @@ _CREDENTIAL_ERRORS = (
     "user name is empty",
     "CommonName of client",
 )
+_SIZE_ERRORS = ("request is too large", "larger than max")
+_QUOTA_ERROR = "database space exceeded"
 _PERMISSION_ERROR = "permission denied"
 _COMPACTED_ERROR = "required revision has been compacted"
 
@@ -100,7 +103,9 @@ class EtcdStore:
         self._login_lock = threading.Lock()
         self._login_timeout = urllib3.Timeout(connect=timeout_seconds, read=_LOGIN_TIMEOUT_SECONDS)
         self._timeout_seconds = timeout_seconds
-        self._latency_seconds = 0.0  # a decaying maximum over the requests that succeeded
+        self._latency_seconds = 0.0  # a decaying maximum, which a request that times out raises too
+        self._has_latency = False
+        self._value_bytes = 1  # of the largest value that this client has written
         self._is_compaction_due = False
         scheme = "https" if store_url.uses_tls else "http"
         self._endpoints = [f"{scheme}://{format_address(host, port)}" for host, port in store_url.endpoints]
@@ -129,7 +134,7 @@ class EtcdStore:
             self._is_compaction_due = False  # After a `ConfigError`, the caller can still record the job's failure.
             with suppress(StoreUnavailableError):
                 self.compact_history()
-        encoded_key = self._encode_key(key)
+        encoded_key, self._value_bytes = self._encode_key(key), max(self._value_bytes, len(value))
         # The gateway ignores unknown field names, so a misspelling here would make the write unconditional.
         comparison = {"key": encoded_key, "target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
         request = {
@@ -146,7 +151,7 @@ class EtcdStore:
         return revision
 
     def compact_history(self) -> None:
-        """Compact the whole etcd key space, keeping the newest `RETAINED_REVISION_COUNT` revisions.
+        """Compact the whole etcd key space, down to `RETAINED_REVISION_COUNT` revisions and about `RETAINED_BYTES`.
 
         Since etcd 3.5.28 that needs the root role. A user without it is accepted only while etcd compacts by itself.
         """
@@ -154,7 +159,8 @@ class EtcdStore:
         revision = int(response["header"]["revision"])
         try:
             with suppress(_CompactedError):
-                request = {"revision": max(1, revision - RETAINED_REVISION_COUNT)}
+                retained_count = min(RETAINED_REVISION_COUNT, RETAINED_BYTES // self._value_bytes)
+                request = {"revision": max(1, revision - retained_count)}
                 self._call_cluster("kv/compaction", request, is_idempotent=True)
         except _PermissionDeniedError:
             self._require_server_compaction(revision)
@@ -235,6 +241,17 @@ class EtcdStore:
         }
 
     def _call_cluster(self, path: str, request: _Json, *, is_idempotent: bool) -> _Json:
+        """A client that has yet to measure the latency repeats a request that timed out, with the longest timeout."""
+        started_at = time.monotonic()
+        try:
+            return self._call_members(path, request, is_idempotent=is_idempotent)
+        except StoreUnavailableError:
+            if self._has_latency or not is_idempotent or time.monotonic() - started_at < self._timeout_seconds:
+                raise
+        self._latency_seconds, self._has_latency = self._timeout_seconds, True
+        return self._call_members(path, request, is_idempotent=is_idempotent)
+
+    def _call_members(self, path: str, request: _Json, *, is_idempotent: bool) -> _Json:
         """Try each member at most once, starting with the one that answered last."""
         failures, gatewayless_count = [], 0
         first_index = self._endpoint_index
@@ -312,6 +329,9 @@ class EtcdStore:
                 timeout=self._login_timeout if path == "auth/authenticate" else self._create_timeout(),
             )
         except urllib3.exceptions.HTTPError as error:
+            # The next request may take twice as long as this one did.
+            seconds = min(2 * (time.monotonic() - started_at) / _TIMEOUT_LATENCIES, self._timeout_seconds)
+            self._latency_seconds = max(seconds, self._latency_seconds)
             # ConnectTimeoutError includes refused connections and failed name resolution.
             is_unsent = isinstance(error, urllib3.exceptions.ConnectTimeoutError)
             raise _RequestError(str(error), is_ambiguous=not is_unsent) from error
@@ -322,12 +342,21 @@ class EtcdStore:
         if response.status == 200 and "header" in body:
             seconds = min(time.monotonic() - started_at, self._timeout_seconds)
             self._latency_seconds = max(seconds, _LATENCY_DECAY * self._latency_seconds)
+            self._has_latency = True
             return body
         message = str(body.get("message") or f"HTTP {response.status} {response.data[:200]!r}")
         if response.status == 404 and not body:
             raise _NoGatewayError(f"HTTP 404 for /v3/{path}", is_ambiguous=False)
         if _COMPACTED_ERROR in message and "revision" in request:
             raise _CompactedError(message)
+        if any(text in message for text in _SIZE_ERRORS):
+            raise ConfigError(f"The store {self._url} refused a request: {message}. Raise etcd's --max-request-bytes.")
+        if _QUOTA_ERROR in message:
+            raise ConfigError(
+                f"The store {self._url} has filled its quota: {message}. Every saved step is intact. Run `etcdctl "
+                "compact REVISION` with the current revision, `etcdctl defrag --cluster` and `etcdctl alarm disarm`, "
+                "and start the workers again."
+            )
         if _PERMISSION_ERROR in message:
             raise _PermissionDeniedError(
                 f"The store {self._url} rejected the credentials: {message}. The user needs a role with read and "
