@@ -1,0 +1,59 @@
+"""Saved versions keep their copies on real workers, and former holders free their disks."""
+
+import shutil
+
+from kinetic import api
+from kinetic.protocol.version_format import compute_checksum
+from tests.cluster.support import read_manifest, stop_processes, wait_until
+from tests.etcd import EtcdCluster
+
+
+def count_copies(job, stage, commit):
+    """Return the number of machines with a valid file."""
+    paths = job.directory.glob(f"*/*/versions/{stage:04d}/{commit.id.term}-{commit.id.number}.safetensors")
+    return len({path.parents[3] for path in paths if compute_checksum(path.read_bytes()) == commit.sha256})
+
+
+def wait_for_copies(job):
+    job.wait_for_commit_records(
+        lambda commit_records: all(count_copies(job, stage, item.commit) == 3 for stage, item in commit_records.items())
+    )
+    wait_until(lambda: job.get_status()["copy_warning"] is None, job.describe_state)
+
+
+def test_finished_job_exports_the_same_model_after_every_copy_is_lost_in_turn(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_job(settings | {"model.stages": 3, "cluster.replicas": 1}, microbatch_count=8)
+        machines = [job.start_worker(f"old{stage}", "--stage", stage) for stage in range(3)]
+        api.export_checkpoint(job.job_file, tmp_path / "expected", is_final=True)
+        wait_for_copies(job)
+
+        machines[0].kill_group()
+        shutil.rmtree(job.directory / "old0")
+        wait_until(lambda: "only 2 of durable_copies=3" in (job.get_status()["reason"] or ""), job.describe_state)
+        job.start_worker("new0", "--stage", 0)
+        wait_for_copies(job)
+
+        shutil.rmtree(job.directory / "old1/0/versions")
+        wait_for_copies(job)
+
+        for path in job.directory.glob("old2/0/versions/*/*.safetensors"):
+            with path.open("r+b") as file:
+                file.write(b"damaged")
+        wait_for_copies(job)
+        api.export_checkpoint(job.job_file, tmp_path / "final", is_final=True)
+    assert read_manifest(tmp_path / "final")["files"] == read_manifest(tmp_path / "expected")["files"]
+
+
+def test_former_holder_deletes_its_version_files(create_job):
+    job = create_job({"model.stages": 1, "cluster.replicas": 3, "cluster.durable_copies": 2})
+    job.start_training()
+    commit_record = job.wait_for_replicas()[0]
+    workers = job.run.read_workers()
+    holder_id = next(name for name in commit_record.commit.locations if name != commit_record.leader.worker_id)
+    with stop_processes([workers[holder_id].pid]):  # The third disk gets its copies meanwhile.
+        job.wait_for_commit_records(lambda commit_records: holder_id not in commit_records[0].commit.locations)
+    wait_until(lambda: len({path.parent for path in job.run_directory.glob("workers/*/versions/*/*.safetensors")}) == 2)
+    job.wait_for_progress()
