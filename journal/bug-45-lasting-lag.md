@@ -7,8 +7,10 @@
 **Cause.** The earlier stage finished the job from its head alone (bug 44). The slow stage shed its head, and so learned at
 about a third of its rate.
 
-**Fix.** The lead limit of bug 44. Only jobs that may use old weights (bug 43) shed. The case now ends at 0.173 against 0.165.
+**Fix.** The lead limit of bug 44. Only jobs of at least 32,000 steps that may use old weights (bug 43) shed. The case now
+ends at 0.173 against 0.165. In a built-in job of 3,000 steps, a slow stage cost 8 to 9% with shedding and 4 to 7% without
+(three seeds). Its cost in long jobs was not measured.
 
-**Test.** `test_pytorch_stages_do_not_shed` and the lead tests in `tests/unit/test_trust_and_lead.py`.
+**Test.** `test_only_long_jobs_of_the_built_in_model_shed` and the lead tests in `tests/unit/test_trust_and_lead.py`.
 
 **Cost.** A slow PyTorch stage also runs its head and the synthetic backward pass, so it is slower still.

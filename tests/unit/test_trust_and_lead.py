@@ -74,8 +74,9 @@ def test_only_the_tuned_configuration_uses_old_weights(override):
     assert not other.has_overlap and other.quorum == other.batches_per_step
 
 
-def test_pytorch_stages_do_not_shed():
-    assert plan_job().allows_shedding and not plan_job("model.factory=a:b").allows_shedding
+def test_only_long_jobs_of_the_built_in_model_shed():
+    assert plan_job(step_count=50_000).allows_shedding and not plan_job().allows_shedding
+    assert not plan_job("model.factory=a:b", step_count=50_000).allows_shedding
 
 
 def test_lead_limit_follows_the_remaining_steps_and_is_printed():

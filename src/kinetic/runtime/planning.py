@@ -12,6 +12,7 @@ _COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
 _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4  # without and with `limits.max_staleness_steps`
+_SHEDDING_STEPS_MIN = 32_000  # shedding raises the loss of short jobs (journal/bug-45-lasting-lag.md)
 _TREE_REPLICAS_MIN = 8
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
 
@@ -97,6 +98,7 @@ def create_plan(
     staleness_steps = 2 * stage_count if config.training.rule == "delayed" else _STALENESS_STEPS
     size_seconds = min(_COMMIT_SECONDS_MAX, state_bytes / _COMMITTED_BYTES_PER_SECOND)
     commit_seconds = max(0.5 if is_local else 0.25, size_seconds)
+    is_long_job = microbatch_count - first_microbatch >= _SHEDDING_STEPS_MIN * config.training.microbatches_per_step
     return Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -108,7 +110,7 @@ def create_plan(
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         lead_fraction_max=_EXPLICIT_LEAD_FRACTION if limits.max_staleness_steps else _DEFAULT_LEAD_FRACTION,
         allows_old_weights=config.training.rule == "delayed" or _is_delay_damped(config),
-        allows_shedding=_is_delay_damped(config),
+        allows_shedding=is_long_job and _is_delay_damped(config),
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
