@@ -134,12 +134,8 @@ class PytorchModel:
         definition = self._definitions.get(stage)
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
-        training = self._training
-        if self._chain.uses_sgd and training.lookahead_steps is None:
-            # A look-ahead of L steps divides the highest stable rate of SGD by 1 + 2 L (journal/recipes.md).
-            training = replace(training, lookahead_steps=0.0)
         return PytorchOptimizer(
-            *(definition, training, self._predictor, state, self._get_updater_factory(definition.trainable)),
+            *(definition, self._training, self._predictor, state, self._get_updater_factory(definition.trainable)),
             is_last=stage == self.stage_count - 1,
             has_random_weights=self.profile.has_random_weights,
             average_decay=self._average_decay,
@@ -298,8 +294,6 @@ class PytorchModel:
                     updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
                     check_updater(updater, trainable, get_unsplit_model(pipeline))
                     self._state_checker.check_step_hooks(pipeline, updater.optimizers, batches[range(1)], runs[0])
-                if any(isinstance(item, torch.optim.SGD | torch.optim.ASGD) for item in updater.optimizers):
-                    self._update_chain(uses_sgd=True)
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
             signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())

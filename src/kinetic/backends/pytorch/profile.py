@@ -42,7 +42,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     loss_tolerance: float = 1e-4  # of a measured denominator; well above the rounding errors of the loss's dtype
     reference_rows: ReferenceRows | None = None  # None if the denominator is declared, or that of a PyTorch loss
     uses_stage_tensors: bool = False  # whether the loss reads tensors that the last stage stores in its forward pass
-    uses_sgd: bool = False  # whether an optimizer's steps are proportional to the gradient
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
     head_activation: str = "identity"  # a key of `HEAD_ACTIVATIONS`
