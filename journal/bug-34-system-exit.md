@@ -1,0 +1,16 @@
+# Bug 34: `sys.exit` in a stage ended the pass thread silently
+
+**Found by.** The model-run check `review`.
+
+**Symptom.** The message was never printed, and the watchdog restarted the worker with ever longer timeouts.
+
+**Cause.** The job threads caught only `Exception`, and `threading` ignores `SystemExit`.
+
+**Fix.** Builds, passes and steps convert any other `BaseException` into an error that fails the job with its traceback.
+An `os._exit` in the user's code counts as a crash whatever its code; with code 0, a local worker was restarted without
+limit.
+
+**Tests.** Two tests in `test_user_code_faults.py`.
+
+**Cost and limits.** None. A pass that always hangs still takes five growing timeouts to end the command, since it
+cannot be told from a long one.
