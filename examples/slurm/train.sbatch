@@ -20,8 +20,11 @@ get_status_field() {
 
 # An allocation that saved nothing would be followed by another such allocation, without end.
 requeue_job() {
-    saved_count=$(get_status_field saved_microbatches)
-    if ((saved_count > initial_count)); then
+    deadline=$((SECONDS + 240))  # If etcd does not answer by then, the next allocation finds out whether it can train.
+    until saved_count=$(get_status_field saved_microbatches 2>/dev/null) || ((SECONDS > deadline)); do
+        sleep 1
+    done
+    if [[ -z $saved_count ]] || ((saved_count > initial_count)); then
         scontrol requeue "$SLURM_JOB_ID"
         exit 0
     fi

@@ -224,6 +224,9 @@ def _apply_override(tables: dict[str, Any], override: str) -> str:
     try:
         table[key] = text if (*parents, key) in _PATH_SETTINGS else tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
+        keyword = text.strip().lower()
+        if keyword in ("true", "false", "none") and text != "none":  # A factory would take any such string for true.
+            raise ConfigError(f"--set {override!r}: expected {keyword}, or quotes around a string") from None
         table[key] = None if text == "none" else text  # a string needs no quotes on the command line
     return name.strip()
 

@@ -89,7 +89,9 @@ def open_executor(
             '`if __name__ == "__main__":`, and a lower process_count needs less memory'
         ) from error
     finally:
-        executor.shutdown(cancel_futures=True)
+        # An interrupted `shutdown` never stops the processes, and only the main thread gets `KeyboardInterrupt`.
+        with ThreadPoolExecutor(1) as shutdown_executor:
+            shutdown_executor.submit(executor.shutdown, cancel_futures=True).result()
 
 
 def _initialize_process() -> None:

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.runtime.storage.files import write_file
+from kinetic.text import escape_text
 
 LOG_NAME = "monitor.jsonl"
 _LOG_BYTES_MAX = 16 << 20
@@ -42,7 +43,7 @@ def create_entry(
         type=entry_type,
         saved_microbatches=status.saved_microbatches,
         metrics=metrics or {},
-        message=message,
+        message=message and escape_text(message),
     )
 
 

@@ -12,6 +12,7 @@ from kinetic.monitor.outputs.reasons import list_reasons, name_stages
 from kinetic.monitor.status.schema import RunStatus, StageStatus
 from kinetic.monitor.status.summary import describe_loss
 from kinetic.monitor.units import format_bytes, format_duration
+from kinetic.text import escape_text
 
 _STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green", "starting": "cyan", "loan": "cyan"}
 _STATE_STYLES |= dict.fromkeys(
@@ -31,7 +32,7 @@ _PROMISES = {
 
 def render_status(status: RunStatus, width: int, height: int | None = None) -> RenderableType:
     """With `height`, fit one screen: stages go side by side, and then into a heat map above the most relevant rows."""
-    reasons = [Text(text, _get_style(state)) for state, text in list_reasons(status)]
+    reasons = [Text(escape_text(text), _get_style(state)) for state, text in list_reasons(status)]
     if height and len(reasons) > _REASON_LINES_MAX:
         reasons[_REASON_LINES_MAX - 1 :] = [Text(f"and {len(reasons) - _REASON_LINES_MAX + 1} more reasons")]
     lines = [*_summarize_run(status), *reasons, Text()]
@@ -104,9 +105,11 @@ def _summarize_run(status: RunStatus) -> list[Text]:
     if status.loss_excess:
         lines.insert(1, Text(f"Warning: {describe_loss(status)}", "bold red"))
     if status.reason not in (None, f"stage {status.bottleneck_stage} {status.bottleneck_reason}"):
-        lines.append(Text(str(status.reason), _get_style(status.state)))
+        lines.append(Text(escape_text(str(status.reason)), _get_style(status.state)))
     if status.bottleneck_stage is not None:
-        lines.append(Text(f"Bottleneck: stage {status.bottleneck_stage} {status.bottleneck_reason}", "bold"))
+        lines.append(
+            Text(escape_text(f"Bottleneck: stage {status.bottleneck_stage} {status.bottleneck_reason}"), "bold")
+        )
     if status.checkpoint_pending_stages:
         lines.append(Text(f"A checkpoint is pending at {name_stages(status.checkpoint_pending_stages).lower()}"))
     return lines

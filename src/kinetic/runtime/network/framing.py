@@ -57,7 +57,7 @@ class FrameReader:
     __slots__ = ("_body", "_filled_bytes", "_has_payload", "_header", "_shared_buffer", "_target", "frame_bytes_max")
 
     def __init__(self, shared_buffer: memoryview, frame_bytes_max: int | None) -> None:
-        self.frame_bytes_max = frame_bytes_max  # A limit also forbids payloads. May be changed between two frames.
+        self.frame_bytes_max = frame_bytes_max  # Also forbids payloads and heartbeats. May change between frames.
         self._shared_buffer = shared_buffer
         self._header = b""  # the start of a header that spans reads
         self._target: memoryview | None = None  # the incomplete body, or the incomplete payload of `_body`
@@ -112,6 +112,8 @@ class FrameReader:
                 yield body, payload
             elif length:
                 yield buffer[start:offset], None
+            elif self.frame_bytes_max is not None:
+                raise PeerError("a heartbeat arrived before the end of the handshake")
         if offset < byte_count:
             self._header = bytes(buffer[offset:byte_count])
 

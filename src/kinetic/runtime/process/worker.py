@@ -40,6 +40,7 @@ from kinetic.runtime.storage.files import create_directory, lock_directory, open
 from kinetic.runtime.storage.spill import SpillFiles
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.transfer import fetch_worker_id
+from kinetic.text import escape_text
 
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
 
@@ -279,7 +280,7 @@ class Worker:
             logger.error("%s", error)
             raise error
         detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
-        failure = f"stage {' or '.join(map(str, stages))}: {detail}"
+        failure = f"stage {' or '.join(map(str, stages))}: {escape_text(detail)}"
         logger.error("%s", failure)
         await self._call_store(
             partial(update_control, self._store, lambda old: replace(old, failure=old.failure or failure))

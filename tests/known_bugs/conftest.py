@@ -1,0 +1,1 @@
+from tests.cluster.conftest import create_job  # noqa: F401 (a fixture)
