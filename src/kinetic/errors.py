@@ -40,7 +40,7 @@ class TrainingError(KineticError):
 
 
 class DeviceError(Exception):
-    """An accelerator has failed. As with `MemoryError`, the job is not at fault, and a new process may succeed."""
+    """An accelerator or a data directory is lost. As with `MemoryError`, a new process may succeed."""
 
 
 class StoreUnavailableError(KineticError):

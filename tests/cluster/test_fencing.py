@@ -153,3 +153,15 @@ def test_starting_machine_renews_its_slot_and_a_spare_does_not_take_it(cluster_j
     (job.directory / "block-worker").unlink()
     job.wait_for_progress()
     assert read_slot().value == holder_id
+
+
+def test_worker_whose_data_directory_is_deleted_restarts_and_saves_again(create_job):
+    job = create_job(SETTINGS | {"cluster.durable_copies": 2})
+    job.start_training()
+    job.wait_for_progress()
+    directory = job.run_directory / "workers" / "0001-00"
+    with stop_processes(job.get_pids(1)):
+        wait_until(lambda: shutil.rmtree(directory, ignore_errors=True) or not directory.exists())
+    for _ in range(2):
+        job.wait_for_progress()
+    assert list(directory.glob("versions/*/*.safetensors"))

@@ -129,6 +129,7 @@ class CommitRecord(Struct, frozen=True):
     leader: Member
     commit: Commit | None = None
     pins: tuple[Commit, ...] = ()  # the versions of the newest checkpoints
+    restored_term: int = 0  # a restored store had lost the terms up to this one, and may lack their settings
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     step: int = 0

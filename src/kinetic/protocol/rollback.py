@@ -7,9 +7,12 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitId, CommitRecord
 
 NO_COMMIT_ID = CommitId(0, 0)
+ROLLBACK_REASON = "the store is older than the disks"  # part of a disk's refusal of an old commit
+ROLLBACK_TIMEOUTS = 10  # the wait, in failure timeouts, for the previous leader to repair a restored store
 
 
 def get_position(commit_record: CommitRecord | None) -> tuple[CommitId, int]:
@@ -21,9 +24,18 @@ def get_position(commit_record: CommitRecord | None) -> tuple[CommitId, int]:
 
 def create_restored_record(stored: CommitRecord | None, known: CommitRecord) -> CommitRecord:
     """Return `known` with a new term, which fences any leader that has continued from the older `stored`."""
-    return replace(known, term=max(known.term, stored.term if stored else 0) + 1)
+    return replace(known, term=max(known.term, stored.term if stored else 0) + 1, restored_term=known.term)
 
 
 def find_acknowledged_id(file_ids: Iterable[CommitId]) -> CommitId:
     """Return the newest commit that the version files prove acknowledged: a leader makes one commit at a time."""
     return max((CommitId(term, number - 1) for term, number in file_ids if number > 1), default=NO_COMMIT_ID)
+
+
+def create_rollback_error(stored_step: int) -> KineticError:
+    """`stored_step` is -1 if the store names no commit."""
+    return KineticError(
+        f"{ROLLBACK_REASON}: it names {f'saved step {stored_step}' if stored_step >= 0 else 'no saved step'}, but a "
+        "later commit was acknowledged. No version file was changed. Resume with the data directory of this stage's "
+        "last leader or with the newest store, or start a new run from a checkpoint."
+    )

@@ -1,5 +1,6 @@
 """Checks P1 to P5 against a run's saved step records. It shares no decision logic with the protocol."""
 
+import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack
@@ -90,6 +91,10 @@ def audit_records(
             for stage in chains
         }
         terms = {stage: commit_record.term for stage, commit_record in commit_records.items()}
+        # A restored job record may lack the K of these terms, so only their blocks' own K applies.
+        restored_terms = {stage: commit_record.restored_term for stage, commit_record in commit_records.items()}
+        unknown_limit = EarlierLimit(sys.maxsize, tuple(restored_terms.get(i, 0) for i in range(plan.stage_count)))
+        earlier_limits = [unknown_limit, *earlier_limits]
         replays = _replay_stages(
             plan, chains, commits, terms, pins, earlier_limits, 1 + index.byte_count // _PROCESS_BYTES_MIN
         )

@@ -22,10 +22,10 @@ from typing import IO
 import msgspec
 from msgspec import Struct
 
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, DeviceError
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord
-from kinetic.protocol.rollback import NO_COMMIT_ID, find_acknowledged_id
+from kinetic.protocol.rollback import NO_COMMIT_ID, ROLLBACK_REASON, find_acknowledged_id
 from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files, select_unlisted_files
 from kinetic.runtime.storage.files import PARTIAL_SUFFIX, create_directory, create_partial_path, write_all, write_file
 
@@ -145,7 +145,7 @@ class Disk(DiskReader):
         if commit_id < (newest_id := self.get_acknowledged_id(stage)):
             raise OSError(
                 f"the later commit {newest_id.term}-{newest_id.number} of stage {stage} was acknowledged, so the "
-                "leader was replaced or the store is older than the disks"
+                f"leader was replaced or {ROLLBACK_REASON}"
             )
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
@@ -159,6 +159,8 @@ class Disk(DiskReader):
 
         Only a further copy of an acknowledged version may take the name of a file with other bytes, which is damaged.
         """
+        if self._directory.exists() and not self._directory.stat().st_nlink:  # a descriptor's path outlasts it
+            raise DeviceError("this worker's data directory was deleted, so it restarts with an empty one")
         path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
         if not request.sources:
             if request.id != self.get_acknowledged_id(request.stage):  # else it is a late copy of that commit
