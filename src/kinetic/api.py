@@ -1,6 +1,8 @@
 """The typed Python API, on which every command except `prepare` is built."""
 
+import inspect
 import time
+import traceback
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -269,6 +271,15 @@ def _open_checkpoint(directory: Path | str | None) -> Checkpoint | None:
 
 
 def _activate_functions(functions: list[FunctionReference], import_paths: list[str]) -> None:
+    frames = [frame for frame, _ in traceback.walk_stack(inspect.currentframe()) if frame.f_code.co_name == "<module>"]
+    importing_names = {frame.f_globals.get("__name__") for frame in frames} - {"__main__"}
+    for function in functions:
+        if function.module_name == "__main__" and function.setting != "monitor.callback":
+            raise ConfigError(
+                f"{function} cannot be imported by a worker; name the script's module instead of __main__"
+            )
+        if function.module_name in importing_names:
+            raise ConfigError(f'importing {function} calls Kinetic; put that call under `if __name__ == "__main__":`')
     if functions:
         activate_import_paths(import_paths, reload_edited=True)
 

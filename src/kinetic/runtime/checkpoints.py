@@ -100,7 +100,11 @@ def _fetch_cut(
             else:
                 versions |= run.fetch_versions({stage: commits[stage] for stage in commits if stage not in versions})
                 if len(versions) == len(commits):
-                    _record_manifest(run, commits)
+                    try:
+                        _record_manifest(run, commits)
+                    except StoreUnavailableError:  # A finished run's directory may be read-only or full.
+                        if not (run.access.run_directory and run.is_complete(commit_records)):
+                            raise
                     return commits, versions
                 stage = min(set(commits) - set(versions))
                 _require_readable(run, stage)

@@ -33,6 +33,7 @@ class Evaluator:
         self._dataset, self._model = _create_model(
             config, select_evaluation_device(config.model), import_paths, profile
         )
+        _ = self._dataset.feature_count  # calls `data.factory` now, and not in the thread that evaluates
 
     def evaluate_parameters(
         self,

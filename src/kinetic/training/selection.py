@@ -1,5 +1,6 @@
 """Takes and evaluates a run's checkpoints, retains the useful ones, and judges the run by their held-out scores."""
 
+import json
 import shlex
 import shutil
 import threading
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig
@@ -35,6 +37,7 @@ class CheckpointSelector:
         self.output_handle = DirectoryHandle(output_directory)
         self.has_current_scores = not self.table.scores
         self._evaluated_path: Path | None = None
+        self._damaged_paths: list[Path] = []  # They are neither candidates nor deleted.
         for pattern in (".periodic-*.partial-*", ".final.partial-*"):  # left by a killed monitor
             for path in self.directory.glob(pattern):
                 shutil.rmtree(path)
@@ -58,11 +61,30 @@ class CheckpointSelector:
                 else:
                     is_stale = score.name == FINAL_NAME
                 if is_stale:
-                    link = self.directory / BEST_NAME
-                    if link.is_symlink() and str(link.readlink()) == score.name:
-                        link.unlink()
-                    self.table.remove_score(score.name)
-                    self.table.write_scores()
+                    self._remove_score(score.name)
+
+    def exclude_damaged_checkpoints(self) -> list[DataError]:
+        """Verify the best and the last healthy checkpoint, until both are intact. Return the errors of the others."""
+        errors: list[DataError] = []
+        with self._lock_checkpoints():
+            verified_name = None
+            for find_score in (self.table.find_best, self.table.find_last_healthy):
+                while (score := find_score()) and score.name != verified_name:
+                    try:
+                        Checkpoint(self.directory / score.name)
+                        verified_name = score.name
+                    except DataError as error:
+                        errors.append(error)
+                        self._damaged_paths.append(self.directory / score.name)
+                        self._remove_score(score.name)
+        return errors
+
+    def _remove_score(self, name: str) -> None:
+        link = self.directory / BEST_NAME
+        if link.is_symlink() and str(link.readlink()) == name:
+            link.unlink()
+        self.table.remove_score(name)
+        self.table.write_scores()
 
     def take_checkpoint(self, on_wait: Callable[[str], None]) -> Path:
         path, run_id = retention.choose_checkpoint_path(self.directory), self._run.job.run_id
@@ -79,7 +101,7 @@ class CheckpointSelector:
 
     def list_unscored(self) -> list[Path]:
         paths = retention.list_checkpoints(self.directory, self._run.job.run_id)
-        return [path for path in paths if not self.table.get_score(path.name)]
+        return [path for path in paths if not self.table.get_score(path.name) and path not in self._damaged_paths]
 
     def refresh_scores(self, on_batch: Callable[[], None], thread_count: int | None) -> list[Score]:
         """Evaluate a resumed run's checkpoints again if the held-out data or the metrics have changed."""
@@ -91,13 +113,17 @@ class CheckpointSelector:
 
     def _replace_changed_scores(self, on_batch: Callable[[], None], thread_count: int | None) -> list[Score]:
         old_scores = [score for score in self.table.scores if self.table.has_directory(score)]
-        new_scores: list[Score] = []
-        for old in old_scores:
-            new_scores.append(self._evaluate_checkpoint(self.directory / old.name, on_batch, thread_count))
-            if new_scores[0].has_same_metrics(old_scores[0]):
-                self.has_current_scores = True
-                return []
+        new_scores = [
+            self._evaluate_checkpoint(self.directory / old.name, on_batch, thread_count) for old in old_scores
+        ]
+        pairs = list(zip(old_scores, new_scores, strict=True))
+        if not pairs and (start := self.table.get_score(START_NAME)):
+            pairs = [(start, self._evaluate_start(on_batch, thread_count))]
+        if all(new.has_same_metrics(old) for old, new in pairs):
+            self.has_current_scores = True
+            return []
         with self._lock_checkpoints():
+            self.table.evaluated_training_loss = None
             self.table.scores, self.table.lowest_sample, self.has_current_scores = new_scores, None, True
             self.table.write_scores()
         return new_scores
@@ -132,6 +158,9 @@ class CheckpointSelector:
         return comparisons
 
     def score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> Score:
+        return self._add_score(self._evaluate_start(on_batch, thread_count))
+
+    def _evaluate_start(self, on_batch: Callable[[], None], thread_count: int | None) -> Score:
         if restored_path := self._run.job.checkpoint_path:
             if not self._has_restored_checkpoint():
                 raise DataError(f"{restored_path} does not hold the checkpoint from which the run started")
@@ -139,9 +168,7 @@ class CheckpointSelector:
         else:
             parameters = create_initial_parameters(self._config, self._run.import_paths, self._run.job.model_profile)
             microbatch_count = 0
-        return self._add_score(
-            self.evaluate_parameters(START_NAME, microbatch_count, parameters, on_batch, thread_count)
-        )
+        return self.evaluate_parameters(START_NAME, microbatch_count, parameters, on_batch, thread_count)
 
     def score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> Score:
         with self._lock_checkpoints():
@@ -221,6 +248,7 @@ class CheckpointSelector:
         path, score = healthy
         option = f"--from {shlex.quote(str(path.absolute()))}"
         if self._run.access.run_directory:
+            option += "".join(f" --set {shlex.quote(override)}" for override in self._list_overrides(path))
             action = f"run `kinetic train --run-dir NEW_DIRECTORY {option} --set {lower_rate}`"
         else:
             action = f"set {lower_rate} and a new job name in cluster.store, and start the workers with `{option}`"
@@ -238,6 +266,16 @@ class CheckpointSelector:
             self.output_handle.require_same_directory()
             yield
 
+    def _list_overrides(self, path: Path) -> list[str]:
+        """Return the `--set` values that turn the settings of the checkpoint `path` into those of this run."""
+        recorded = msgspec.to_builtins(Checkpoint(path, is_lazy=True).manifest.job.config)
+        return [
+            f"{table}.{key}={'none' if value is None else value if isinstance(value, str) else json.dumps(value)}"
+            for table, settings in msgspec.to_builtins(self._config).items()
+            for key, value in settings.items()
+            if value != recorded[table][key] and (table, key) != ("training", "learning_rate")
+        ]
+
     def _has_restored_checkpoint(self) -> bool:
         return _read_digest(Path(self._run.job.checkpoint_path or "")) == self._run.job.checkpoint_digest
 
@@ -252,6 +290,7 @@ class CheckpointSelector:
         protected = [self.directory / score.name for score in scores if score]
         protected += [self._evaluated_path] if self._evaluated_path else []
         protected += [path for path in self._inherited_paths if not self.table.get_score(path.name)]
+        protected += self._damaged_paths
         retention.delete_old_checkpoints(
             self.directory, self._run.job.run_id, self._settings.checkpoint_count, protected
         )

@@ -15,7 +15,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig
-from kinetic.errors import TrainingError
+from kinetic.errors import KineticError, TrainingError
 from kinetic.monitor.outputs.checkpoint_list import REQUESTED_LABEL, list_checkpoints
 from kinetic.monitor.outputs.log import Entry, EntryType, create_entry, create_training_entry
 from kinetic.monitor.outputs.publisher import Publisher
@@ -64,10 +64,18 @@ class MonitorService:
         self.rename_superseded_result()
         # Separate threads, so that a slow evaluation never delays a checkpoint.
         self._threads = [
-            threading.Thread(target=target, daemon=True) for target in (self._run_evaluations, self._run_checkpoints)
+            threading.Thread(
+                target=self._run_evaluations
+            ),  # A daemon thread inside PyTorch aborts the process at exit.
+            threading.Thread(target=self._run_checkpoints, daemon=True),
+            threading.Thread(target=self._refresh_status, daemon=True),
         ]
 
     def __enter__(self) -> Self:
+        if self._settings.evaluate_seconds or self._settings.checkpoint_seconds:
+            # The factories draw from the global generators, so they must not run beside the owner's callbacks.
+            with suppress(Exception):  # The first evaluation repeats and reports an error.
+                _ = self._selector.evaluator
         for thread in self._threads:
             thread.start()
         return self
@@ -187,6 +195,21 @@ class MonitorService:
         except Exception as error:  # evaluation runs the user's model
             self._add_entry("error", f"The {task_name} failed: {type(error).__name__}: {error}")
 
+    def _refresh_status(self) -> None:
+        """Keep `status` current for the other tasks while a callback or the terminal blocks the owner's thread."""
+        previous_status = self.status
+        while not self._closed.wait(_TRAINING_ENTRY_SECONDS * max(1.0, self._run.plan.heartbeat_seconds)):
+            if self.status is previous_status:
+                with suppress(KineticError, OSError), self._run.reopen() as run:  # `poll_run` reports these errors
+                    self.status = Observer(run).read_status()
+                    if self.status.is_training:
+                        self._entries.put(create_training_entry(self.status))
+            previous_status = self.status
+
+    def _exclude_damaged_checkpoints(self) -> None:
+        for error in self._selector.exclude_damaged_checkpoints():
+            self._add_entry("error", f"A checkpoint is no longer used: {error}")
+
     def _run_checkpoints(self) -> None:
         period_seconds, previous_count = self._settings.checkpoint_seconds, self.status.saved_microbatches
         while period_seconds and not self._closed.wait(period_seconds):
@@ -194,6 +217,7 @@ class MonitorService:
                 previous_count = self.status.saved_microbatches
                 self._is_taking_checkpoint = True
                 with self._report_errors("periodic checkpoint"):
+                    self._exclude_damaged_checkpoints()
                     path = self._selector.take_checkpoint(lambda _: self._sleep_while_open())
                     self._checkpoint_losses = {path: self.status.loss}
                     self._add_entry("checkpoint", f"Checkpoint {path}")
@@ -260,6 +284,7 @@ class MonitorService:
     def _score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> None:
         if not self._selector.has_current_scores:
             with self._report_errors("evaluation of the earlier checkpoints"):
+                self._exclude_damaged_checkpoints()
                 for score in self._selector.refresh_scores(on_batch, thread_count):
                     self._log_score(f"Checkpoint {score.name}, with changed held-out data or metrics", score)
                 self._link_best()
@@ -283,6 +308,7 @@ class MonitorService:
 
     def _link_best(self) -> None:
         with self._report_errors("link to the best checkpoint"):
+            self._exclude_damaged_checkpoints()
             if path := self._selector.link_best():
                 self._add_entry("checkpoint", f"Best checkpoint {path}")
 

@@ -1,0 +1,61 @@
+"""Open bugs of a run's result and its export."""
+
+import os
+from contextlib import suppress
+
+import pytest
+
+from kinetic import api
+from kinetic.errors import TrainingError
+from tests.cluster.support import run_command
+from tests.known_bugs.support import PromiseError, check_promise
+
+SETTINGS = {"model.stages": 2, "cluster.replicas": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 123: without the start's score, a regression exits 0")
+def test_regression_fails_the_run_although_its_first_checkpoint_has_moved(create_job):
+    job, extension = create_job(SETTINGS, 400), create_job(SETTINGS, 480)
+    assert job.run_training().returncode == 0
+    initial_loss = api.evaluate_checkpoint(job.final_directory)["loss"]
+
+    def move_checkpoint(status, _):
+        if status.is_complete and job.final_directory.exists():
+            job.final_directory.rename(job.directory / "moved")
+
+    overrides = ["monitor.evaluate_seconds=none", "monitor.checkpoint_seconds=none"]  # the start is scored at the end
+    overrides += ["training.learning_rate=1", "training.decay_fraction=0", "training.warmup_steps=0"]
+    try:
+        path = api.train_model(
+            extension.job_file,
+            extension.run_directory,
+            overrides=overrides,
+            from_checkpoint=job.final_directory,
+            on_update=move_checkpoint,
+        )
+    except TrainingError:
+        return
+    assert api.evaluate_checkpoint(path)["loss"] > 1.5 * initial_loss
+    raise PromiseError("the run succeeded with a much higher held-out loss than it began with")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 129: a killed export blocks its retry")
+def test_export_ignores_the_partial_directory_of_a_killed_export(create_job, tmp_path):
+    job = create_job(SETTINGS, 40)
+    assert job.run_training().returncode == 0
+    (tmp_path / "output" / "..partial.partial-abcd1234").mkdir(parents=True)
+    result = run_command("checkpoint", job.location, "--output", tmp_path / "output")
+    check_promise("is not an empty directory" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseError, reason="bug 145: chdir in a callback moves a relative run directory"
+)
+def test_result_is_in_the_run_directory_after_a_callback_changes_directory(create_job, tmp_path, monkeypatch):
+    job = create_job(SETTINGS, 40)
+    monkeypatch.chdir(job.directory)
+    with suppress(OSError):
+        api.train_model(job.job_file, "run", on_metrics=lambda *_: os.chdir(tmp_path))
+    assert api.get_status(job.location).is_complete
+    check_promise(job.final_directory.exists(), f"{job.final_directory} does not exist")
