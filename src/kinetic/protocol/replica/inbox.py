@@ -144,6 +144,7 @@ class HopInbox(Inbox):
             return
         is_urgent = not previous or previous.routing.overdue != route.routing.overdue
         is_urgent = is_urgent or (previous is not None and replace(previous, routing=route.routing) != route)
+        is_urgent |= previous is not None and previous.routing.version[0] < route.routing.version[0]
         for sender in self._senders:
             sender.has_old_route = not (is_urgent or sender.attempts)
             if not sender.has_old_route:

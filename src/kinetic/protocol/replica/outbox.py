@@ -35,6 +35,12 @@ class _Receiver:
     unaccepted: dict[int, int] = field(default_factory=dict)  # steps by ticket
 
 
+def _is_deposed(receiver: _Receiver, routing: Routing) -> bool:
+    """Return whether `receiver` follows a leader of an earlier term than `routing`, which can save no batch."""
+    is_outdated = receiver.route is not None and 0 < receiver.route.routing.version[0] < routing.version[0]
+    return is_outdated and receiver.address not in routing.addresses
+
+
 class Outbox:
     def __init__(
         self,
@@ -162,6 +168,11 @@ class Outbox:
         if not self._routing or message.routing.version > self._routing.version:
             self._routing = message.routing
         self._update_lag()
+        deposed = [other for other in self._receivers.values() if _is_deposed(other, self._routing)]
+        for other in deposed:
+            other.route = None  # so that none is a substitute for another
+        for other in deposed:
+            self._handle_close(other)
         if any(other.route and other.address not in self._routing.overdue for other in self._receivers.values()):
             for address in self._routing.overdue:
                 if (overdue := self._receivers.get(address)) and overdue.attempts:

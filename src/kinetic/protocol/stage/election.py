@@ -49,12 +49,16 @@ class Election:
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
         self._progressed_at = context.host.now
-        self._isolation_timeout = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
+        self._isolation_timeout_min = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
+        self._isolation_timeout, self._saved_at = self._isolation_timeout_min, -math.inf
         self._synced_term, self._synced_saved_step = 0, -1  # the highest that a leader has announced
         self._rollback_seen_at = math.inf
 
     def record_sync(self, sync: Sync) -> None:
         self._progress, self._rollback_seen_at = None, math.inf
+        if (step_count := sync.saved_step - self._synced_saved_step) > 0:
+            step_seconds, self._saved_at = (self._host.now - self._saved_at) / step_count, self._host.now
+            self._isolation_timeout = max(self._isolation_timeout_min, min(self._isolation_timeout, 2 * step_seconds))
         self._synced_term, self._synced_saved_step = sync.term, max(self._synced_saved_step, sync.saved_step)
 
     def suspend_claims(self, seconds: float) -> None:
@@ -85,6 +89,7 @@ class Election:
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
         may_claim, is_guest = now >= self._suspended_until and self._may_lead(), self._plan.is_guest(member.slot)
+        may_claim &= not self.control.is_stopped  # a new term would discard the steps that the leader is saving
         value, revision = records.get(self._key, (None, 0))
         commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
         if self._detect_rollback(commit_record, saved_id, saved_step):
@@ -131,7 +136,13 @@ class Election:
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""
         now, progress = self._host.now, (commit_record.term, commit_record.step)
-        if progress != self._progress or 2 * len(commit_record.replicas) > self._plan.replica_count:
+        # A replica whose slot this worker has taken no longer counts.
+        member = self._context.member
+        replica_count = sum(
+            report.member.slot != member.slot or report.member.worker_id == member.worker_id
+            for report in commit_record.replicas
+        )
+        if progress != self._progress or 2 * replica_count > self._plan.replica_count:
             self._progress, self._progressed_at = progress, now
         if now - self._progressed_at <= self._isolation_timeout:
             return False

@@ -77,6 +77,11 @@ def find_advertised_host(store_url: str) -> str:
     return _find_interface_host() or source_hosts[0]
 
 
+def find_failure_domain(store_url: str) -> str:
+    """Return a name that all workers of this machine share. The address distinguishes machines with one host name."""
+    return f"{socket.gethostname()}/{_find_interface_host() or find_advertised_host(store_url)}"
+
+
 def _find_source_hosts(host: str, port: int) -> list[str]:
     """Return the source address of the route to each address of `host`, IPv4 first."""
     try:

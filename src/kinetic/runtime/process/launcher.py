@@ -2,7 +2,6 @@
 
 import logging
 import secrets
-import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
@@ -17,7 +16,7 @@ from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
 from kinetic.runtime.access import SECRET_NAME, STORE_NAME, WORKERS_NAME, Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, read_job, require_same_credentials
-from kinetic.runtime.network.addresses import find_advertised_host
+from kinetic.runtime.network.addresses import find_advertised_host, find_failure_domain
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.supervisor import start_supervisor
 from kinetic.runtime.process.worker import WorkerSpec
@@ -127,7 +126,7 @@ def run_cluster_workers(
             return
         host = advertised_host or find_advertised_host(config.cluster.store)
         bind_host = host if not advertised_host else "::" if ":" in host else "0.0.0.0"
-        domain = failure_domain or f"{socket.gethostname()}/{host}"
+        domain = failure_domain or find_failure_domain(config.cluster.store)
         specs = [
             WorkerSpec(index, str(path), domain, bind_host, host, port + index if port else 0, stage=stage)
             for index, path in enumerate(directories)

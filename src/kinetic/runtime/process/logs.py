@@ -2,11 +2,16 @@
 
 import json
 import logging
+import os
+import threading
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
+from queue import SimpleQueue
 
 LOG_NAME = "log.jsonl"
 _LOG_BYTES_MAX = 2 << 20
+_QUEUED_LINES_MAX = 10_000
+_FLUSH_TIMEOUT_SECONDS = 2.0
 
 
 class _JsonFormatter(logging.Formatter):
@@ -15,11 +20,55 @@ class _JsonFormatter(logging.Formatter):
         return json.dumps({**fields, "source": record.name, "message": super().format(record)})
 
 
+class _BackgroundHandler(logging.Handler):
+    """Writes to `target` on a thread, so that a hung disk blocks no caller. A full queue drops further records.
+
+    Unlike `QueueListener`, it flushes with a timeout and also works in a forked child.
+    """
+
+    def __init__(self, target: logging.Handler) -> None:
+        super().__init__()
+        self.setFormatter(_JsonFormatter())
+        self._target, self._pid = target, os.getpid()
+        self._queue: SimpleQueue[logging.LogRecord | threading.Event] = SimpleQueue()
+        threading.Thread(target=self._write_records, name="log", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            formatted = logging.makeLogRecord({"msg": self.format(record)})
+        except Exception:
+            self.handleError(record)
+            return
+        if os.getpid() != self._pid:
+            self._target.handle(formatted)
+        elif self._queue.qsize() < _QUEUED_LINES_MAX:
+            self._queue.put(formatted)
+
+    def flush(self) -> None:
+        if os.getpid() == self._pid:
+            self._queue.put(is_written := threading.Event())
+            is_written.wait(_FLUSH_TIMEOUT_SECONDS)
+
+    def close(self) -> None:
+        self._target.close()
+        super().close()
+
+    def _write_records(self) -> None:
+        while True:
+            if isinstance(item := self._queue.get(), threading.Event):
+                item.set()
+            else:
+                self._target.handle(item)
+
+
+def flush_logs() -> None:
+    for handler in logging.getLogger().handlers:
+        handler.flush()
+
+
 def configure_logging(data_directory: Path, *, uses_stderr: bool) -> None:
     handlers: list[logging.Handler] = [RotatingFileHandler(data_directory / LOG_NAME, "a", _LOG_BYTES_MAX, 1)]
     if uses_stderr:
         handlers.append(logging.StreamHandler())
-    for handler in handlers:
-        handler.setFormatter(_JsonFormatter())
     logging.raiseExceptions = False  # a full disk must not flood stderr
-    logging.basicConfig(level=logging.INFO, handlers=handlers, force=True)
+    logging.basicConfig(level=logging.INFO, handlers=list(map(_BackgroundHandler, handlers)), force=True)

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import starmap
+from itertools import compress, starmap
 from typing import NamedTuple
 
 import msgspec
@@ -17,6 +17,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
     WORKER_PREFIX,
+    CommitId,
     CommitRecord,
     Member,
     WorkerRecord,
@@ -49,6 +50,7 @@ class SlotFinder:
         self._prefix = _SLOT_PREFIX if stage is None else f"{_SLOT_PREFIX}{stage:04d}/"
         self._absent_since: dict[tuple[Slot, int], float] = {}  # by slot and the revision of its record
         self._commit_record_revisions: dict[str, int] = {}
+        self._commit_ids: dict[str, CommitId] = {}  # by commit record key, at the previous poll
 
     def is_holder(self, slot: Slot) -> bool:
         record = self._store.get_records([slot.key]).get(slot.key)
@@ -110,6 +112,7 @@ class SlotFinder:
             key for key, record in records.items() if record.revision != self._commit_record_revisions.get(key)
         }
         self._commit_record_revisions = {key: record.revision for key, record in records.items()}
+        live_keys -= self._find_isolated_stages(commit_records)
         members = {
             (self._get_home_slot(key, member), member.worker_id.encode()): member
             for key, commit_record in commit_records.items()
@@ -138,6 +141,32 @@ class SlotFinder:
             for item in overdue
             if not self._is_leader_busy(commit_records.get(get_commit_record_key(item[0].stage)))
         ]
+
+    def _find_isolated_stages(self, commit_records: dict[str, CommitRecord]) -> set[str]:
+        """Return the keys of the stages whose sole replica cannot save and is unreachable, unlike another leader.
+
+        A replica that holds the only copy is left out, since no other worker could continue.
+        """
+        previous_ids = self._commit_ids
+        self._commit_ids = {key: record.commit.id for key, record in commit_records.items() if record.commit}
+        stalled_keys = {
+            key
+            for key, record in commit_records.items()
+            if record.commit
+            and record.commit.id == previous_ids.get(key)
+            and record.commit.locations != (record.leader.worker_id,)
+            and (record.pause_reason or record.copy_count == 1)
+        }
+        if self._plan.replica_count > 1 or not stalled_keys:  # Followers replace an isolated leader by election.
+            return set()
+
+        async def probe_leaders() -> set[str]:
+            timeout_seconds = self._plan.failure_timeout_seconds
+            probes = (probe_process(record.leader.address, timeout_seconds) for record in commit_records.values())
+            return set(compress(commit_records, await asyncio.gather(*probes)))
+
+        reachable_keys = asyncio.run(probe_leaders())
+        return stalled_keys - reachable_keys if reachable_keys else set()
 
     def _get_home_slot(self, commit_record_key: str, member: Member) -> Slot:
         """A guest's slot number encodes the stage and the slot from which it is lent."""

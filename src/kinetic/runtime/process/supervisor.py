@@ -28,6 +28,7 @@ from kinetic.resources import read_memory_limit
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
 from kinetic.runtime.process.forks import isolate_forks, terminate_orphans
+from kinetic.runtime.process.logs import flush_logs
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 
@@ -112,6 +113,7 @@ def _fork_worker(assignment: Assignment, spec: WorkerSpec, activity: Activity) -
     finally:
         activity.mark_return()
         with suppress(OSError, ValueError):  # An exception here would continue in the supervisor's code.
+            flush_logs()
             sys.stdout.flush()
             sys.stderr.flush()
         os._exit(exit_code)

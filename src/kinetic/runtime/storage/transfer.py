@@ -97,6 +97,7 @@ class ReadIdentity(_Message):
 
 class IdentityRead(_Message):
     worker_id: str
+    address: str  # the advertised one, which may differ from the one that was dialed
 
 
 class TransferFailed(_Message):
@@ -219,10 +220,11 @@ async def _pull_tensors(channel: Channel, byte_count: int, commit: Commit) -> Te
 
 
 async def fetch_worker_id(network: Network, address: str) -> str | None:
-    """Return the id of the worker at `address`, or None if no worker of this run answers there."""
+    """Return the id of the worker at `address`, or None if no other process of this run answers there."""
     try:
         with open_channel(network, address) as channel:
             channel.send(ReadIdentity())
-            return (await channel.receive(IdentityRead)).worker_id
+            reply = await channel.receive(IdentityRead)
+            return None if reply.address == network.address else reply.worker_id
     except TransferError:
         return None

@@ -282,7 +282,7 @@ class VersionService:
             segment = await self._call_disk(self._disk.read_blocks, message.after, message.block_indices)
             channel.send(transfer.SegmentRead(*segment))
         elif isinstance(message, transfer.ReadIdentity):
-            channel.send(transfer.IdentityRead(self._disk.worker_id))
+            channel.send(transfer.IdentityRead(self._disk.worker_id, self._network.address))
 
     def _write_small_version(self, request: CopyRequest, data: bytes) -> None:
         require_checksum(compute_checksum(data), request.sha256)

@@ -1,0 +1,66 @@
+"""Workers whose address changes, whose identity file is lost, and whose leaders notice a stop late."""
+
+import time
+
+import pytest
+
+from kinetic import api
+from kinetic.runtime.storage.disk import IDENTITY_NAME
+from tests.cluster.support import THROTTLED, stop_processes, wait_until
+from tests.etcd import EtcdCluster
+
+SETTINGS = {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 1}
+
+
+@pytest.fixture
+def create_cluster_job(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        access = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        yield lambda settings: create_job(SETTINGS | access | settings)
+
+
+def test_workers_of_one_machine_share_a_failure_domain_whatever_they_advertise(create_cluster_job):
+    job = create_cluster_job(THROTTLED)
+    for host in ("127.0.0.1", "127.0.0.2"):
+        job.start_command("worker", job.job_file, "--data-dir", job.directory / host, "--advertise", host)
+    wait_until(lambda: len(job.run.read_workers()) == 2, job.describe_state)
+    assert len({record.member.host for record in job.run.read_workers().values()}) == 1
+
+
+def test_worker_continues_when_its_previous_address_still_reaches_it(create_cluster_job):
+    job = create_cluster_job(THROTTLED)
+    machine = job.start_worker("machine", "--processes", 2)
+    job.wait_for_progress()
+    machine.kill_group()
+    job.start_worker("machine", "--processes", 2, "--advertise", "127.0.0.2")
+    job.wait_for_progress()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 120: the worker takes a new id")
+def test_worker_recovers_its_id_after_its_identity_file_is_deleted(create_cluster_job):
+    job = create_cluster_job(THROTTLED)
+    machine = job.start_worker("machine", "--processes", 2)
+    job.wait_for_progress()
+    machine.kill_group()
+    expected_ids = job.run.read_workers().keys()
+    for index in "01":
+        (job.directory / "machine" / index / IDENTITY_NAME).unlink()
+    machine = job.start_worker("machine", "--processes", 2)
+    wait_until(lambda: "serving stage" in machine.read_output() or len(job.run.read_workers()) > 2)
+    assert job.run.read_workers().keys() == expected_ids
+    job.wait_for_progress()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 121: the other workers exit first")
+def test_stop_keeps_the_disks_available_for_a_leader_that_notices_it_late(create_cluster_job):
+    limits = {"limits.max_unsaved_steps": 10**6, "cluster.commit_seconds": 600, "cluster.failure_timeout_seconds": 3}
+    job = create_cluster_job({"cluster.durable_copies": 2, **limits})
+    machines = [job.start_worker(f"machine{stage}", "--stage", stage) for stage in range(2)]
+    job.wait_for_commit_records(lambda records: all(item.step > item.commit.state.step for item in records.values()))
+    with stop_processes(job.get_pids(0)):
+        api.stop_run(job.job_file)
+        deadline = time.monotonic() + 3 * job.run.plan.failure_timeout_seconds
+        wait_until(lambda: machines[1].process.poll() is not None or time.monotonic() > deadline)
+    assert [machine.wait_for_exit() for machine in machines] == [0, 0]
+    assert [item.step - item.commit.state.step for item in job.run.read_commit_records().values()] == [0, 0]
