@@ -149,7 +149,7 @@ def test_aac_stream_without_a_container_is_read_to_its_end(tmp_path):
 def test_telephone_audio_without_a_header_is_identified_by_suffix(tmp_path, suffix, codec):
     path, samples = tmp_path / f"call.{suffix}", create_sweep(2, 8000)
     soundfile.write(path, samples, 8000, codec, format="RAW")
-    assert read_header(Clip("manifest:1", path)) == (8000, 2.0)
+    assert read_header(Clip("manifest:1", path)) == (8000, 2.0, 0, {0})
     assert compute_correlation(decode_file(path, 8000), samples) > 0.97
 
 

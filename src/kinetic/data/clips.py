@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from kinetic.errors import DataError
 
@@ -39,6 +39,15 @@ class Clip:
         """Return the start and the end in seconds."""
         divisor = file_rate if self.time_unit == "samples" else 1
         return self.start / divisor, self.end / divisor
+
+
+class ClipHeader(NamedTuple):
+    """A clip's description after its file's header has resolved it."""
+
+    sample_rate: int
+    seconds: float  # an estimate if the header has no exact length
+    start_seconds: float
+    channels: frozenset[int]
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import lru_cache
 from typing import Any, BinaryIO
 
 import av
@@ -13,7 +14,7 @@ import soxr
 from av.container import InputContainer
 
 from kinetic.data.audio import WINDOW_SECONDS, Samples
-from kinetic.data.clips import Clip, create_clip_error
+from kinetic.data.clips import Clip, ClipHeader, create_clip_error
 from kinetic.data.containers import find_size_mismatch
 from kinetic.errors import DataError
 
@@ -28,7 +29,7 @@ _DEMUXERS = (
     "mpeg,mpegts,mulaw,nistsphere,ogg,shn,sln,sox,tta,voc,w64,wav,wv"
 )
 # Telephone recordings without a header, which have 8,000 samples a second in one channel.
-_DEMUXERS_BY_SUFFIX = {
+DEMUXERS_BY_SUFFIX = {
     **dict.fromkeys((".ul", ".ulaw", ".mulaw", ".pcmu"), "mulaw"),
     **dict.fromkeys((".al", ".alaw", ".pcma"), "alaw"),
     ".gsm": "gsm",
@@ -37,6 +38,10 @@ _DEMUXERS_BY_SUFFIX = {
 # The demuxers whose duration is no estimate, and the seconds by which codec delay can shorten the decoded audio.
 _DURATION_TOLERANCES = {"au": 0.001, "flac": 0.001, "nistsphere": 0.001, "wv": 0.001, "tta": 0.001, "ape": 0.001}
 _DURATION_TOLERANCES |= {"mov": 0.15, "matroska": 0.15, "ogg": 0.15}
+# The demuxers that store timestamps, and those that count frames, so that damage shifts everything after it.
+_TIMESTAMPED_DEMUXERS = ("flac", "flv", "matroska", "mov", "mpeg", "mpegts", "ogg")
+_COUNTED_DEMUXERS = ("aac", "mp3")
+_GAP_SECONDS_MAX = 0.15
 # libsndfile and sox put the first G.721 sample of a byte in its low bits, and FFmpeg expects it in the high bits.
 _G721_WAV_TAG = "\x40\0\0\0"
 _SWAPPED_NIBBLES = bytes(value >> 4 | (value & 15) << 4 for value in range(256))
@@ -44,14 +49,14 @@ _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICS")
 _CHANNEL_INDICES = {"a": 0, "b": 1, "l": 0, "r": 1, "left": 0, "right": 1}
 
 
-def read_header(clip: Clip) -> tuple[int, float]:
-    """Return the sample rate and an estimate of the clip's seconds. Checks what can be checked without decoding."""
+def read_header(clip: Clip) -> ClipHeader:
+    """Check what can be checked without decoding."""
     with _open_audio(clip) as container:
         with _open_bytes(clip) as file:
             if cause := find_size_mismatch(file):
                 raise create_clip_error(clip, cause)
         decoder = container.streams.audio[0].codec_context
-        _select_channels(clip, decoder.channels)
+        channels = frozenset(_select_channels(clip, decoder.channels))
         start_seconds, end_seconds = clip.get_time_range(decoder.sample_rate)
         if file_seconds := _get_declared_seconds(container):
             end_seconds = _limit_end(clip, end_seconds, file_seconds)
@@ -59,7 +64,8 @@ def read_header(clip: Clip) -> tuple[int, float]:
             _validate_length(clip, start_seconds, end_seconds)
         else:
             end_seconds = (container.duration or 0) / av.time_base
-        return clip.sample_rate or decoder.sample_rate, max(0.0, end_seconds - start_seconds)
+        seconds = max(0.0, end_seconds - start_seconds)
+        return ClipHeader(clip.sample_rate or decoder.sample_rate, seconds, start_seconds, channels)
 
 
 def read_samples(clip: Clip, sample_rate: int) -> Samples:
@@ -81,6 +87,9 @@ def _open_bytes(clip: Clip) -> BinaryIO:
         return clip.audio_path.open("rb")
     with clip.audio_path.open("rb") as file:
         file.seek(clip.archive_offset)
+        if file.read(5) == b"AUDIO":  # ESPnet: the width of the size field, the size, and an audio file
+            return io.BytesIO(file.read(int.from_bytes(file.read(min(4, sum(file.read(1)))), "little")))
+        file.seek(clip.archive_offset)
         if not (header := file.read(8)).startswith(b"RIFF"):
             raise create_clip_error(clip, f"has no WAV file at byte {clip.archive_offset}")
         return io.BytesIO(header + file.read(int.from_bytes(header[4:], "little")))
@@ -88,7 +97,7 @@ def _open_bytes(clip: Clip) -> BinaryIO:
 
 @contextmanager
 def _open_audio(clip: Clip) -> Iterator[InputContainer]:
-    demuxer = _DEMUXERS_BY_SUFFIX.get(clip.audio_path.suffix.lower())
+    demuxer = DEMUXERS_BY_SUFFIX.get(clip.audio_path.suffix.lower())
     options = {"format_whitelist": _DEMUXERS, "protocol_whitelist": "file"}
     if clip.audio_path.suffix.lower() == ".wav":
         options["max_probe_packets"] = "1"  # FFmpeg's search for compressed audio inside PCM takes longer than decoding
@@ -175,7 +184,8 @@ def _seek_frames(container: InputContainer, seconds: float) -> tuple[float, Iter
     """Return the time of a frame at or before `seconds`, and the frames from it; None if the stream cannot seek."""
     stream = container.streams.audio[0]
     codec_name = stream.codec_context.name
-    if codec_name == "shorten":  # in NIST files, FFmpeg would seek as if in PCM
+    # FFmpeg would seek in a shorten NIST file as if in PCM, and by a wrong byte rate in its own G.722 WAV files.
+    if codec_name == "shorten" or (codec_name == "g722" and _get_demuxer(container) != "g722"):
         return None
     try:
         origin_packet = next(container.demux(stream))
@@ -226,8 +236,49 @@ def _decode_clip(clip: Clip, *, should_seek: bool) -> tuple[Samples, int]:
         else:
             _reject_missing_samples(clip, container, position / rate)
             end_seconds = _limit_end(clip, end_seconds, position / rate)
+        # A sequential read of an MP3 file raises an error at its damage.
+        if _get_demuxer(container) in _TIMESTAMPED_DEMUXERS or (
+            frame_seconds and _get_demuxer(container) in _COUNTED_DEMUXERS
+        ):
+            _reject_gaps(clip, frame_seconds, end_seconds)
     _validate_length(clip, start_seconds, end_seconds)
     return np.concatenate(parts, dtype=np.float32)[: round(end_seconds * rate) - start], rate
+
+
+def _reject_gaps(clip: Clip, decoded_start_seconds: float, end_seconds: float) -> None:
+    """The samples of a segment are counted from the first decoded one, so none may be missing from there on."""
+    if (clip.start, clip.end) == (0, math.inf):
+        return
+    recording = Clip("", clip.audio_path, archive_offset=clip.archive_offset)
+    for gap_start, gap_end in _find_gaps(recording, clip.audio_path.stat().st_mtime_ns):
+        if gap_start < end_seconds and decoded_start_seconds < gap_end:
+            raise create_clip_error(clip, f"has missing or damaged audio after {gap_start:.3f} s")
+
+
+@lru_cache(1 << 16)
+def _find_gaps(recording: Clip, _modification_time: int) -> list[tuple[float, float]]:
+    """Return the ranges of seconds in which the count of samples does not give the time."""
+    gaps, seconds = [], 0.0
+    with _open_audio(recording) as container:
+        try:
+            if _get_demuxer(container) in _COUNTED_DEMUXERS:
+                for frame in _decode_frames(container):
+                    seconds += frame.samples / frame.sample_rate
+                return []
+            origin, page_position, page_seconds, expected_seconds = None, None, 0.0, 0.0
+            for packet in container.demux(container.streams.audio[0]):
+                if packet.pts is None or not packet.time_base:
+                    continue
+                origin = packet.pts if origin is None else origin
+                seconds = float((packet.pts - origin) * packet.time_base)
+                if abs(seconds - expected_seconds) > _GAP_SECONDS_MAX:
+                    gaps.append((page_seconds, seconds))  # Ogg's timestamps show a gap only one page later
+                expected_seconds = seconds + float((packet.duration or 0) * packet.time_base)
+                if packet.pos != page_position:
+                    page_position, page_seconds = packet.pos, seconds
+        except av.FFmpegError:
+            gaps.append((seconds, math.inf))
+    return gaps
 
 
 def _reject_missing_samples(clip: Clip, container: InputContainer, decoded_seconds: float) -> None:

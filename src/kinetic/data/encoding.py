@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from kinetic.data.metadata import FeatureExtraction, read_metadata
+from kinetic.data.metadata import FeatureExtraction, Task, read_metadata
+from kinetic.data.shards import Split
 from kinetic.data.shuffle import compute_fingerprint
 from kinetic.errors import DataError
 from kinetic.interfaces import Batch
@@ -24,17 +25,24 @@ class ShardEncoding(Struct, frozen=True):
     class_names_digest: str | None  # a vocabulary could exceed the size limit of the job record
     extraction: FeatureExtraction | None
     context_frames: int
+    task: Task | None = None
 
 
 def read_encoding(directory: Path) -> ShardEncoding:
     metadata = read_metadata(directory)
     digest = compute_fingerprint(*(name.encode() for name in metadata.class_names)) if metadata.class_names else None
-    return ShardEncoding(digest, metadata.extraction, metadata.context_frames)
+    split_directory = directory / "validation"
+    task = Split(split_directory, metadata.context_frames).task if split_directory.is_dir() else None
+    return ShardEncoding(digest, metadata.extraction, metadata.context_frames, task)
 
 
 def create_converter(directory: Path, trained: ShardEncoding) -> Callable[[Batch], Batch] | None:
     """Return a function that converts a batch of `directory` to the encoding `trained`, or None if it has that one."""
     actual = read_encoding(directory)
+    if len({actual.task, trained.task} - {None}) > 1:
+        raise DataError(
+            f"the labels of {directory} are for {actual.task}, but the model was trained for {trained.task}"
+        )
     if len({actual.class_names_digest, trained.class_names_digest} - {None}) > 1:
         raise DataError(
             f"the class_names of {directory} differ from those that the model was trained on; prepare the training "

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.data.audio import LogMelExtractor, augment_samples
+from kinetic.data.audio import HOP_SECONDS, LogMelExtractor, augment_samples
 from kinetic.data.clips import Clip
 from kinetic.data.decoding import read_samples
 from kinetic.data.executor import ClipExecutor
@@ -51,7 +51,8 @@ class ClipExtractor:
         samples = read_samples(clip, self.log_mel.sample_rate)
         label = self.encoder.encode_label(clip)
         copies = [self.log_mel.compute_frames(samples)]
-        self.encoder.validate_frame_count(clip, label, len(copies[0]))
+        hop_ratio = self.log_mel.hop_samples / self.log_mel.sample_rate / HOP_SECONDS
+        self.encoder.validate_frame_count(clip, label, len(copies[0]), hop_ratio)
         generator = np.random.default_rng([self.seed, index])
         minimum_count = self.log_mel.count_samples(self.encoder.count_required_frames(label))
         for _ in range(self.augmented_copies):

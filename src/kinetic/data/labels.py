@@ -21,7 +21,8 @@ SENTENCE_WORDS_MIN = 3
 INFERENCE_CLIPS_MIN = 20  # fewer clips may well have a class each
 
 _INTEGER = re.compile(r"([+-]?[0-9]{1,18})(\.0*)?")
-_MISSING_VALUE = re.compile(r"nan|-?inf|n/a|null|#[a-z/0]+[!?]?", re.IGNORECASE)
+_MISSING_VALUE = re.compile(r"nan|-?inf|n/?a|<na>|null|(?-i:None)|\\n|[-.?]|#[a-z/0]+[!?]?", re.IGNORECASE)
+_MISSING_NAMES = ("NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "None", "NULL", "null", "\\N")  # as programs write them
 _FRACTION = re.compile(r"[+-]?[0-9]*[.,][0-9]+([eE][+-]?[0-9]+)?")
 # Thai, Lao, Burmese, Khmer, Japanese and Chinese have no spaces, so two of their characters count as a word.
 _WORD = re.compile(r"[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u9fff]{1,2}|\S+")
@@ -42,6 +43,12 @@ def infer_label_type(clips: Sequence[Clip], column: str) -> LabelType:
             f"{clips[0].source}: {column} has {len(counts)} distinct values in {len(clips)} rows, such as "
             f"{clips[0].label[:60]!r}, which do not look like classes; "
             "set --label-type to transcript, frames, regression or class"
+        )
+    missing_clip = next((clip for clip in clips if clip.label in _MISSING_NAMES), None)
+    if missing_clip and not all(_MISSING_VALUE.fullmatch(label) or _INTEGER.fullmatch(label) for label in counts):
+        raise DataError(
+            f"{missing_clip.source}: the label {missing_clip.label!r} marks a missing value; correct or remove the "
+            "row, or set --label-type class if it is the name of a class"
         )
     return "class"
 
@@ -108,8 +115,10 @@ class LabelEncoder:
         """CTC needs a frame for each token, and a blank frame between two equal tokens."""
         return len(label) + int((label[1:] == label[:-1]).sum()) if self.label_type == "transcript" else 1
 
-    def validate_frame_count(self, clip: Clip, label: NDArray[Any], frame_count: int) -> None:
-        if self.label_type == "frames" and (not len(label) or abs(len(label) - frame_count) > FRAME_COUNT_TOLERANCE):
+    def validate_frame_count(self, clip: Clip, label: NDArray[Any], frame_count: int, hop_ratio: float) -> None:
+        """`hop_ratio` is the hop over 10 ms, which is no whole number of samples at 11,025 or 22,050 Hz."""
+        difference = min(abs(len(label) - frame_count * ratio) for ratio in (1, hop_ratio))
+        if self.label_type == "frames" and (not len(label) or round(difference) > FRAME_COUNT_TOLERANCE):
             raise create_clip_error(clip, f"has {frame_count} frames of 10 ms, but {len(label)} frame labels")
         if frame_count < (required_count := self.count_required_frames(label)):
             raise create_clip_error(

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from kinetic.data.audio import LogMelExtractor
-from kinetic.data.clips import Clip, LabelType, Manifest
+from kinetic.data.clips import Clip, ClipHeader, LabelType, Manifest
 from kinetic.data.decoding import read_header
 from kinetic.data.executor import ClipExecutor, open_executor
 from kinetic.data.extraction import SHARD_NAME, ClipExtractor, write_shard
@@ -19,7 +19,7 @@ from kinetic.data.manifests.formats import read_manifest
 from kinetic.data.manifests.parsing import ReadOptions
 from kinetic.data.metadata import METADATA_NAME, FeatureExtraction, Metadata
 from kinetic.data.shards import SPLIT_NAMES, get_array_path
-from kinetic.data.splits import split_clips
+from kinetic.data.splits import find_aliases, split_clips
 from kinetic.data.writer import get_staging_path, normalize_features, stage_output
 from kinetic.errors import ConfigError, DataError
 
@@ -83,7 +83,7 @@ def prepare_shards(
         raise DataError(f"cannot write the data set to {output_directory}: {error}") from error
 
 
-def _read_clip_header(_index: int, clip: Clip) -> tuple[int, float]:
+def _read_clip_header(_index: int, clip: Clip) -> ClipHeader:
     return read_header(clip)
 
 
@@ -109,7 +109,9 @@ def _write_dataset(
         executor.invalid_clips.raise_error(f"the {lost_splits.pop()} split has no valid clip")
     label_type = settings.label_type or _select_label_type(manifests)
     validation_clips = valid_clips[1] if len(manifests) > 1 else []
-    splits = split_clips(valid_clips[0], validation_clips, settings.validation_fraction, settings.seed)
+    splits = split_clips(
+        valid_clips[0], validation_clips, settings.validation_fraction, settings.seed, find_aliases(headers)
+    )
     clips = splits["train"] + splits["validation"]
     encoder = LabelEncoder(clips, label_type, settings.token_unit)
     context_frames = settings.context_frames

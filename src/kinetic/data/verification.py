@@ -55,6 +55,8 @@ class DataVerifier:
 
     def verify_values(self, open_dataset: Callable[[], FactoryDataset], *, is_new_job: bool) -> VerifiedData:
         """Read all training data, compare it with the expected digest, and describe it as it is now."""
+        if is_new_job and isinstance(self._dataset, FactoryDataset):
+            self._dataset.reject_ambiguous_time_axis()
         compute_digest = partial(self._compute_digest, open_dataset=open_dataset, checks_purity=is_new_job)
         self._compare_digest(digest := compute_digest(self._expected.exclusions))
         if self._expected.exclusions:  # they may have been repaired

@@ -9,7 +9,7 @@ from threadpoolctl import threadpool_limits
 
 from kinetic.backends.models import select_evaluation_device
 from kinetic.config import JobConfig
-from kinetic.data.datasets import validate_dataset
+from kinetic.data.datasets import get_layout_fingerprint, sample_dataset, validate_dataset
 from kinetic.data.encoding import create_converter, read_encoding
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
@@ -34,6 +34,19 @@ class Evaluator:
             config, select_evaluation_device(config.model), import_paths, profile
         )
         _ = self._dataset.feature_count  # calls `data.factory` now, and not in the thread that evaluates
+
+    def require_training_data(self, job: Job) -> None:
+        """If the training split has changed, the held-out one may have examples that `job` trained on."""
+        dataset, data = self._dataset, job.config.data
+        if not job.data_sample or dataset.fingerprint == job.data_fingerprint:
+            return
+        is_same_layout = job.data_layout_fingerprint in (None, get_layout_fingerprint(dataset))
+        if not (is_same_layout and (sample := sample_dataset(dataset)) and job.data_sample.is_close(sample)):
+            remedy = "name the shards with --data to score them anyway" if data.path else "change only `validation`"
+            raise ConfigError(
+                f"the training data at {data.path or data.factory} differs from the data that was trained on, so its "
+                f"held-out examples may have been trained on. Restore it, or {remedy}."
+            )
 
     def evaluate_parameters(
         self,
@@ -81,6 +94,8 @@ def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -
         convert_batch = create_converter(data_directory or Path(data.path), encoding)
     config = replace(job.config, data=replace(data, path=str(data_directory))) if data_directory else job.config
     evaluator = Evaluator(config, job.import_paths)
+    if not data_directory:
+        evaluator.require_training_data(job)
     return evaluator.evaluate_parameters(parameters, convert_batch=convert_batch).metrics
 
 

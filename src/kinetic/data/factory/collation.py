@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,9 +24,17 @@ _DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
 
+# Whether the labels are regression targets, and whether they then have one value for each frame, without a last axis.
+TargetKind = Literal["targets", "frame_values"] | None
+
 
 def _select_fields(value: Any, description: str) -> tuple[dict[str, Any], dict[str, Any]]:
     """Return the fields of `FIELD_KEYS` that are present, and the other items by key."""
+    names = getattr(value, "_fields", ())
+    if any(
+        name in keys for index, keys in enumerate(FIELD_KEYS.values()) for name in names[:index] + names[index + 1 :]
+    ):
+        value = value._asdict()  # a named tuple whose names contradict their positions
     if isinstance(value, tuple | list) and 2 <= len(value) <= len(FIELD_KEYS):
         return {
             name: item
@@ -48,9 +56,17 @@ def _convert_array(value: Any, *, keeps_bool: bool = False) -> NDArray[Any]:
     if hasattr(value, "is_floating_point"):  # a PyTorch tensor, whose dtype NumPy may lack
         value = (value.float() if value.is_floating_point() else value).numpy(force=True)
     array = np.asarray(value)
+    if not array.size and isinstance(value, list | tuple):  # an empty transcript
+        return array.astype(np.int64)
     if (kind := array.dtype.kind) not in _DTYPES_BY_KIND:
         raise ConfigError(f"expected numbers, but got {value!r:.80}; convert the examples in Corpus.collate")
     return array.astype(bool if keeps_bool and kind == "b" else _DTYPES_BY_KIND[kind], "C", copy=False)
+
+
+def convert_targets(labels: NDArray[Any], kind: TargetKind, time_rank: int) -> NDArray[Any]:
+    """`time_rank` is the rank of an array with one value for each frame."""
+    labels = labels.astype(np.float32, copy=False) if kind else labels
+    return labels[..., None] if kind == "frame_values" and labels.ndim == time_rank else labels
 
 
 def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding: int = 0) -> NDArray[Any]:
@@ -94,7 +110,9 @@ def _pad_extras(extras: Sequence[dict[str, Any]]) -> dict[str, Any]:
     return result
 
 
-def pad_examples(examples: Sequence[Any], *, is_time_last: bool = False) -> dict[str, Any]:
+def pad_examples(
+    examples: Sequence[Any], *, is_time_last: bool = False, target_kind: TargetKind = None
+) -> dict[str, Any]:
     """The default collate function. Examples with a sequence of labels are clips, and have lengths.
 
     The lengths of other examples are an extra input, which only a stage that asks for it gets.
@@ -116,7 +134,7 @@ def pad_examples(examples: Sequence[Any], *, is_time_last: bool = False) -> dict
 
     if isinstance(labels[0], str):
         return result | {"labels": labels, "lengths": read_lengths()}
-    labels = [_convert_array(item) for item in labels]
+    labels = [convert_targets(_convert_array(item), target_kind, 1) for item in labels]
     longest = max(labels, key=np.size)
     if longest.ndim < (2 if longest.dtype.kind == "f" and longest.size else 1):
         with suppress(DataError):  # an example that is padded on the left has only its mask

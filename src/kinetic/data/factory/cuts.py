@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.data.factory.collation import pad_examples
+from kinetic.data.factory.collation import TargetKind, pad_examples
 from kinetic.data.factory.manifest_commands import block_commands, has_command
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import Source
@@ -79,7 +79,7 @@ class LhotseSource(Source):
     def fetch_examples(self, indices: list[int]) -> Any:
         return type(self._cuts).from_cuts(super().fetch_examples(indices))
 
-    def collate_examples(self, examples: Any, *, is_time_last: bool) -> dict[str, Any]:
+    def collate_examples(self, examples: Any, *, is_time_last: bool, target_kind: TargetKind) -> dict[str, Any]:
         return _pad_cuts(examples)
 
     def get_example_name(self, index: int) -> str:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from kinetic.data.factory.collation import (
     DECODER_INPUT_KEY,
     FIELD_KEYS,
+    TargetKind,
     complete_batch,
     get_label_padding,
     has_label_time,
@@ -143,6 +144,7 @@ class FactoryDataset:
         collate = corpus.collate if corpus.validation_collate is None else corpus.validation_collate
         reader = SplitReader("validation", corpus.validation, collate, self._tokenizer, self._epochs_by_id)
         reader.is_time_last = self._probes[0].time_axis != 1
+        reader.target_kind = self._target_kind
         return reader
 
     @property
@@ -162,13 +164,49 @@ class FactoryDataset:
         return self._read_probes()
 
     @cached_property
+    def _target_kind(self) -> TargetKind:
+        """JSON writes whole targets as integers, so one float label among the probed or measured ones decides."""
+        probes = self._probes
+        if not any(batch.labels.dtype.kind == "f" and batch.labels.size for batch in probes):
+            has_class_count = self._settings.class_count or self._corpus.class_count or self._tokenizer
+            return None if has_class_count or self._measurements[:, 1].min() >= 0 else "targets"
+        times = [batch.features.shape[batch.time_axis] for batch in probes]
+        is_aligned = all(batch.labels.shape[1:] == (time,) for batch, time in zip(probes, times, strict=True))
+        return "frame_values" if is_aligned and (probes[0].lengths is not None or len(set(times)) > 1) else "targets"
+
+    @cached_property
+    def _converted_probes(self) -> list[Batch]:
+        self._train.target_kind = self._target_kind
+        return self._read_probes() if self._target_kind else self._probes
+
+    @cached_property
     def _first_example(self) -> Batch:
-        with report_errors(f"reading {self._train.describe_examples([0])}"):
-            return complete_batch(self._probes[0], needs_label_lengths=self._has_label_time)
+        probes = zip(self._probe_indices, self._converted_probes, strict=True)
+        index, batch = next(item for item in probes if self._has_label_time or not has_label_time(item[1]))
+        with report_errors(f"reading {self._train.describe_examples([index])}"):
+            return complete_batch(batch, needs_label_lengths=self._has_label_time)
 
     @cached_property
     def _has_label_time(self) -> bool:
-        return any(map(has_label_time, self._probes))
+        """If most examples have one label for each frame, the others are invalid."""
+        return 2 * sum(map(has_label_time, self._converted_probes)) >= len(self._probes)
+
+    def reject_ambiguous_time_axis(self) -> None:
+        batch = self._first_example
+        shape, has_one_shape = batch.features.shape[1:], len({probe.features.shape for probe in self._probes}) == 1
+        has_aligned_labels = all(probe.labels.shape[1:2] == shape[-1:] for probe in self._probes)
+        if (
+            self._settings.time_axis is None
+            and batch.time_axis == 1
+            and self._has_label_time
+            and has_one_shape
+            and has_aligned_labels
+            and shape[0] < shape[-1]
+        ):
+            raise ConfigError(
+                f"the features have shape {shape} and the labels {shape[-1]} frames; set data.time_axis to -1 if time "
+                "is the last axis, or else to 1"
+            )
 
     @cached_property
     def _probe_digest(self) -> str:
@@ -284,7 +322,7 @@ class FactoryDataset:
         return [MAPPING_VERSION, self._seed, *self._schedule.fingerprint_values, lengths_digest]
 
     def _reject_impure_examples(self) -> None:
-        if name := _find_difference(self._probes, self._read_probes()):
+        if name := _find_difference(self._converted_probes, self._read_probes()):
             raise _create_purity_error("one training example", name)
 
     def read_pure_microbatch(self, microbatch_id: int) -> Batch:
@@ -334,6 +372,11 @@ class FactoryDataset:
         for name, array in (("features", batch.features), ("labels", batch.labels)):
             if array.dtype.kind == "f" and (position := find_non_finite(array)) is not None:
                 raise NonFiniteError(f"{names[position[0]]} has a NaN or infinity in its {name}")
+        if batch.labels.dtype.kind == "f" and not self._target_kind:
+            raise DataError(
+                f"one of {reader.describe_examples(indices)} has a float label, but other examples have classes; "
+                "convert all regression targets to floats"
+            )
         if batch.labels.dtype.kind == "i":
             is_invalid, minimum = (batch.labels < 0) | (batch.labels >= self.class_count), 0
             if batch.label_lengths is None or DECODER_INPUT_KEY in batch.extras:

@@ -44,7 +44,7 @@ def cache_measurements(measurements: Indices) -> None:
 
 
 def measure_examples(reader: SplitReader) -> Indices:
-    """Return (frames, largest label) for each example."""
+    """Return (frames, largest label) for each example. A float label gives -1."""
     example_count = reader.source.example_count
     print(f"Measuring the {example_count:,} examples of Corpus.{reader.source.name} once.", file=sys.stderr)
     return np.array([_measure_example(reader, index) for index in range(example_count)], np.int64)
@@ -57,5 +57,5 @@ def _measure_example(reader: SplitReader, index: int) -> tuple[int, int]:
     is_waveform = features.dtype.kind == "f" and features.shape[1:] in ((length,), (1, length))
     if batch.lengths is not None and reader.has_collate:
         length = int(batch.lengths.max())
-    largest_label = int(batch.labels.max(initial=0)) if batch.labels.dtype.kind == "i" else 0
+    largest_label = int(batch.labels.max(initial=0)) if batch.labels.dtype.kind == "i" or not batch.labels.size else -1
     return max(1, length // SAMPLES_PER_FRAME if is_waveform else length), largest_label

@@ -4,9 +4,10 @@ import sys
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any
 
-from kinetic.data.factory.collation import convert_collated
+from kinetic.data.factory.collation import TargetKind, convert_collated, convert_targets
 from kinetic.data.factory.cuts import LhotseSource
 from kinetic.data.factory.manifest_commands import block_commands
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
@@ -41,6 +42,26 @@ def _create_source(examples: Any, name: str) -> Source:
     return Source(examples, name)
 
 
+def _find_epoch_receivers(roots: dict[str, Any]) -> list[Any]:
+    """Each search is bounded, so each part of a `ConcatDataset` or a similar wrapper has its own."""
+    receivers, searched_ids, searches = {}, set(), [roots]
+    for search_roots in searches:
+        for _, value in iterate_objects(search_roots):
+            if hasattr(type(value), "set_epoch"):
+                receivers[id(value)] = value
+            if _is_dataset(value) and id(value) not in searched_ids:
+                searched_ids.add(id(value))
+                for parts in vars(value).values():
+                    if isinstance(parts, list | tuple) and parts and _is_dataset(parts[0]):
+                        searches += [{"part": part} for part in parts]
+    return list(receivers.values())
+
+
+def _is_dataset(value: Any) -> bool:
+    is_wrapper = hasattr(type(value), "set_epoch") or any(base.__name__ == "Dataset" for base in type(value).__mro__)
+    return is_wrapper and hasattr(value, "__dict__")
+
+
 class SplitReader:
     def __init__(
         self, name: str, examples: Any, collate: Any, tokenizer: Tokenizer | None, epochs_by_id: dict[int, int]
@@ -50,8 +71,9 @@ class SplitReader:
         # Lhotse's data sets are indexed by cuts.
         self._collate = collate if collate is None or callable(collate) else collate.__getitem__
         self._roots = {"collate": self._collate, "examples": self.source.examples}
-        self.epoch_receivers = [value for _, value in iterate_objects(self._roots) if hasattr(type(value), "set_epoch")]
+        self.epoch_receivers = _find_epoch_receivers(self._roots)
         self.has_collate, self.is_time_last = collate is not None, False
+        self.target_kind: TargetKind = None
         self.dropped_keys: set[str] = set()
         self._generators: dict[str, Any] = {}
         self.read_batch([0], "first use")  # Lhotse's transforms create their generators on first use
@@ -75,12 +97,14 @@ class SplitReader:
         with report_errors(f"reading {self.describe_examples(indices)}"), seed_generators(self._generators, *key):
             examples = self.source.fetch_examples(indices)
             if self._collate is None:
-                result = self.source.collate_examples(examples, is_time_last=self.is_time_last)
+                result = self.source.collate_examples(
+                    examples, is_time_last=self.is_time_last, target_kind=self.target_kind
+                )
             else:
                 result = self._collate(examples)
             batch, dropped_keys = convert_collated(result, self._tokenizer, is_time_last=self.is_time_last)
         self.dropped_keys |= dropped_keys
-        return batch
+        return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2))
 
     def describe_examples(self, indices: list[int]) -> str:
         names = ", ".join(map(self.source.get_example_name, indices[:_NAMED_EXAMPLES_MAX]))

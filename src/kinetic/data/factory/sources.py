@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from kinetic.data.factory.collation import pad_examples
+from kinetic.data.factory.collation import TargetKind, pad_examples
 from kinetic.errors import ConfigError, DataError
 
 
@@ -34,8 +34,8 @@ class Source:
         """Make `examples` those of `epoch`, and return the indices in them that stand for `indices`."""
         return indices
 
-    def collate_examples(self, examples: Any, *, is_time_last: bool) -> dict[str, Any]:
-        return pad_examples(examples, is_time_last=is_time_last)
+    def collate_examples(self, examples: Any, *, is_time_last: bool, target_kind: TargetKind) -> dict[str, Any]:
+        return pad_examples(examples, is_time_last=is_time_last, target_kind=target_kind)
 
     def get_example_name(self, index: int) -> str:
         return f"{self.name}[{index}]"

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from kinetic.data.clips import Clip, InvalidClipError, resample_clip
+from kinetic.data.decoding import DEMUXERS_BY_SUFFIX
 from kinetic.data.manifests.parsing import resolve_audio_path
 
 _STANDARD_STREAMS = ("-", "pipe:", "pipe:0", "pipe:1", "/dev/stdin", "/dev/stdout")
@@ -28,6 +29,11 @@ _PLAIN_DECODERS = {
     "wav-copy": ("", ""),
 }
 _SOX_EFFECTS = ("channels", "dither", "rate", "remix", "speed", "trim", "vol")
+_SOX_WAV_OPTIONS = {("-c", "1"), ("-b", "16"), ("-s", ""), ("-e", "signed"), ("-e", "signed-integer")}
+_FFMPEG_INPUT_OPTIONS = ("-f", "-ar", "-ac", "-acodec", "-c:a")
+_RAW_FORMATS_BY_SUFFIX = {
+    suffix: (demuxer, demuxer.replace("sln", "s16le")) for suffix, demuxer in DEMUXERS_BY_SUFFIX.items()
+}
 
 # A parser takes a program's arguments and the clip that the program reads. It returns its file arguments and output.
 ProgramParser = Callable[[list[str], Clip], tuple[list[str], Clip]]
@@ -121,7 +127,13 @@ def _parse_sox(arguments: list[str], clip: Clip) -> tuple[list[str], Clip]:
     """`sox [OPTIONS] INPUT [OPTIONS] OUTPUT [EFFECTS]`; options apply to the file that follows them."""
     arguments = [argument for argument in arguments if not re.fullmatch(r"-V[0-9]?", argument)]
     long_options = ["type=", "rate=", "bits=", "channels=", "encoding=", "volume=", "no-dither"]
-    input_options, (input_name, *arguments) = getopt.getopt(arguments, "qDRt:v:", ["type=", "volume=", "no-dither"])
+    input_options, (input_name, *arguments) = getopt.getopt(
+        arguments, "qDRt:v:sb:c:e:", ["type=", "volume=", "no-dither"]
+    )
+    format_options = {item for item in input_options if item[0] in ("-s", "-b", "-c", "-e")}
+    # The AMI recipes repeat what the header of a WAV file says.
+    if unknown := format_options - (_SOX_WAV_OPTIONS if input_name.lower().endswith(".wav") else set()):
+        raise ValueError(f"the sox input option {' '.join(min(unknown))} is not supported")
     output_options, (output_name, *effects) = getopt.getopt(arguments, "qDRLst:r:b:c:e:", long_options)
     output_rate = None
     for option, value in input_options + output_options:
@@ -155,15 +167,28 @@ def _apply_sox_effect(effect: list[str], clip: Clip) -> Clip:
     raise ValueError(f"the sox effect {' '.join(effect)!r} is not supported")
 
 
+def _validate_ffmpeg_input(options: dict[str, str], name: str) -> None:
+    """Options before -i describe a file without a header. They must equal what its suffix stands for."""
+    raw_formats = _RAW_FORMATS_BY_SUFFIX.get(Path(name).suffix.lower(), ())
+    for option, value in options.items():
+        is_container = option == "-f" and not raw_formats and not re.fullmatch(r"[suf][0-9]+([lb]e)?|(a|mu)law", value)
+        expected_values = {"-ar": ("8000", "8k"), "-ac": ("1",)}.get(option, raw_formats)
+        if not is_container and not (raw_formats and value.removeprefix("pcm_") in expected_values):
+            raise ValueError(f"the ffmpeg input option {option} {value} is not supported")
+
+
 def _parse_ffmpeg(arguments: list[str], clip: Clip) -> tuple[list[str], Clip]:
-    names, options, tokens = [], {}, iter(arguments)
+    names, options, tokens = [], dict[str, str](), iter(arguments)
     for token in tokens:
         if token == "-i":
             names.append(next(tokens, "-"))
+            _validate_ffmpeg_input(
+                {key: options.pop(key) for key in _FFMPEG_INPUT_OPTIONS if key in options}, names[-1]
+            )
         elif token == "-" or not token.startswith("-"):
             names.append(token)
         elif token not in ("-y", "-vn", "-nostdin", "-nostats", "-hide_banner"):
-            if token in options and token != "-f":
+            if token in options and token not in ("-f", "-threads"):
                 raise ValueError(f"the ffmpeg option {token} is repeated")
             options[token] = next(tokens, "")
     start_seconds = _parse_seconds(options.pop("-ss", "0"))
@@ -173,6 +198,9 @@ def _parse_ffmpeg(arguments: list[str], clip: Clip) -> tuple[list[str], Clip]:
     if match := re.fullmatch(r"pan=(?:mono|1c)\|c0=c([0-9]+)", options.get("-af", "")):
         clip = _select_channel(clip, str(int(match[1]) + 1))
         del options["-af"]
+    if match := re.fullmatch(r"0\.0\.([0-9]+)", options.get("-map_channel", "")):
+        clip = _select_channel(clip, str(int(match[1]) + 1))
+        del options["-map_channel"]
     if unknown := set(options) - {"-f", "-ac", "-ab", "-acodec", "-c:a", "-v", "-loglevel", "-threads", "-sample_fmt"}:
         raise ValueError(f"the ffmpeg option {min(unknown)} is not supported")
     return names, select_range(clip, start_seconds, end_seconds)

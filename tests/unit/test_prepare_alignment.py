@@ -1,0 +1,157 @@
+"""`prepare` gives each label its own audio, or else names the clip as invalid."""
+
+from fractions import Fraction
+
+import av
+import numpy as np
+import pytest
+import soundfile
+
+from kinetic.data.clips import Clip, InvalidClipError
+from kinetic.data.decoding import read_samples
+from kinetic.data.encoding import create_converter, read_encoding
+from kinetic.data.manifests.formats import read_manifest
+from kinetic.data.manifests.locations import parse_audio_location
+from kinetic.data.manifests.parsing import ReadOptions
+from kinetic.data.prepare import PrepareSettings, prepare_shards
+from kinetic.errors import DataError
+
+
+def generate_tones(seconds, rate):
+    """Second i has a tone of 300 + 100 i Hz."""
+    times = np.arange(seconds * rate) / rate
+    noise = np.random.default_rng(0).normal(0, 0.01, len(times))
+    return (0.3 * np.sin(2 * np.pi * (300 + 100 * (times // 1)) * times) + noise).astype(np.float32)
+
+
+def identify_second(clip):
+    samples = read_samples(clip, 8000)
+    return round((np.abs(np.fft.rfft(samples)).argmax() * 8000 / len(samples) - 300) / 100)
+
+
+def write_recording(path, codec, rate, missing_seconds=(), delay_seconds=0):
+    with av.open(str(path), "w") as container:
+        stream = container.add_stream(codec, rate=rate, layout="mono")
+        if delay_seconds:
+            video = container.add_stream("mpeg4", rate=1, width=16, height=16)
+            container.mux([*video.encode(av.VideoFrame(16, 16, "yuv420p")), *video.encode(None)])
+        frame = av.AudioFrame.from_ndarray(generate_tones(30, rate)[None], format="flt", layout="mono")
+        frame.rate, frame.pts, frame.time_base = rate, delay_seconds * rate, Fraction(1, rate)
+        for packet in [*stream.encode(frame), *stream.encode(None)]:
+            if int(packet.pts * packet.time_base) not in missing_seconds:
+                container.mux(packet)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "codec", "rate"),
+    [("flac", "flac", 8000), ("opus", "libopus", 48000), ("mp3", "libmp3lame", 48000), ("webm", "libopus", 48000)],
+)
+def test_segment_near_a_gap_has_its_own_audio_or_is_invalid(tmp_path, suffix, codec, rate):
+    write_recording(path := tmp_path / f"call.{suffix}", codec, rate, range(15, 18) if suffix == "webm" else ())
+    if suffix != "webm":
+        with path.open("r+b") as file:
+            file.seek(path.stat().st_size // 2)
+            file.write(bytes(16384))
+    for second in range(25):
+        try:
+            assert identify_second(Clip("row", path, start=second, end=second + 1)) == second
+        except InvalidClipError:
+            assert second > 12
+
+
+def test_segments_of_a_g722_wav_file_have_their_own_audio(tmp_path):
+    write_recording(path := tmp_path / "call.wav", "g722", 16000)
+    with path.open("r+b") as file:  # FFmpeg 5 writes twice the byte rate
+        file.seek(28)
+        file.write((16000).to_bytes(4, "little"))
+    assert [identify_second(Clip("row", path, start=second, end=second + 1)) for second in range(30)] == [*range(30)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 151: times count from the start of the audio track")
+def test_segment_of_a_video_with_delayed_audio_follows_the_picture(tmp_path):
+    write_recording(path := tmp_path / "video.mkv", "libopus", 48000, delay_seconds=2)
+    assert identify_second(Clip("row", path, start=10, end=11)) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 152: FFmpeg reorders the channels of Vorbis")
+def test_channel_of_a_lhotse_cut_in_a_three_channel_ogg_file(tmp_path):
+    lhotse = pytest.importorskip("lhotse")
+    soundfile.write(path := tmp_path / "a.ogg", generate_tones(3, 8000).reshape(3, -1).T, 8000)
+    supervisions = [lhotse.SupervisionSegment("a", "a", 0, 1, channel=1, text="a")]
+    cut = lhotse.MonoCut("a", 0, 1, 1, supervisions, recording=lhotse.Recording.from_file(path))
+    lhotse.CutSet([cut]).to_file(tmp_path / "cuts.jsonl")
+    assert identify_second(read_manifest(tmp_path / "cuts.jsonl", ReadOptions(None, None, "utf-8")).clips[0]) == 1
+
+
+@pytest.mark.parametrize("options", ["-f s16le -ar 16000", "-f s16le -ar 8000 -ac 2", "-f s16be", "-f mulaw"])
+def test_ffmpeg_input_options_must_fit_the_suffix(tmp_path, options):
+    (tmp_path / "a.sln").write_bytes(bytes(16000))
+    clip = parse_audio_location("ffmpeg -f s16le -ar 8000 -ac 1 -i a.sln -ar 16000 -f wav - |", [tmp_path], "row")
+    assert len(read_samples(clip, 16000)) == 16000
+    with pytest.raises(InvalidClipError, match="ffmpeg input option"):
+        parse_audio_location(f"ffmpeg {options} -i a.sln -f wav - |", [tmp_path], "row")
+
+
+@pytest.mark.parametrize(
+    "location",
+    [
+        "ffmpeg -threads 1 -i stereo.wav -ar 16000 -map_channel 0.0.1  -f wav -threads 1 pipe:1 |",
+        "sox -c 1 -t wavpcm -e signed-integer a.wav -t wavpcm - |",
+        "wav.ark:4",
+    ],
+)
+def test_kaldi_locations_of_lhotse_ami_and_espnet(tmp_path, location):
+    soundfile.write(tmp_path / "stereo.wav", samples := generate_tones(2, 8000).reshape(2, -1).T, 8000)
+    soundfile.write(tmp_path / "a.wav", samples[:, 1], 8000)
+    content = (tmp_path / "a.wav").read_bytes()
+    (tmp_path / "wav.ark").write_bytes(b"key AUDIO\x02" + len(content).to_bytes(2, "little") + content)
+    assert identify_second(parse_audio_location(location, [tmp_path], "row")) == 1
+
+
+def prepare_texts(directory, text, validation_text=None, output_name="shards", seconds=1, rate=8000, **settings):
+    for name in "abcd":
+        soundfile.write(directory / f"{name}.wav", generate_tones(seconds, rate), rate)
+    (directory / "train.csv").write_text(text)
+    (directory / "dev.csv").write_text(validation_text or "")
+    return prepare_shards(
+        directory / "train.csv",
+        directory / output_name,
+        PrepareSettings(process_count=1, **settings),
+        validation_manifest=directory / "dev.csv" if validation_text else None,
+    )
+
+
+@pytest.mark.parametrize("text", ["audio_filepath,label,duration\na.wav,x,1", "audio,label,channel\na.wav,x,0"])
+def test_clip_that_two_splits_describe_differently_is_refused(tmp_path, text):
+    with pytest.raises(DataError, match="also a training clip"):
+        prepare_texts(tmp_path, "audio,label\na.wav,x\nb.wav,y", text)
+
+
+@pytest.mark.parametrize("classes", ["01", "xy"])
+@pytest.mark.parametrize("value", ["NA", "<NA>", "None", "\\N"])
+def test_missing_value_is_not_a_class(tmp_path, value, classes):
+    with pytest.raises(DataError, match=r"csv:4: .* marks a missing value"):
+        prepare_texts(tmp_path, f"audio,label\na.wav,{classes[0]}\nb.wav,{classes[1]}\nc.wav,{value}")
+
+
+def test_label_type_makes_na_a_class(tmp_path):
+    summary = prepare_texts(tmp_path, "audio,label\na.wav,EU\nb.wav,NA", label_type="class")
+    assert summary.metadata.class_names == ["EU", "NA"]
+
+
+def test_frame_labels_of_10_ms_fit_a_long_clip_at_11025_hz(tmp_path):
+    text = "audio,frame_labels\n" + "".join(f"{name}.wav,{'0 1 ' * 1500}\n" for name in "ab")
+    assert prepare_texts(tmp_path, text, seconds=30, rate=11025).skipped_clips == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 81: a test set is scored with the validation rows")
+def test_prepared_test_set_has_no_validation_row(tmp_path):
+    summary = prepare_texts(tmp_path, "audio,label,split\na.wav,x,train\nb.wav,y,dev", "audio,label\nc.wav,x")
+    assert summary.clip_counts["validation"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="bug 81: the vocabulary depends on the held-out clips")
+def test_prepared_test_set_has_the_tokens_of_the_model(tmp_path):
+    for name, text in (("trained", "b.wav,abc"), ("test", "c.wav,ba")):
+        prepare_texts(tmp_path, "audio,text\na.wav,ab", f"audio,text\n{text}", name)
+    assert create_converter(tmp_path / "test", read_encoding(tmp_path / "trained")) is None
