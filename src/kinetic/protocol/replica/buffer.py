@@ -1,11 +1,13 @@
 """A replica's buffer: the bytes that it holds from an attempt's forward pass until its backward pass.
 
-An attempt is admitted if the buffer has space for the largest one so far, or is empty. So only a batch that exceeds
-`buffer_bytes` by itself can cross that limit. The oldest incomplete step always gets through: a full buffer either
-holds an attempt of that step, whose gradient will free some space, or gives up attempts of later steps.
+An attempt is admitted if the buffer has space for the largest recent one, outliers aside, or is empty. One that then
+crosses `buffer_bytes` is given up and waits for its space, so only a batch that exceeds the limit by itself is held
+above it. The oldest incomplete step always gets through: a full buffer either holds an attempt of that step, whose
+gradient will free some space, or gives up attempts of later steps.
 """
 
-from collections import Counter
+from bisect import bisect_right
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -16,6 +18,8 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.replica.attempt import Attempt, Version
 
 _ATTEMPT_OVERHEAD_BYTES = 1024
+_RECENT_ATTEMPT_COUNT = 64
+_OUTLIER_RATIO = 4  # no space is reserved for an attempt of more than this many times the median size
 
 
 def count_attempt_bytes(plan: Plan, payload: bytes, output: bytes, stash_bytes: int) -> int:
@@ -30,6 +34,15 @@ class Spill:
     spill_bytes: Callable[[bytes], bytes | None]  # returns a view of a copy on disk, or None if there is no space
 
 
+@dataclass(slots=True)
+class _Overflow:
+    """A batch that did not fit. Until it has run again, passes keep the smallest stash and reserve `byte_count`."""
+
+    batch: int
+    byte_count: int
+    remaining_count: int = _RECENT_ATTEMPT_COUNT  # of such passes, since the batch may have gone to another replica
+
+
 class Buffer:
     def __init__(self, plan: Plan, spill: Spill | None) -> None:
         self._plan = plan
@@ -39,13 +52,21 @@ class Buffer:
         self._step_counts: Counter[int] = Counter()
         self._steps = BitMap()
         self.byte_count = 0  # of the attempts, and once for each version that they use
-        self._largest_bytes = {False: 0, True: 0}  # of any attempt, by the `is_backlogged` of its forward pass
+        # Both are by the `is_backlogged` of the forward pass.
+        self._recent_bytes = {key: deque[int](maxlen=_RECENT_ATTEMPT_COUNT) for key in (False, True)}
+        self._largest_bytes = {False: 0, True: 0}
+        self._overflow: _Overflow | None = None
         self._is_admitted_backlogged = False
 
     @property
     def is_overfull(self) -> bool:
-        """Whether an attempt that was larger than all before it has crossed the limit."""
+        """Whether an attempt that was larger than its reserved space has crossed the limit."""
         return self.byte_count > self._plan.buffer_bytes and len(self.attempts) > 1
+
+    @property
+    def recorded_bytes(self) -> int:
+        """For the step records, in which a batch that is held alone counts as at most `buffer_bytes`."""
+        return self.byte_count if len(self.attempts) > 1 else min(self.byte_count, self._plan.buffer_bytes)
 
     @property
     def is_spilling(self) -> bool:
@@ -53,7 +74,7 @@ class Buffer:
 
     @property
     def is_backlogged(self) -> bool:
-        return 2 * self.byte_count > self._plan.buffer_bytes or self.is_spilling
+        return 2 * self.byte_count > self._plan.buffer_bytes or self.is_spilling or self._overflow is not None
 
     def get_oldest_step(self) -> int:
         return self._steps.min() if self._steps else self._plan.step_count
@@ -61,6 +82,7 @@ class Buffer:
     def has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
         """Return whether further attempts fit, with the version that they would hold."""
         attempt_bytes = self._largest_bytes[self.is_backlogged] or self._largest_bytes[False]
+        attempt_bytes = max(attempt_bytes, self._overflow.byte_count if self._overflow else 0)
         version_bytes = len(version.message.data) if version and not version.reference_count else 0
         return not self.attempts or self.byte_count + attempt_count * attempt_bytes + version_bytes <= self._limit_bytes
 
@@ -88,8 +110,7 @@ class Buffer:
         attempt.version = version
         attempt.byte_count = count_attempt_bytes(self._plan, attempt.payload, attempt.output, stash_bytes)
         self.byte_count += attempt.byte_count
-        largest_bytes = max(self._largest_bytes[self._is_admitted_backlogged], attempt.byte_count)
-        self._largest_bytes[self._is_admitted_backlogged] = largest_bytes
+        self._record_size(attempt)
         if version:
             self.byte_count += 0 if version.reference_count else len(version.message.data)
             version.reference_count += 1
@@ -100,6 +121,9 @@ class Buffer:
     def release_attempt(self, attempt: Attempt) -> None:
         """Free the attempt's bytes, if it has any."""
         if attempt in self.attempts:
+            if self.is_overfull:
+                optional_bytes = attempt.stash.nbytes if attempt.version and not self._is_admitted_backlogged else 0
+                self._overflow = _Overflow(attempt.batch, attempt.byte_count - optional_bytes)
             del self.attempts[attempt]
             self.byte_count -= attempt.byte_count
             self._step_counts[attempt.step] -= 1
@@ -120,3 +144,13 @@ class Buffer:
         weights_bytes = sum(len(version.message.data) for version in versions)
         require_equal("byte_count", self.byte_count, weights_bytes + sum(item.byte_count for item in self.attempts))
         require_equal("buffered steps", self._steps, BitMap(attempt.step for attempt in self.attempts))
+
+    def _record_size(self, attempt: Attempt) -> None:
+        self._recent_bytes[self._is_admitted_backlogged].append(attempt.byte_count)
+        sizes = sorted(self._recent_bytes[self._is_admitted_backlogged])
+        outlier_index = bisect_right(sizes, _OUTLIER_RATIO * sizes[(len(sizes) - 1) // 2])
+        self._largest_bytes[self._is_admitted_backlogged] = sizes[outlier_index - 1]
+        if overflow := self._overflow:
+            overflow.remaining_count -= 1
+            if attempt.batch == overflow.batch or not (overflow.remaining_count and self.attempts):
+                self._overflow = None

@@ -18,6 +18,7 @@ class Passes:
     def __init__(self, context: Context, model: StageModel, buffer: Buffer) -> None:
         self._plan, self._host, self._model, self._buffer = context.plan, context.host, model, buffer
         self._is_last = context.stage == context.plan.stage_count - 1
+        self._unspilled: list[Attempt] = []  # not empty while a job that spills their gradients is queued
 
     def run_forward(
         self,
@@ -67,6 +68,24 @@ class Passes:
                 raise self._plan.locate_error(error, [batch]) from None
 
         self._host.run_pass(run_pass, on_result)
+
+    def spill_gradient(self, attempt: Attempt) -> None:
+        self._unspilled.append(attempt)
+        if len(self._unspilled) == 1:
+            self._start_spill()
+
+    def _start_spill(self) -> None:
+        """One job takes all gradients that have arrived, since they may arrive much faster than passes end."""
+        gradients = [attempt.gradient or b"" for attempt in self._unspilled]
+        self._host.run_pass(lambda: list(map(self._buffer.spill_bytes, gradients)), self._finish_spill)
+
+    def _finish_spill(self, gradients: list[bytes]) -> None:
+        for attempt, gradient in zip(self._unspilled, gradients, strict=False):
+            if attempt.gradient is not None:
+                attempt.gradient = gradient
+        del self._unspilled[: len(gradients)]
+        if self._unspilled:
+            self._start_spill()
 
 
 def _keep_bytes(data: bytes) -> bytes:

@@ -33,6 +33,7 @@ from kinetic.protocol.routing import Routing
 
 # True gradients arrive in a burst after an outage. At this many for each forward pass it drains, and steps continue.
 _BACKWARD_RATIO = 1.5
+_RECONNECT_TIMEOUTS = 2  # after an outage of the whole stage, a dial in progress must time out and be repeated
 _CUT_REPLAY_STEPS_MAX = 50  # a batch that is replayed with weights this much newer no longer announces its cut
 
 
@@ -65,6 +66,7 @@ class Replica:
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_completed_batch = False
         self._added_at = context.host.now  # the end of the last pass that added to the update
+        self._reconnect_deadline = -math.inf
         self.time_share = 1.0  # see `ReplicaReport`
         self._had_lag_downstream, self._lag_change_quota = False, 0
         self._backward_quota = 0.0
@@ -127,7 +129,11 @@ class Replica:
 
     def handle_tick(self, *, is_leader_silent: bool, is_leader_lost: bool, is_downstream_reachable: bool) -> None:
         """A replica that alone cannot reach its leader or the next stage leaves its batches to the others."""
-        is_cut_off = is_downstream_reachable and self._get_silence_seconds() > self._plan.failure_timeout_seconds
+        now, timeout = self._host.now, self._plan.failure_timeout_seconds
+        is_silent = self._get_silence_seconds() > timeout
+        if is_silent and not (is_downstream_reachable or is_leader_silent):
+            self._reconnect_deadline = now + _RECONNECT_TIMEOUTS * timeout
+        is_cut_off = is_silent and is_downstream_reachable and now > self._reconnect_deadline
         self.is_stranded = is_leader_lost or is_cut_off
         if self.is_stranded:
             self.inbox.give_up_attempts()
@@ -151,13 +157,13 @@ class Replica:
         if self._updates_on_forward:  # a replay adds nothing, so the open update does not wait for it
             is_adding = attempt is not None and not self._is_replay(attempt.batch)
         elif has_backward and not contributor.is_open_step(self._returnable[0].step):
-            contributor.send_update(self._buffer.byte_count, is_final=True)  # each step has its own sums
+            contributor.send_update(self._buffer.recorded_bytes, is_final=True)  # each step has its own sums
             has_backward = not contributor.has_open_update
         is_final = contributor.has_open_update and not is_adding and self._is_share_final(version)
-        contributor.send_update(self._buffer.byte_count, is_final=is_final)
+        contributor.send_update(self._buffer.recorded_bytes, is_final=is_final)
         if is_adding and self._updates_on_forward and contributor.is_update_full:  # it awaits credit
             attempt = None
-        contributor.send_corrections(self._buffer.byte_count, is_idle=not (attempt or has_backward))
+        contributor.send_corrections(self._buffer.recorded_bytes, is_idle=not (attempt or has_backward))
         is_mid_step = self._updates_on_forward and is_adding and contributor.has_open_update
         is_backward_due = (bool(self._interim) or self._backward_quota >= 1) and not is_mid_step
         if attempt and version and not (has_backward and (is_backward_due or _is_early(attempt, version))):
@@ -347,6 +353,8 @@ class Replica:
         if message.tags is not None:
             attempt.gradient = message.gradient
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
+            if self._returnable and self._buffer.is_spilling:
+                self._passes.spill_gradient(attempt)
             self._returnable.append(attempt)
         elif not attempt.has_interim:  # an interim gradient stops at the previous backlogged boundary
             attempt.has_interim = True

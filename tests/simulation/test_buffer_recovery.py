@@ -1,0 +1,102 @@
+"""A buffer keeps its capacity after a large batch, and its backlog and its memory bound after an outage."""
+
+import pytest
+
+from tests.simulation import model
+from tests.simulation.checkers import PushbackChecker
+from tests.simulation.faults import Faults
+from tests.simulation.host import NodeHost
+from tests.simulation.progress import run_until
+from tests.simulation.runs import check_audit, finish_job, start_training
+from tests.simulation.scenario import Scenario, create_cluster
+
+BATCH_BYTES = Scenario().batch_bytes
+
+
+@pytest.fixture
+def check_memory_between_passes(monkeypatch):
+    """The last test of this file covers the memory during a large batch's own pass."""
+    check_replica = PushbackChecker.check_replica
+    monkeypatch.setattr(
+        PushbackChecker,
+        "check_replica",
+        lambda checker, host: host.node.replica.is_busy or check_replica(checker, host),
+    )
+
+
+def create_cluster_with_a_large_batch(monkeypatch, large_batch, large_bytes):
+    monkeypatch.setattr(
+        model, "get_stash_bytes", lambda _, batch: large_bytes if batch == large_batch else model.STASH_BYTES
+    )
+    return create_cluster(
+        stage_count=2, replica_count=1, durable_copies=1, microbatch_count=600, buffer_bytes=100 * BATCH_BYTES
+    )
+
+
+@pytest.mark.parametrize("large_batch", [0, 5])
+@pytest.mark.usefixtures("check_memory_between_passes")
+def test_large_batch_does_not_shrink_the_buffer_afterwards(monkeypatch, large_batch):
+    cluster = create_cluster_with_a_large_batch(monkeypatch, large_batch, 200 * BATCH_BYTES)
+    run_until(cluster, lambda: cluster.checkers.complete >> large_batch)
+    faults = Faults(cluster)
+    faults.block_links(lambda *_: True, 10)
+    cluster.scheduler.run_for(9)
+    assert cluster.commit_records[0].replicas[0].buffer_bytes > 0.9 * cluster.plan.buffer_bytes
+    finish_job(cluster, faults)
+
+
+@pytest.mark.usefixtures("check_memory_between_passes")
+def test_large_batch_that_overflows_the_buffer_waits_for_its_space(monkeypatch):
+    cluster = start_training(create_cluster_with_a_large_batch(monkeypatch, 40, 90 * BATCH_BYTES))
+    faults = Faults(cluster)
+    faults.block_links(lambda *_: True, 10)
+    cluster.scheduler.run_for(9)
+    (report,) = cluster.commit_records[0].replicas
+    assert report.pause == "buffer" and 0 < report.restart_count < 5  # it is not repeated in a loop
+    finish_job(cluster, faults)
+
+
+@pytest.mark.usefixtures("check_memory_between_passes")
+def test_audit_accepts_a_batch_that_alone_exceeds_the_buffer(monkeypatch):
+    cluster = create_cluster_with_a_large_batch(monkeypatch, 5, 200 * BATCH_BYTES)
+    finish_job(cluster)
+    check_audit(cluster)
+
+
+def test_gradients_of_spilled_batches_are_spilled_too(monkeypatch):
+    def spill_bytes(host, data):  # `usage` does not count the copy
+        return model.Blob(data.value, len(data))
+
+    monkeypatch.setattr(NodeHost, "_spill_bytes", spill_bytes)
+    shape = {"stage_count": 2, "replica_count": 1, "durable_copies": 1, "microbatch_count": 1600}
+    cluster = create_cluster(spill_threshold_bytes=20 * BATCH_BYTES, **shape)
+    cluster.machines[1].slowdown = 0.2
+    faults, peak_count = Faults(start_training(cluster)), 0
+    faults.block_links(lambda *_: True, 10)
+    cluster.scheduler.run_for(9)
+    usage = cluster.get_hosts(0)[0].model.usage
+    assert usage["stashes"] > 300
+    for _ in range(1000):
+        cluster.scheduler.run_for(0.01)
+        peak_count = max(peak_count, usage["gradients"])
+    assert 0 < peak_count <= 20
+    finish_job(cluster, faults)
+
+
+def test_replica_that_reconnects_last_after_a_partition_keeps_its_backlog():
+    cluster = start_training(create_cluster(stage_count=2, microbatch_count=2400))
+    faults = Faults(cluster)
+    for address, seconds in (("s0r0", 8), ("s0r1", 9.2)):
+        faults.block_links(lambda *pair, address=address: address in pair and max(pair).startswith("s1"), seconds)
+    cluster.scheduler.run_for(7)
+    assert all(report.outbox_batches > 100 for report in cluster.commit_records[0].replicas)
+    finish_job(cluster, faults)
+    # Only the batches that were in flight when the partition began are repeated.
+    assert max(report.restart_count for report in cluster.commit_records[0].replicas) < 10
+
+
+@pytest.mark.xfail(strict=True, raises=model.Violation, reason="bug 26: a batch's size is known only after its pass")
+def test_large_batch_stays_within_the_limit_during_its_pass(monkeypatch):
+    cluster = start_training(create_cluster_with_a_large_batch(monkeypatch, 40, 90 * BATCH_BYTES))
+    Faults(cluster).block_links(lambda *_: True, 10)
+    cluster.scheduler.run_for(9)
