@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from kinetic import api
 from kinetic.protocol.version_format import compute_checksum
 from tests.cluster.support import read_manifest, stop_processes, wait_until
@@ -57,3 +59,23 @@ def test_former_holder_deletes_its_version_files(create_job):
         job.wait_for_commit_records(lambda commit_records: holder_id not in commit_records[0].commit.locations)
     wait_until(lambda: len({path.parent for path in job.run_directory.glob("workers/*/versions/*/*.safetensors")}) == 2)
     job.wait_for_progress()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 18: the original is told to start empty although it has the only copy")
+def test_original_gives_its_versions_to_an_old_copy_that_has_taken_its_identity(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_job(settings | {"model.stages": 1, "cluster.replicas": 1}, microbatch_count=8)
+        original = job.start_worker("original")
+        api.export_checkpoint(job.job_file, tmp_path / "expected", is_final=True)
+        (job.directory / "copy/0").mkdir(parents=True)
+        shutil.copy(job.directory / "original/0/identity.json", job.directory / "copy/0")
+        with stop_processes(job.get_pids(0)):
+            job.start_worker("copy")
+            job.wait_for_commit_records(lambda commit_records: commit_records[0].leader.host == "copy")
+        assert original.wait_for_exit() == 1 and "with an empty data directory" in original.read_output()
+        shutil.rmtree(job.directory / "original")
+        assert count_copies(job, 0, job.run.read_commit_records()[0].commit) == 1
+        api.export_checkpoint(job.job_file, tmp_path / "final", is_final=True)
+    assert read_manifest(tmp_path / "final")["files"] == read_manifest(tmp_path / "expected")["files"]
