@@ -22,6 +22,7 @@ from kinetic.runtime.storage.files import sync_directory
 
 CHECKPOINT_PREFIX = "checkpoints/"
 _POLL_SECONDS = 0.2
+_REVISION_WAIT_SECONDS = 3.0
 _RECORD_COUNT_MAX = 32  # of requested checkpoints in the store
 
 
@@ -62,6 +63,7 @@ def _fetch_cut(
     versions: dict[int, Tensors] = {}
     revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first seen
     first_revision = 0  # of the first stage's commit record
+    started_at = time.monotonic()
     while True:
         try:
             records = run.read_commit_revisions()
@@ -81,6 +83,9 @@ def _fetch_cut(
                     for stage, commit_record in commit_records.items()
                     if commit_record.commit
                 }
+            elif not is_final and revision == first_revision and time.monotonic() - started_at < _REVISION_WAIT_SECONDS:
+                time.sleep(_POLL_SECONDS)  # `wait_for` may block, which must not delay the request
+                continue
             elif is_final or revision == first_revision or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
