@@ -44,7 +44,7 @@ class PlainModel:
     def __init__(self, config: JobConfig) -> None:
         self._config, self.dataset = config, open_job_dataset(config)
         torch.manual_seed(config.training.seed)
-        pipeline = call_factory(config.model, self.dataset)
+        pipeline = call_factory(config.model, self.dataset, config.training.seed)
         is_split = not isinstance(pipeline.stages, nn.Sequential)
         self.stages = nn.ModuleList(
             pipeline.stages if is_split else split_sequential(pipeline.stages, config.model.stages)

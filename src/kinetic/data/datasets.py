@@ -137,6 +137,7 @@ class ShardDataset:
         self._is_clip_unit = settings.unit == "clips" or self.task == "transcription"
 
         self.tokens = self._metadata.class_names if self.task == "transcription" else None
+        self.token_unit = self._metadata.token_unit
         self._schedule = self._create_schedule()
         self.epoch_microbatches = self._schedule.epoch_microbatches
         self.microbatch_count = (

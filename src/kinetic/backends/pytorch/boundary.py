@@ -31,6 +31,7 @@ class Targets:
     input_time: int  # the padded time dimension of the features
     extras: Mapping[str, Tensor] = field(default_factory=dict)
     label_count: float = math.nan  # the denominator of the batch's loss, which `Loss.prepare_targets` sets
+    is_time_last: bool = False  # of the features; only the dry run reads it, so it does not travel
 
     @property
     def row_lengths(self) -> Tensor | None:
@@ -150,7 +151,14 @@ def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> 
     features = torch.tensor(batch.features, device=device)
     check_finite([features], "input features")
     extras = {name: torch.tensor(array) for name, array in batch.extras.items()}
-    targets = Targets(torch.tensor(batch.labels), lengths, label_lengths, get_input_time(batch), extras)
+    targets = Targets(
+        torch.tensor(batch.labels),
+        lengths,
+        label_lengths,
+        get_input_time(batch),
+        extras,
+        is_time_last=batch.time_axis != 1,
+    )
     return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets
 
 

@@ -21,7 +21,12 @@ from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frame_head import get_frame_shape
 from kinetic.backends.pytorch.frames import arrange_frames, find_frame_axes
 from kinetic.backends.pytorch.losses import convert_to_clips, select_label_kind
-from kinetic.backends.pytorch.named_inputs import copy_named_inputs, get_signature, list_requested_names
+from kinetic.backends.pytorch.named_inputs import (
+    copy_named_inputs,
+    get_signature,
+    list_lengths_aliases,
+    list_requested_names,
+)
 from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
 from kinetic.backends.pytorch.profile import ChainProfile
@@ -97,6 +102,8 @@ def run_chain(
                 for index, tensor in enumerate(tensors)
             ]
             run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
+            if stage == 0 and pipeline.pass_lengths and len(inputs) == 1:
+                run.input_names[-1].extend(list_lengths_aliases(get_signature(module), targets))
             named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
             with seed_generators(zlib.crc32(batch.features.tobytes(), stage), device, find_module_generators(module)):
                 tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
@@ -145,8 +152,9 @@ def _list_detached_outputs(run: DryRun) -> list[list[int]]:
 def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
     """Return the profile for a built-in loss, and `runs` with targets that fit it."""
     names, targets = runs[0].input_names, runs[0].targets
+    ranks = (2,) if callable(pipeline.loss) else (2, 3)  # the user's loss may pool the frames itself
     has_time = "lengths" in names[0] or len({run.targets.input_time for run in runs}) > 1
-    if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim == 2:
+    if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim in ranks:
         runs = [run._replace(targets=convert_to_clips(run.targets)) for run in runs]
     stages, targets = range(len(pipeline.stages)), runs[0].targets
     axes = [find_frame_axes([(run.outputs[stage], run.targets) for run in runs]) for stage in stages]
@@ -156,6 +164,7 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
     profile = ChainProfile(
         input_names=names,
         has_clips=has_clips,
+        is_time_last=targets.is_time_last,
         frame_axes=axes,
         has_output_time=[time == times[-1] for time in times],
         output_shape=get_frame_shape(frames[-1][0], targets),

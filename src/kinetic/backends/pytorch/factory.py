@@ -40,7 +40,7 @@ def report_user_errors(description: str) -> Iterator[None]:
         raise ConfigError(f"{description} raised {type(error).__name__}: {error}\n{''.join(lines)}") from error
 
 
-def call_factory(settings: ModelSettings, dataset: Dataset) -> Pipeline:
+def call_factory(settings: ModelSettings, dataset: Dataset, seed: int) -> Pipeline:
     """Return the factory's result as a `Pipeline`, whose stages are an `nn.Sequential`, modules or functions."""
     name = settings.factory or ""
     if name.count(":") != 1 or not all(part.isidentifier() for part in name.replace(":", ".").split(".")):
@@ -59,7 +59,8 @@ def call_factory(settings: ModelSettings, dataset: Dataset) -> Pipeline:
         signature.bind(**arguments)
     except TypeError as error:
         raise ConfigError(f"model.arguments do not fit {name}{signature}: {error}") from error
-    with report_user_errors(f"model.factory {name!r}"):
+    # The first import may have seeded the generators, or drawn from them.
+    with report_user_errors(f"model.factory {name!r}"), seed_generators(seed, CPU):
         result = factory(**arguments)
     pipeline = result if isinstance(result, Pipeline) else Pipeline(result)
     if pipeline.average_decay is not None and not 0 < pipeline.average_decay < 1:

@@ -23,6 +23,9 @@ def find_frame_axes(samples: Sequence[Sample]) -> FrameAxes:
     axes = [axis for axis in range(rank) if axis != clip_axis]
     varying = [axis for axis in axes if len({tensors[0].shape[axis] for tensors, _ in samples}) > 1]
     fitting = [axis for axis in axes if all(sample[0][0].shape[axis] in _list_times(*sample) for sample in samples)]
+    if fitting and samples[0][1].is_time_last:  # of axes with equal sizes, time is where the features have it
+        shape = samples[0][0][0].shape
+        fitting = [axis for axis in reversed(fitting) if shape[axis] == shape[fitting[0]]]
     candidates = varying or fitting or (axes if rank > 2 else [])
     return (clip_axis, candidates[0]) if candidates else None
 

@@ -94,6 +94,14 @@ class Loss:
             return 0 * tensors[0].sum(dtype=torch.float32)
         return self.call_function(self.create_arguments(self.signature, tensors, targets)) * targets.label_count
 
+    def find_scored_labels(self, labels: Tensor) -> Tensor:
+        """Return a mask of the class labels that the loss does not ignore."""
+        ignored_label = getattr(self.function, "ignore_index", None)
+        is_scored = labels.ne(ignored_label if isinstance(ignored_label, int) else IGNORED_LABEL)
+        if self.profile.denominator == "class_weights":
+            is_scored &= self._class_weights.list_weights(labels, labels.device).to(labels.device) != 0
+        return is_scored
+
     def call_function(self, arguments: Arguments) -> Tensor:
         if arguments.outputs.device != self._device:
             self._device = arguments.outputs.device
@@ -131,6 +139,8 @@ class Loss:
                 raise ConfigError("the model has one output for each clip, but a clip's frames have different labels")
             return _remove_ignored_rows(Arguments(outputs, labels[:, 0], named), targets)
         if "lengths" in signature.parameters:
+            if self.profile.is_time_last and labels.ndim == outputs.ndim == 3 and self._axes == (0, 2):
+                labels = labels.transpose(1, 2).contiguous()  # a `Batch` has time-major targets
             return Arguments(outputs, labels, named | {"lengths": row_lengths.to(outputs.device)}, (), clip_axis)
         if frames.shape[1] != labels.shape[1]:
             raise ConfigError(

@@ -81,7 +81,8 @@ class MetricTotals:
 
     def _count_correct_labels(self, outputs: Sequence[Tensor], targets: Targets) -> Totals:
         arguments = self._loss.create_arguments(inspect.Signature(), outputs, targets)
-        return {"accuracy": (int((arguments.outputs.argmax(-1) == arguments.labels).sum()), len(arguments.labels))}
+        is_correct = (arguments.outputs.argmax(-1) == arguments.labels)[self._loss.find_scored_labels(arguments.labels)]
+        return {"accuracy": (int(is_correct.sum()), len(is_correct))}
 
     def _count_transcript_errors(self, ctc_call: dict[str, Any], targets: Targets) -> Totals:
         """Count the edits from the greedy CTC output to each target of the call, in tokens and in words."""

@@ -182,8 +182,8 @@ class PytorchModel:
         return self._complete_pipeline(self._call_factory(seed), seed, stages)
 
     def _call_factory(self, seed: int) -> Pipeline:
-        with seed_generators(seed, CPU):
-            return call_factory(self._model, self._dataset)
+        with seed_generators(self._training.seed, CPU):  # for the values that the module draws when it is imported
+            return call_factory(self._model, self._dataset, seed)
 
     def _complete_pipeline(self, pipeline: Pipeline, seed: int, stages: Container[int] | None = None) -> Pipeline:
         """Split or build the stages of a factory's result, and load the initial weights."""

@@ -34,10 +34,24 @@ def list_requested_names(signature: inspect.Signature, positional_count: int, ta
     ]
 
 
+def list_lengths_aliases(signature: inspect.Signature, targets: Targets) -> list[str]:
+    """Return `["NAME=lengths"]` if the first stage's second parameter takes the extra input `lengths` by another name.
+
+    A parameter with a default, such as an LSTM's `hx`, does so only if its name refers to lengths.
+    """
+    return [
+        f"{name}=lengths"
+        for name, item in list(signature.parameters.items())[1:2]
+        if "lengths" in targets.extras and "lengths" not in signature.parameters
+        if item.kind is item.POSITIONAL_OR_KEYWORD and name not in (*targets.extras, *_TARGET_NAMES)
+        if item.default is item.empty or (item.default is None and "len" in name and "max" not in name)
+    ]
+
+
 def copy_named_inputs(names: Iterable[str], targets: Targets, device: torch.device) -> dict[str, Tensor]:
     values = {"labels": targets.labels, "label_lengths": targets.label_lengths, **targets.extras}
     return {
-        name: value.to(device, torch.int64 if value.dtype == torch.int32 else value.dtype, copy=True)
+        name.partition("=")[0]: value.to(device, torch.int64 if value.dtype == torch.int32 else value.dtype, copy=True)
         for name in names
-        if (value := values.get(name)) is not None
+        if (value := values.get(name.rpartition("=")[2])) is not None
     }

@@ -8,6 +8,7 @@ from torch import nn
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
+from kinetic.backends.pytorch.schedulers import list_step_hooks
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
@@ -28,10 +29,6 @@ def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mappin
     names = {id(parameter): name for name, parameter in parameters.items()}
     groups = [group["params"] for optimizer in optimizers for group in optimizer.param_groups]
     return [{names[id(parameter)] for parameter in group} for group in groups]
-
-
-def list_step_hooks(optimizer: torch.optim.Optimizer) -> list[Any]:
-    return [*optimizer._optimizer_step_pre_hooks.values(), *optimizer._optimizer_step_post_hooks.values()]
 
 
 def run_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:

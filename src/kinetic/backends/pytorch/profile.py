@@ -44,6 +44,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_stage_tensors: bool = False  # whether the loss reads tensors that the last stage stores in its forward pass
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
+    is_time_last: bool = False  # whether the features are channel-first
     head_activation: str = "identity"  # a key of `HEAD_ACTIVATIONS`
     detached_outputs: list[list[int]] = []  # of each stage: indices in `get_differentiable` that get no true gradient
     recomputed_stages: list[int] = []  # whose backward passes may read state that a later forward pass overwrites

@@ -5,7 +5,7 @@ import struct
 import threading
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -25,6 +25,17 @@ _BASE_ATTRIBUTES = vars(nn.Module()).keys()
 def derive_seed(*keys: int) -> int:
     """Return a 32-bit seed, which is all that PyTorch's CPU generator uses."""
     return zlib.crc32(struct.pack(f"<{len(keys)}q", *keys))
+
+
+def read_generator_states() -> tuple[bytes, object, bytes, int]:
+    """Return the states of the global generators inside `seed_generators`."""
+    state = _NUMPY_GENERATOR.state["state"]
+    return torch.get_rng_state().numpy().tobytes(), random.getstate(), state["key"].tobytes(), state["pos"]
+
+
+def lock_generators() -> AbstractContextManager[bool]:
+    """Exclude `seed_generators` on other threads, for code that seeds the global generators itself."""
+    return _LOCK
 
 
 def find_module_generators(module: nn.Module) -> dict[str, Any]:

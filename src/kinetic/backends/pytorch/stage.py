@@ -38,7 +38,7 @@ from kinetic.backends.pytorch.parameters import (
 )
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.replica_buffers import BufferEffect, ReplicaBuffers
-from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, seed_generators
+from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, lock_generators, seed_generators
 from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
 from kinetic.errors import ConfigError
@@ -235,7 +235,8 @@ class PytorchStage:
             # Autograd does not let a module such as ReLU(inplace=True) modify a leaf.
             tensors = [tensor.clone() if tensor.requires_grad else tensor for tensor in tensors]
         else:
-            batch = self._dataset.read_microbatches(ids)
+            with lock_generators():
+                batch = self._dataset.read_microbatches(ids)
             tensors, targets = boundary.convert_batch(batch, self._device, pass_lengths=self._pass_lengths)
             targets = self._loss.prepare_targets(targets, self._device)
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)

@@ -12,8 +12,9 @@ from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
 from kinetic.backends.pytorch.denominators import compute_output_gradient
 from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
 from kinetic.backends.pytorch.losses import Loss
-from kinetic.backends.pytorch.optimizer_checks import list_step_hooks, run_step_hooks
+from kinetic.backends.pytorch.optimizer_checks import run_step_hooks
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
+from kinetic.backends.pytorch.schedulers import list_step_hooks
 from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.unsaved_state import (
     STATE_REMEDY,

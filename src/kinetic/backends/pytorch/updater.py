@@ -2,19 +2,28 @@
 
 import inspect
 import math
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+import zlib
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.optimizer_state import OptimizerState, count_saved_optimizers
 from kinetic.backends.pytorch.pipeline import OptimizerFactory, SchedulerFactory
+from kinetic.backends.pytorch.schedulers import (
+    ScheduledOptimizer,
+    capture_schedulers,
+    has_user_code,
+    list_step_hooks,
+    require_scheduler,
+    select_schedulers,
+)
+from kinetic.backends.pytorch.seeding import CPU, derive_seed, read_generator_states, seed_generators
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
@@ -54,27 +63,31 @@ class TorchUpdater:
             vars(parameter).update(vars(model_parameters[name]))
         self.parameters = parameters
         self.create_optimizers = partial(_call_optimizer_factory, create_optimizer, training, self._step_count)
-        with _capture_schedulers() as schedulers:
+        with capture_schedulers() as captured:
             self.optimizers = self.create_optimizers(dict(parameters))
-            for optimizer in self.optimizers:
-                if create_scheduler:
-                    _require_scheduler(create_scheduler(optimizer, self._step_count))
-        self._schedulers, self._scheduler_step = _select_schedulers(schedulers, self.optimizers), 0
-        self.is_scale_invariant = all(type(optimizer) is torch.optim.AdamW for optimizer in self.optimizers)
+            returned = [
+                require_scheduler(create_scheduler(optimizer, self._step_count)) if create_scheduler else None
+                for optimizer in self.optimizers
+            ]
+        self._scheduled = [
+            ScheduledOptimizer(optimizer, select_schedulers(captured, optimizer, scheduler))
+            for optimizer, scheduler in zip(self.optimizers, returned, strict=True)
+        ]
+        self.is_scale_invariant = all(
+            type(item) is torch.optim.AdamW and not list_step_hooks(item) for item in self.optimizers
+        )
         self.is_adam = all(isinstance(item, torch.optim.Adam | torch.optim.AdamW) for item in self.optimizers)
         self.momentum = max(_get_momentum(group) for item in self.optimizers for group in item.param_groups)
+        self._seed = derive_seed(training.seed, zlib.crc32(" ".join(parameters).encode()))
+        # Whether a step draws random numbers; None until the first one has shown it.
+        self._is_random: bool | None = None if any(map(has_user_code, self.optimizers)) else False
         self._states = [OptimizerState(item, index, parameters) for index, item in enumerate(self.optimizers)]
 
     def advance_schedulers(self, progress: float) -> None:
         """`progress` is the applied fraction of the job. A step that closed without all its batches counts in full."""
         step = min(math.ceil(progress * self._job_steps - 1e-6), self._step_count - 1)
-        for optimizer in self.optimizers:
-            # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
-            vars(optimizer)["_opt_called"] = True
-        while self._schedulers and self._scheduler_step < step:
-            self._scheduler_step += 1
-            for scheduler in self._schedulers:
-                scheduler.step()
+        for optimizer in self._scheduled:
+            optimizer.advance_schedulers(step)
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
         if not any(has_gradient):
@@ -83,15 +96,23 @@ class TorchUpdater:
         for (parameter, view), is_used in zip(self._gradients, has_gradient, strict=True):
             parameter.grad = view if is_used else None
         previous = self._weights.copy() if self._has_lookahead else None
-        for optimizer in self.optimizers:
-            has_scheduler = any(scheduler.optimizer is optimizer for scheduler in self._schedulers)
-            _step_optimizer(optimizer, rate.rule_factor * (1.0 if has_scheduler else rate.schedule_factor))
+        if self._is_random is False:
+            self._step_optimizers(rate)
+        else:  # This excludes concurrent passes, which have seeded the same generators.
+            with seed_generators(derive_seed(self._seed, rate.step), CPU):
+                states = read_generator_states()
+                self._step_optimizers(rate)
+                self._is_random = self._is_random or states != read_generator_states()
         for (parameter, _), view in zip(self._gradients, self._views, strict=True):
             if parameter.data_ptr() != view.data_ptr():  # the optimizer assigned to `data`
                 parameter.data = view.copy_(parameter.data)
         check_finite(self._weights, "the weights after the step of Pipeline.create_optimizer")
         if previous is not None:
             np.subtract(self._weights, previous, self._gradient)
+
+    def _step_optimizers(self, rate: StepRate) -> None:
+        for optimizer in self._scheduled:
+            optimizer.step_optimizer(rate.rule_factor, rate.schedule_factor)
 
     def dump_state(self) -> Tensors:
         return {name: values for state in self._states for name, values in state.dump_state().items()}
@@ -108,15 +129,6 @@ class TorchUpdater:
 def _get_momentum(group: Mapping[str, Any]) -> float:
     values = group.get("momentum"), group.get("beta1"), *tree_leaves(group.get("betas"))[:1]
     return max((float(value) for value in values if isinstance(value, float | torch.Tensor)), default=0.0)
-
-
-def _step_optimizer(optimizer: torch.optim.Optimizer, rate_factor: float) -> None:
-    groups = [(group, group["lr"]) for group in optimizer.param_groups if group.get("lr") is not None]
-    for group, learning_rate in groups:
-        group["lr"] = learning_rate * rate_factor
-    optimizer.step()
-    for group, learning_rate in groups:
-        group["lr"] = learning_rate
 
 
 def _call_optimizer_factory(
@@ -143,34 +155,3 @@ def _call_optimizer_factory(
         if hasattr(optimizer, "eval"):
             raise ConfigError(f"{name} is not supported: its eval() would not be called. Use Pipeline.average_decay")
     return optimizers
-
-
-def _require_scheduler(scheduler: object) -> None:
-    if not isinstance(scheduler, LRScheduler):
-        raise ConfigError(f"expected a torch.optim.lr_scheduler.LRScheduler, got {type(scheduler).__name__}")
-
-
-@contextmanager
-def _capture_schedulers() -> Iterator[list[LRScheduler]]:
-    """Collect every scheduler that is created. An optimizer has no reference to its schedulers, and some of them do not
-    call the base class's constructor, but all assign their `optimizer` attribute."""
-    schedulers: list[LRScheduler] = []
-
-    def set_attribute(scheduler: LRScheduler, name: str, value: object) -> None:
-        if name == "optimizer" and scheduler not in schedulers:
-            schedulers.append(scheduler)
-        object.__setattr__(scheduler, name, value)
-
-    LRScheduler.__setattr__ = set_attribute  # type: ignore[method-assign,assignment]
-    try:
-        yield schedulers
-    finally:
-        del LRScheduler.__setattr__
-
-
-def _select_schedulers(schedulers: list[LRScheduler], optimizers: list[torch.optim.Optimizer]) -> list[LRScheduler]:
-    """Return the schedulers of `optimizers` that no `SequentialLR` or `ChainedScheduler` steps."""
-    if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
-        raise ConfigError("ReduceLROnPlateau is not supported: a stage's steps cannot wait for a held-out metric")
-    nested = [item for scheduler in schedulers for item in getattr(scheduler, "_schedulers", ())]
-    return [scheduler for scheduler in schedulers if scheduler.optimizer in optimizers and scheduler not in nested]

@@ -1,0 +1,109 @@
+"""Schedulers that other schedulers or step hooks advance, and the gradient that a step hook gets."""
+
+import pytest
+import torch
+from torch.optim import lr_scheduler
+
+from kinetic.errors import ConfigError
+from kinetic.pytorch import Pipeline
+from tests.pytorch_support import Chain
+from tests.unit.test_pytorch_optimizers import SometimesUnused, assert_matches_reference, create_adamw, create_chain
+
+
+class WarmupScheduler(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, step_count):
+        self.inner = lr_scheduler.ExponentialLR(optimizer, 0.7)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (self.last_epoch + 1) / 3 for rate in self.base_lrs]
+
+    def step(self):
+        (super() if self.last_epoch < 2 else self.inner).step()
+
+
+def create_hooked_factory(hook_kind):
+    def create_optimizer(parameters, learning_rate):
+        optimizer = create_adamw(parameters, learning_rate)
+        scheduler = lr_scheduler.LambdaLR(optimizer, lambda step: 0.7**step)
+        getattr(optimizer, f"register_step_{hook_kind}_hook")(lambda *_: scheduler.step())
+        return optimizer
+
+    return create_optimizer
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"create_optimizer": create_adamw, "create_scheduler": WarmupScheduler},
+        {"create_optimizer": create_hooked_factory("pre")},
+        {"create_optimizer": create_hooked_factory("post")},
+    ],
+)
+def test_a_scheduler_that_user_code_advances_matches_pytorch_across_a_resume(options):
+    chain = create_chain(**options)
+    initial = chain.get_parameters()
+    resumed = create_chain(chain.train_steps(range(5)).dump_states(), **options).train_steps(range(5, 10))
+    assert_matches_reference(resumed, initial, **options)
+
+
+def test_a_hook_that_advances_a_scheduler_in_only_some_steps_stops_the_job():
+    def create_optimizer(parameters, learning_rate):
+        optimizer = create_adamw(parameters, learning_rate)
+        scheduler, parameter = lr_scheduler.ExponentialLR(optimizer, 0.5), parameters["0.used.weight"]
+        optimizer.register_step_post_hook(lambda *_: optimizer.state[parameter]["step"] % 3 or scheduler.step())
+        return optimizer
+
+    with pytest.raises(ConfigError, match="not exactly once in each step"):
+        create_chain(create_optimizer=create_optimizer).train_steps(range(5))
+
+
+def test_a_step_hook_gets_the_gradient_of_the_mean_loss_under_every_rule():
+    norms = []
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer = create_adamw(parameters, learning_rate)
+        optimizer.register_step_pre_hook(lambda *_: norms.append(parameters["0.used.weight"].grad.norm()))
+        return optimizer
+
+    def measure_norm(rule):
+        Chain(lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer), rule=rule).train_steps([0])
+        return norms[-1]
+
+    torch.testing.assert_close(measure_norm("synthetic"), measure_norm("backprop"))
+
+
+@pytest.mark.parametrize("compute_rate", [lambda rate, step: 0.7 * rate, lambda rate, step: 0.002 * step])
+def test_a_rate_that_a_hook_sets_for_the_next_step_replaces_the_warmup_and_is_saved(compute_rate):
+    def create_optimizer(parameters, learning_rate):
+        def set_rate(optimizer, *_):
+            (group,) = optimizer.param_groups
+            group["lr"] = compute_rate(group["lr"], int(optimizer.state[parameters["0.used.weight"]]["step"]))
+
+        optimizer = create_adamw(parameters, learning_rate)
+        optimizer.register_step_post_hook(set_rate)
+        return optimizer
+
+    def build_pipeline():
+        return Pipeline([SometimesUnused()], create_optimizer=create_optimizer)
+
+    settings = {"rule": "backprop", "clip_ratio": 1e6, "warmup_steps": 50, "step_count": 10_000}
+    chain = Chain(build_pipeline, **settings)
+    initial = chain.get_parameters()
+    resumed = Chain(build_pipeline, states=chain.train_steps(range(5)).dump_states(), **settings)
+    assert_matches_reference(resumed.train_steps(range(5, 10)), initial, create_optimizer)
+
+
+def test_an_optimizer_draws_seeded_noise_without_disturbing_the_global_generator():
+    def create_optimizer(parameters, learning_rate):
+        def add_noise(*_):
+            parameters["0.used.weight"].grad.normal_()
+
+        optimizer = create_adamw(parameters, learning_rate)
+        optimizer.register_step_pre_hook(add_noise)
+        return optimizer
+
+    first, second = (create_chain(create_optimizer=create_optimizer) for _ in range(2))
+    state = torch.get_rng_state()
+    torch.testing.assert_close(*(chain.train_steps(range(3)).get_parameters() for chain in (first, second)))
+    assert torch.equal(torch.get_rng_state(), state)
