@@ -15,5 +15,7 @@ verified version file. The error names the record and the remedy; the job record
 **Cost and limits.** One more read of the store for each command. The job record ends with a CRC-32 field, which detects damage that
 leaves it valid JSON. A record of an earlier release gets one at its next resume.
 
-**Still open.** Only a run directory's checksum is verified, and not if the field's name is damaged too; an expected failure in the
-same file shows the latter. A record of `null` gives a traceback.
+**Second fix.** An independent attempt found that only a run directory's checksum was verified, and not if the field's name was
+damaged too, and that a record of `null` gave a traceback. `decode_job` now verifies it for every store, and a record of version 4
+without it must end with a known field. `tests/unit/test_job_record.py` inverts every bit. A job record that was edited by hand in
+etcd is now refused.

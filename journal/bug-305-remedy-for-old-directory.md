@@ -6,9 +6,16 @@
 
 **Cause.** The rebuild needs `workers/*/commit-records`, which 0.3.0 did not write.
 
-**Fix.** Without such a copy, the error advises a backup or a checkpoint.
+**First attempt.** The error advised a backup or a checkpoint. The saved steps stayed unreachable.
 
-**Test.** `test_remedy_promises_no_rebuild_without_copies_of_the_commit_record`.
+**Fix.** If neither the store nor a disk has the record, `train` rebuilds it from the stage's newest version file, and warns. That
+file is the last acknowledged commit or its child, so it does not matter whether it was acknowledged. Most of its copies must decode
+and be equal, in place of the lost checksum. Choosing the newest file with `durable_copies` copies was rejected: one lost copy would
+then discard a saved commit.
 
-**Limits.** That directory cannot be resumed. A rebuild from its version files was not attempted: only the record has their
-checksum, and says which of them was acknowledged.
+**Test.** `test_damaged_commit_record_is_rebuilt_from_the_version_files`, on the fixtures of 50aaeb8 and 41aa943, and
+`test_remedy_promises_no_rebuild_from_damaged_version_files`. A finished run of 0.3.0 exported the same weights without the record of
+its first or last stage.
+
+**Cost and limits.** A file with one copy is checked only by decoding it. If the run was killed between that file and its step
+records, the audit lists that commit as unverified.

@@ -65,6 +65,17 @@ def test_interrupted_run_reports_the_same_status_and_resumes(released_job):
     assert_job_completes(released_job)
 
 
+@pytest.mark.parametrize("stage", [0, 1])
+@pytest.mark.parametrize("released_job", ["50aaeb8-dense", "41aa943-dense", "41aa943-scheduler"], indirect=True)
+def test_damaged_commit_record_is_rebuilt_from_the_version_files(released_job, stage):
+    key_directory = released_job.run_directory / f"store/v1/key-heads%2F{stage:04d}"
+    for path in key_directory.glob("[0-9]*"):
+        path.write_bytes(b"")
+    assert_refusal(released_job.run_training(), f"{key_directory} is damaged", "Move it out")
+    shutil.rmtree(key_directory)
+    assert_job_completes(released_job)
+
+
 def test_checkpoint_evaluates_to_the_same_metrics_and_restores(released_job):
     checkpoint_directory = released_job.directory / "checkpoint"
     # A factory that this account has never run needs the job file; see test_untrusted_records.py.

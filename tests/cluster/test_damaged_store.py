@@ -61,9 +61,14 @@ def test_changed_ledger_is_refused_instead_of_applying_a_batch_twice(job):
     job.assert_audit_passes()
 
 
-def test_remedy_promises_no_rebuild_without_copies_of_the_commit_record(job):
+@pytest.mark.parametrize("is_truncated", [True, False])
+def test_remedy_promises_no_rebuild_from_damaged_version_files(job, is_truncated):
     for directory in job.run_directory.glob("workers/*/commit-records"):  # Release 0.3.0 wrote none.
         shutil.rmtree(directory)
+    data = next(job.run_directory.glob("workers/*/versions/0001/*.safetensors")).read_bytes()
+    for index, directory in enumerate(job.run_directory.glob("workers/*/versions/0001")):
+        damaged_data = data[: len(data) // 2] if is_truncated else data[:-1] + bytes([index])
+        (directory / "999-1.safetensors").write_bytes(damaged_data)
     find_record_file(job, "heads%2F0001").write_bytes(b"")
     assert_refusal(job.run_training(), "is damaged", "start a new run from a checkpoint")
 
@@ -77,6 +82,12 @@ def test_remedy_promises_no_rebuild_from_a_stale_copy_of_the_commit_record(job):
     assert_refusal(job.run_training(), "is damaged", "start a new run from a checkpoint")
 
 
+def test_directory_of_another_program_gets_no_worker(job):
+    (directory := job.run_directory / "workers" / "@eaDir").mkdir()
+    assert job.run_training().returncode == 0
+    assert not list(directory.iterdir())
+
+
 def test_inverted_bit_in_the_job_record_is_detected(create_job):
     job = create_job({"model.stages": 1, "cluster.replicas": 1}, 200)
     assert job.run_training().returncode == 0
@@ -87,7 +98,6 @@ def test_inverted_bit_in_the_job_record_is_detected(create_job):
         api.get_status(job.run_directory)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 284: the checksum's field is optional")
 def test_damage_that_includes_the_name_of_the_checksum_is_detected(job):
     path = find_record_file(job, "job")
     data = path.read_bytes().replace(b"job_record_crc32", b"job_record_crc33")

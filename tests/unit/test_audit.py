@@ -382,3 +382,7 @@ def test_restored_job_in_which_a_stage_has_not_started(history):
     commit = replace(history.commits[0][0], state=state)
     history.commit_records = {0: replace(history.commit_records[0], commit=commit, pins=())}
     assert history.run_audit().violations == []
+    history.blocks = {}
+    report = history.run_audit(is_restored=True)
+    assert report.violations == [] and not report.is_verified
+    assert history.run_audit().violations

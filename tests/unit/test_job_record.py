@@ -1,3 +1,5 @@
+import itertools
+
 import msgspec
 import pytest
 
@@ -5,7 +7,7 @@ from kinetic.config import load_config
 from kinetic.errors import DataError
 from kinetic.protocol.records import CONTROL_KEY, Control
 from kinetic.runtime.access import read_control
-from kinetic.runtime.job import create_job, decode_job
+from kinetic.runtime.job import create_job, decode_job, encode_job
 from kinetic.runtime.registration import resume_job
 from kinetic.runtime.storage.embedded_store import open_embedded_store
 
@@ -25,6 +27,20 @@ def test_job_of_version_1_opens_without_removed_settings_and_with_a_tree_for_sha
 def test_job_of_a_later_release_is_refused():
     with pytest.raises(DataError, match="format version 5; this release reads versions 1 to 4"):
         decode_job(msgspec.json.encode(create_fields() | {"format_version": 5}))
+
+
+def test_no_inverted_bit_changes_a_job_or_gives_a_traceback():
+    job = create_job(load_config(None, ["model.stages=2"]), [])
+    data = encode_job(job)
+    for index, bit in itertools.product(range(len(data)), range(8)):
+        with pytest.raises(DataError, match="damaged"):
+            decode_job(data[:index] + bytes([data[index] ^ 1 << bit]) + data[index + 1 :])
+
+
+@pytest.mark.parametrize("data", [b"", b"null", b"[]", b'{"format_version":3}', b'{"format_version":3,"config":1}'])
+def test_record_that_is_no_job_is_refused(data):
+    with pytest.raises(DataError, match="damaged"):
+        decode_job(data)
 
 
 def test_stored_job_keeps_its_automatic_settings():

@@ -45,6 +45,7 @@ from kinetic.runtime.planning import create_plan, size_buffer
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.user_modules import activate_import_paths
 
+BACKUP_REMEDY = "Restore it from a backup, or start a new run from a checkpoint."
 _CHECKSUM_FIELD = b',"job_record_crc32":'
 
 _SNAPSHOT_BYTES_PER_SECOND, _COMMIT_BYTES_PER_SECOND = 250e6, 20e6  # low estimates, which only bound a worker's exit
@@ -185,17 +186,24 @@ def encode_job(job: Job) -> bytes:
     return b"%s%s%d}" % (body, _CHECKSUM_FIELD, zlib.crc32(body))
 
 
-def has_wrong_checksum(data: bytes) -> bool:
-    """A job record of an earlier release has no checksum."""
+def _has_wrong_checksum(data: bytes, fields: dict[str, Any]) -> bool:
+    """An earlier job record has no checksum. In format version 4, it then ends with a field of `Job`."""
     body, field, checksum = data.rpartition(_CHECKSUM_FIELD)
-    return bool(field) and checksum != b"%d}" % zlib.crc32(body)
+    if field:
+        return checksum != b"%d}" % zlib.crc32(body)
+    return fields.get("format_version") == FORMAT_VERSION and next(reversed(fields)) not in Job.__struct_fields__
 
 
-def decode_job(data: bytes) -> Job:
-    fields = msgspec.json.decode(data)
-    if (version := fields.get("format_version")) not in READABLE_FORMAT_VERSIONS:
-        raise DataError(f"the run has format version {version}; this release reads versions 1 to {FORMAT_VERSION}")
-    return msgspec.convert(migrate_job(fields), Job)
+def decode_job(data: bytes, record_name: str = "the store's job record") -> Job:
+    try:
+        fields = msgspec.json.decode(data, type=dict[str, Any])
+        if _has_wrong_checksum(data, fields):
+            raise msgspec.ValidationError("its checksum does not match")
+        if (version := fields.get("format_version")) not in READABLE_FORMAT_VERSIONS:
+            raise DataError(f"the run has format version {version}; this release reads versions 1 to {FORMAT_VERSION}")
+        return msgspec.convert(migrate_job(fields), Job)
+    except (msgspec.DecodeError, ValueError, KeyError, AttributeError, TypeError) as error:
+        raise DataError(f"{record_name} is damaged ({type(error).__name__}: {error}). {BACKUP_REMEDY}") from error
 
 
 def migrate_job(fields: dict[str, Any]) -> dict[str, Any]:

@@ -22,8 +22,9 @@ from kinetic.protocol.records import (
 from kinetic.protocol.rollback import find_acknowledged_id
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import STORE_NAME, WORKERS_NAME
-from kinetic.runtime.job import decode_job, has_wrong_checksum
+from kinetic.runtime.job import BACKUP_REMEDY, decode_job
 from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
+from kinetic.runtime.storage.commit_record_rebuild import rebuild_commit_record
 from kinetic.runtime.storage.disk import DiskReader
 from kinetic.runtime.storage.embedded_store import get_key_directory
 from kinetic.runtime.storage.store import Store
@@ -35,14 +36,12 @@ def require_decodable_records(store: Store, run_directory: Path) -> None:
     """The job record is first, since its format version covers the others."""
     for key, record in sorted(store.list_records("").items(), key=lambda item: item[0] != JOB_KEY):
         record_type = next((item for prefix, item in _TYPES_BY_PREFIX.items() if key.startswith(prefix)), Any)
-        if key == JOB_KEY and has_wrong_checksum(record.value):
-            raise _create_error(run_directory, key, "its checksum does not match")
         try:
             if key == JOB_KEY:
-                decode_job(record.value)
+                decode_job(record.value, _describe_record(run_directory, key))
             else:
                 msgspec.msgpack.decode(record.value, type=record_type)
-        except (msgspec.DecodeError, UnicodeDecodeError, KeyError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise _create_error(run_directory, key, f"{type(error).__name__}: {error}") from error
 
 
@@ -74,8 +73,11 @@ def _create_error(run_directory: Path, key: str, reason: str) -> DataError:
         for stage, commit_id in CommitRecordFiles(directory).list_commit_ids()
         if commit_id >= find_acknowledged_id(file_id for file_stage, file_id in versions if file_stage == stage)
     }
-    if key == JOB_KEY or (key.startswith(COMMIT_RECORD_PREFIX) and key not in copied_keys):
-        remedy = "Restore it from a backup, or start a new run from a checkpoint."
-    return DataError(
-        f"the record in {get_key_directory(run_directory / STORE_NAME, key)} is damaged ({reason}). {remedy}"
-    )
+    is_uncopied_commit = key.startswith(COMMIT_RECORD_PREFIX) and key not in copied_keys
+    if is_uncopied_commit and not rebuild_commit_record(directories, int(key.removeprefix(COMMIT_RECORD_PREFIX))):
+        remedy = BACKUP_REMEDY
+    return DataError(f"{_describe_record(run_directory, key)} is damaged ({reason}). {remedy}")
+
+
+def _describe_record(run_directory: Path, key: str) -> str:
+    return f"the record in {get_key_directory(run_directory / STORE_NAME, key)}"

@@ -55,6 +55,7 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             earlier_limits=run.job.earlier_limits,
             acknowledged_ids=acknowledged_ids,
             read_commit_records=run.read_commit_records,
+            is_restored=bool(run.job.checkpoint_path),
         )
 
 
@@ -70,6 +71,7 @@ def audit_records(
     earlier_limits: Sequence[EarlierLimit] = (),
     acknowledged_ids: Sequence[tuple[int, CommitId]] = (),
     read_commit_records: Callable[[], Mapping[int, CommitRecord]] | None = None,
+    is_restored: bool = False,
 ) -> AuditReport:
     """`get_footprints` is called only if a recorded buffer exceeds its limit.
 
@@ -86,7 +88,7 @@ def audit_records(
             plan, index, read_commit_records() if read_commit_records else commit_records, acknowledged_ids, findings
         )
         chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
-        initial_complete = _read_initial_complete(chains[0]) if 0 in chains else BitMap()
+        initial_complete = _read_initial_complete(chains[0], commits[0], is_restored) if 0 in chains else BitMap()
         pins = {
             stage: [*commit_records[stage].pins, *(pins[stage] for pins in checkpoints.values() if stage < len(pins))]
             for stage in chains
@@ -136,10 +138,12 @@ def audit_records(
     )
 
 
-def _read_initial_complete(chain: Chain) -> BitMap:
-    """Return the batches that were complete in the checkpoint from which the run started, if `chain` has its root."""
+def _read_initial_complete(chain: Chain, commit: Commit, is_restored: bool) -> BitMap:
+    """Return the batches that may have been complete in the checkpoint from which the run started."""
     block, _ = next(chain.read_blocks(), (None, 0))
-    return decode_ids(block.before.complete) if block and block.parent is None else BitMap()
+    if is_restored or (block and block.parent is None):
+        return decode_ids((block.before if block else commit.state).complete)
+    return BitMap()
 
 
 def _replay_stages(

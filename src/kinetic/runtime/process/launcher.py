@@ -33,7 +33,8 @@ from kinetic.runtime.registration import (
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
-from kinetic.runtime.storage.disk import read_identity
+from kinetic.runtime.storage.commit_record_rebuild import rebuild_missing_records
+from kinetic.runtime.storage.disk import DiskReader, read_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, write_file
 from kinetic.runtime.storage.store import GuardedStore, Store
 from kinetic.runtime.store_checks import require_decodable_records, require_matching_states
@@ -74,12 +75,16 @@ def launch_local_run(
         current, revision = read_job(unfenced_store)
         if current != stored:
             raise ConfigError(f"{run_directory} is in use by another Kinetic process")
-        existing_directories = sorted((run_directory / WORKERS_NAME).glob("[!.]*/"))
+        paths = sorted((run_directory / WORKERS_NAME).glob("[!.]*/"))
+        existing_directories = [path for path in paths if read_identity(path) or DiskReader(path).list_version_ids()]
         if not stored:
             require_empty_disks(existing_directories)
-        for directory in existing_directories:
-            if (identity := read_identity(directory)) and identity.run_id == job.run_id:
-                CommitRecordFiles(directory).repair_store(unfenced_store)
+        own_directories = [
+            path for path in existing_directories if (identity := read_identity(path)) and identity.run_id == job.run_id
+        ]
+        for directory in own_directories:
+            CommitRecordFiles(directory).repair_store(unfenced_store)
+        rebuild_missing_records(unfenced_store, own_directories, job.plan.stage_count)
         require_matching_states(unfenced_store, run_directory)
         require_initial_weights(unfenced_store, job)
         write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
