@@ -6,9 +6,10 @@
 - **Fix:** Each microbatch first gets one cut, and the others are spread evenly. An epoch with fewer cuts than microbatches
   has one microbatch for each cut. The start searches for such epochs and records them, so workers map an id without
   iterating earlier epochs.
-- **Still open:** The search ends after four equal counts, or while every count is four times the need. A short epoch after
-  that stops the job with its cause. A full search would iterate every filtered `CutSet` once for each epoch at each start.
+- **Failed attempt:** The first search ended after four equal counts, or if every count was four times the need, and did not
+  call `set_epoch`. A later short epoch stopped the job. The search now covers every epoch, unless the count is constant by
+  construction: nothing selects cuts, or a pass through each filter draws no random number and the corpus has no `set_epoch`.
 - **Test:** `tests/unit/test_factory_labels.py`. On real processes, a job with 8 short epochs of 10 was extended to 20 and
   audited.
-- **Cost:** A start iterates such a `CutSet` for at least three more epochs if its microbatches hold under four cuts. Earlier
-  runs keep their mapping.
+- **Cost:** For 50,000 cuts and 30 epochs on one core, a new job starts 0.6 to 0.8 s later with a filter by duration, and 36 to
+  37 s later with a random one. A resume reuses the result. Earlier runs keep their mapping.

@@ -378,14 +378,74 @@ def test_cut_set_may_have_fewer_cuts_than_microbatches(open_corpus, cuts_path):
     read_all(open_corpus(lambda: build_shrinking_corpus(cuts_path), epochs=16, microbatch_frames=100))
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 85: four equal counts end the search for short epochs")
 def test_cut_set_may_shrink_after_four_equal_epochs(open_corpus, cuts_path):
     read_all(open_corpus(lambda: build_shrinking_corpus(cuts_path, 0.9995), epochs=64, microbatch_frames=100))
 
 
+class CurriculumCollator:
+    epoch = 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def select_cut(self, cut):
+        return self.epoch != 6 or int(cut.id) < 10
+
+    def __call__(self, cuts):
+        return [[float(self.epoch), float(cut.id)] for cut in cuts], [0] * len(cuts)
+
+
+@pytest.mark.parametrize("microbatch_frames", [100, 1000])
+def test_filter_that_follows_set_epoch_gives_each_cut_once(open_corpus, cuts_path, microbatch_frames):
+    cuts, collator = pytest.importorskip("lhotse").load_manifest_lazy(cuts_path), CurriculumCollator()
+    corpus = Corpus(cuts.filter(collator.select_cut), cuts, collate=collator, class_count=2)
+    batches = read_all(open_corpus(corpus, epochs=8, microbatch_frames=microbatch_frames))
+    expected = [[epoch, index] for epoch in range(8) for index in range(10 if epoch == 6 else 200)]
+    assert sorted(row for batch in batches for row in batch.features.tolist()) == expected
+
+
+def record_cut(cut):
+    SELECTED_IDS.append(cut.id)
+    return cut
+
+
+@pytest.mark.parametrize(
+    ("transform_cuts", "expected_pass_count"),
+    [
+        (lambda cuts: cuts.map(record_cut).shuffle(), 0),
+        (lambda cuts: cuts.filter(record_cut), 1),
+        (lambda cuts: cuts.shuffle().filter(record_cut), 1),
+        (lambda cuts: cuts.filter(record_cut).mix(cuts), 1),
+        (lambda cuts: cuts.mux(cuts, cuts.filter(record_cut)), 1),
+        (lambda cuts: cuts.mix(cuts).filter(record_cut), 7),
+        (lambda cuts: cuts.map(lambda cut: cut.truncate(duration=random.uniform(0.5, 1))).filter(record_cut), 8),
+    ],
+)
+def test_start_counts_each_epoch_only_if_counts_can_differ(open_corpus, cuts_path, transform_cuts, expected_pass_count):
+    cuts = pytest.importorskip("lhotse").load_manifest_lazy(cuts_path)
+    features = pytest.importorskip("lhotse.testing.dummies").dummy_features(0)
+    type(cuts)([cut.copy(features=features) for cut in cuts]).to_file(cuts_path)
+    dataset = open_corpus(Corpus(transform_cuts(cuts), cuts, collate=collate_durations, class_count=2), epochs=8)
+    SELECTED_IDS.clear()
+    assert dataset.microbatch_count and len(SELECTED_IDS) == 200 * expected_pass_count
+
+
+def collate_durations(cuts):
+    return [[float(cut.duration)] for cut in cuts], [0] * len(cuts)
+
+
+def test_resume_does_not_count_the_epochs_again(cuts_path, monkeypatch):
+    settings = [f"data.factory={__name__}:build_shrinking_corpus", f"data.arguments.path={cuts_path}"]
+    config = load_config(None, [*settings, "model.stages=2", "training.epochs=16"])
+    stored = resolve_job(config, [], None, None)
+    monkeypatch.setattr("kinetic.data.factory.cuts.LhotseSource.count_epoch_examples", None)
+    assert resolve_job(config, [], stored, None).config.data.short_epochs == stored.config.data.short_epochs != []
+
+
 def test_short_epoch_that_the_start_has_missed_names_its_remedy(open_corpus, cuts_path):
+    corpus = build_shrinking_corpus(cuts_path, 0.9995)
     with pytest.raises(ConfigError, match=r"fewer cuts in epoch.*raise data\.microbatch_frames"):
-        read_all(open_corpus(lambda: build_shrinking_corpus(cuts_path, 0.9995), epochs=64, microbatch_frames=100))
+        read_all(open_corpus(corpus, epochs=64, microbatch_frames=100, short_epochs=[]))
     assert read_all(open_corpus(lambda: build_shrinking_corpus(cuts_path, 0.9995), epochs=64, microbatch_frames=200))
     settings = [f"data.factory={__name__}:build_shrinking_corpus", f"data.arguments.path={cuts_path}"]
     settings += ["model.stages=2", "training.epochs=16", "data.microbatch_frames=200"]

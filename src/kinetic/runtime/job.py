@@ -235,6 +235,10 @@ def _mark_data_errors() -> Iterator[None]:
         raise DataConfigError(str(error)) from error
 
 
+def _get_data_length(config: JobConfig) -> tuple[int | None, int | None]:
+    return config.training.total_frames, config.training.epochs
+
+
 def create_job(
     config: JobConfig, import_paths: list[str], *, previous: Job | None = None, first_microbatch: int | None = None
 ) -> Job:
@@ -249,6 +253,8 @@ def create_job(
     with _mark_data_errors():
         data = validate_dataset(replace(data, short_epochs=None), previous.config.data if previous else None)
     data = replace(data, measurement_digest=previous.config.data.measurement_digest if previous else None)
+    if previous and _get_data_length(previous.config) == _get_data_length(config):
+        data = replace(data, short_epochs=previous.config.data.short_epochs)
     # The setting also selects the rule for pretrained weights, so it outlasts its file.
     weights_path = config.model.initial_weights or (previous.config.model.initial_weights if previous else None)
     expected_identity = previous.initial_weights_identity if previous else None

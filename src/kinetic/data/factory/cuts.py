@@ -2,10 +2,12 @@
 
 import importlib
 import json
+import random
 import sys
 import tarfile
+from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cache, cached_property, lru_cache
 from pathlib import Path
 from typing import Any
@@ -15,7 +17,7 @@ from numpy.typing import NDArray
 
 from kinetic.data.factory.collation import TargetKind, pad_examples
 from kinetic.data.factory.manifest_commands import block_commands, has_command
-from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
+from kinetic.data.factory.seeding import draws_random_numbers, find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import Source
 from kinetic.errors import ConfigError, DataError
 
@@ -83,6 +85,23 @@ class LhotseSource(Source):
         bounds = (self._duration_ranks[indices, None] + [0, 1]) * len(self.examples) // self.example_count
         return [index for start, stop in bounds.tolist() for index in range(start, stop)] or [int(bounds[0, 0])]
 
+    def has_constant_count(self, *, has_set_epoch: bool) -> bool:
+        selectors = _find_selectors(self._cuts) if self._is_varying else []
+        return not any(has_set_epoch or self._is_random(selector) for selector in selectors)
+
+    def _is_random(self, iterator: Any) -> bool:
+        """Return whether the cuts of `iterator`, apart from their order, can depend on the seed of a pass."""
+        chain = list(_iterate_chain(iterator))
+        generators = self._generators  # must be found before the shufflers' generators are replaced
+        # A mixer seeds a generator of its own, and a slicer selects cuts by their order.
+        if any(type(item).__name__ in ("LazyCutMixer", "LazySlicer") or _can_stop_early(item) for item in chain):
+            return True
+        with _use_shar_pointers(self._iterators), block_commands(), ExitStack() as stack:
+            for shuffler in (item for item in chain if type(item).__name__ == "LazyShuffler"):
+                stack.callback(setattr, shuffler, "rng", shuffler.rng)
+                shuffler.rng = random.Random(0)
+            return draws_random_numbers(lambda: deque(iterator, maxlen=0), generators)
+
     def count_epoch_examples(self, epoch: int, seed: int) -> int:
         return len(self._get_sorted_cuts(epoch, seed)) if epoch and self._is_varying else self.example_count
 
@@ -122,9 +141,30 @@ def _is_infinite(iterator: Any) -> bool:
     name, attributes = type(iterator).__name__, getattr(iterator, "__dict__", {})
     if name == "LazyInfiniteApproximateMultiplexer" or (name == "LazyRepeater" and iterator.times is None):
         return True
+    return (all if attributes.get("stop_early") else any)(map(_is_infinite, _list_sources(iterator)))
+
+
+def _list_sources(iterator: Any) -> list[Any]:
+    attributes = getattr(iterator, "__dict__", {})
     sources = [attributes[key] for key in ("cuts", "source", "iterator") if key in attributes]
-    sources += attributes.get("sources") or attributes.get("iterators") or ()
-    return (all if attributes.get("stop_early") else any)(map(_is_infinite, sources))
+    return [*sources, *(attributes.get("sources") or attributes.get("iterators") or ())]
+
+
+def _iterate_chain(iterator: Any) -> Iterator[Any]:
+    yield iterator
+    for source in _list_sources(iterator):
+        yield from _iterate_chain(source)
+
+
+def _can_stop_early(iterator: Any) -> bool:
+    return bool(getattr(iterator, "stop_early", None) or getattr(iterator, "slice_length", None))
+
+
+def _find_selectors(iterator: Any) -> list[Any]:
+    """Return the outermost iterators whose count of cuts does not follow from the counts of their sources."""
+    if type(iterator).__name__ in ("LazyFilter", "LazyFlattener") or _can_stop_early(iterator):
+        return [iterator]
+    return [selector for source in _list_sources(iterator) for selector in _find_selectors(source)]
 
 
 @contextmanager

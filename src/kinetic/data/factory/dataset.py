@@ -4,7 +4,6 @@ import gc
 import hashlib
 import importlib
 import inspect
-import itertools
 import math
 import pkgutil
 import re
@@ -65,7 +64,7 @@ from kinetic.runtime.user_modules import hide_loaded_modules
 MAPPING_VERSION = 1
 FRAMES_PER_SECOND = 100
 PROBE_EXAMPLES = 16
-_CONSTANT_EPOCH_COUNT = 3
+_SILENT_SEARCH_SECONDS_MAX = 20.0
 _CHECKED_EPOCH_COUNT_MAX = 128
 _HISTORY_CHECK_SECONDS_MAX = 5.0
 _RESOURCE_IN_USE = re.compile(r"\b(already|busy|in use|lock(ed)?|temporarily unavailable)\b", re.IGNORECASE)
@@ -537,23 +536,43 @@ class FactoryDataset:
 
     @cached_property
     def short_epochs(self) -> list[tuple[int, int]]:
-        """See `DataSettings.short_epochs`. The search ends early if the count of cuts is constant or ample."""
+        """See `DataSettings.short_epochs`."""
         if self._settings.short_epochs is not None or self._settings.mapping_version == 1:
             return self._settings.short_epochs or []
-        short_epochs, counts, full_count = [], {self.example_count}, self.epoch_microbatches
-        remaining_count = self._schedule.count_microbatches(self._total_frames or 0) - full_count
-        for epoch in itertools.count(1):
-            if (
-                (remaining_count <= 0 if self._total_frames else epoch >= self._epochs)
-                or min(counts) >= 4 * full_count
-                or (epoch > _CONSTANT_EPOCH_COUNT and len(counts) == 1)
-            ):
-                break
+        has_set_epoch, has_one_epoch = bool(self._train.epoch_receivers), self._count_remaining_epochs(1, []) <= 0
+        with report_errors("reading Corpus.train"):
+            if has_one_epoch or self._train.source.has_constant_count(has_set_epoch=has_set_epoch):
+                return []
+        self._validate_fingerprint()
+        self._train.set_epoch(0, self._seed)
+        first_probes, short_epochs = deepcopy(self._read_probes()), self._find_short_epochs()
+        self._train.set_epoch(0, self._seed)
+        if has_set_epoch and (name := _find_difference(first_probes, self._read_probes())):
+            raise _create_history_error(name, 0)  # `reject_impure_epochs` would start from the changed state
+        return short_epochs
+
+    def _count_remaining_epochs(self, epoch: int, short_epochs: list[tuple[int, int]]) -> float:
+        """Return the job's length from the start of `epoch`, given the `short_epochs` before it."""
+        if self._total_frames is None:
+            return self._epochs - epoch
+        skipped_count = sum(self.epoch_microbatches - count for _, count in short_epochs)
+        return (self._schedule.count_microbatches(self._total_frames) + skipped_count) / self.epoch_microbatches - epoch
+
+    def _find_short_epochs(self) -> list[tuple[int, int]]:
+        short_epochs, epoch, started_at = list[tuple[int, int]](), 1, time.monotonic()
+        while (epoch_count := self._count_remaining_epochs(epoch, short_epochs)) > 0:
+            self._train.set_epoch(epoch, self._seed)  # a filter may depend on it
             with report_errors(f"reading epoch {epoch} of Corpus.train"):
-                counts.add(count := self._train.source.count_epoch_examples(epoch, self._seed))
-            if count < full_count:
+                count = self._train.source.count_epoch_examples(epoch, self._seed)
+            if count < self.epoch_microbatches:
                 short_epochs.append((epoch, count))
-            remaining_count -= min(count, full_count)
+            if epoch == 1 and (seconds := (time.monotonic() - started_at) * epoch_count) > _SILENT_SEARCH_SECONDS_MAX:
+                print(
+                    f"Counting the cuts of each epoch, in about {seconds:,.0f} s, because Corpus.train can select "
+                    "other cuts in each.",
+                    file=sys.stderr,
+                )
+            epoch += 1
         return short_epochs
 
     def _get_first_id(self, epoch: int) -> int:

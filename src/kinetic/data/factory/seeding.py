@@ -5,7 +5,7 @@ import inspect
 import random
 import sys
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from types import ModuleType
 from typing import Any
@@ -96,8 +96,11 @@ def list_global_names(code: Any) -> Iterator[str]:
 
 
 @contextmanager
-def seed_generators(generators: Mapping[str, Any], *key: int | str) -> Iterator[None]:
-    """Seed `generators`, and for the block the global ones of `random`, NumPy and PyTorch. It uses one thread."""
+def seed_generators(generators: Mapping[str, Any], *key: int | str) -> Iterator[list[Any]]:
+    """Seed `generators`, and for the block the global ones of `random`, NumPy and PyTorch. Yield them all.
+
+    The block uses one thread.
+    """
     seeded = {"random": random, "numpy": np.random}
     with limit_threads(), ExitStack() as stack:
         stack.callback(random.setstate, random.getstate())
@@ -111,4 +114,19 @@ def seed_generators(generators: Mapping[str, Any], *key: int | str) -> Iterator[
                 generator.bit_generator.state = type(generator.bit_generator)(seed).state
             else:
                 (getattr(generator, "manual_seed", None) or generator.seed)(seed)
-        yield
+        yield [*generators.values(), *seeded.values()]
+
+
+def draws_random_numbers(function: Callable[[], object], generators: Mapping[str, Any]) -> bool:
+    """Return whether a call of `function` advances one of `generators`, or a global generator."""
+    with seed_generators(generators, "draws") as seeded:
+        expected = list(map(_draw_number, seeded))
+    with seed_generators(generators, "draws") as seeded:
+        function()
+        return list(map(_draw_number, seeded)) != expected
+
+
+def _draw_number(generator: Any) -> float:
+    if hasattr(generator, "random"):
+        return float(generator.random())
+    return float(sys.modules["torch"].rand((), generator=generator, device=generator.device))

@@ -34,6 +34,10 @@ class Source:
         """Make `examples` those of `epoch`, and return the indices in them that stand for `indices`."""
         return indices
 
+    def has_constant_count(self, *, has_set_epoch: bool) -> bool:
+        """Return whether every epoch is known to have `example_count` examples."""
+        return True
+
     def count_epoch_examples(self, epoch: int, seed: int) -> int:
         return self.example_count
 
