@@ -102,10 +102,11 @@ def test_package_outside_the_job_directory_is_compared_with_its_dynamic_imports(
     assert list_changed_modules(digests, []) == ["speech.layers"]
 
 
-def test_imports_of_a_dynamically_imported_layer_are_compared(tmp_path):
+@pytest.mark.parametrize("source", [MODULES["layers"], "def build_block(nn): return nn.LeakyReLU(constants.GAIN)"])
+def test_imports_of_a_dynamically_imported_layer_are_compared(tmp_path, source):
     (package := tmp_path / "speech").mkdir()
     (package / "__init__.py").write_text("__import__('speech.layers')\n" + MODULES["network"])
-    (package / "layers.py").write_text("from speech import constants\n" + MODULES["layers"])
+    (package / "layers.py").write_text("from speech import constants\n" + source)
     (package / "constants.py").write_text("GAIN = 2")
     sys.path.append(str(tmp_path))
     assert "speech.constants" in compute_source_digests("speech:build_model", [], [str(package / "layers.py")])
