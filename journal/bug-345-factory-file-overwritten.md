@@ -7,5 +7,12 @@
   reusing it was rejected, because a cache that no training pass renews would bring back bug 73.
 - **Test.** `test_evaluation_ignores_an_overwritten_file_that_the_factory_loads`.
 - **Cost.** Up to 64 paths in the job record.
-- **Still open.** A worker that restarts, and `evaluate`, read the new file, as in 0.3.0. Such files can be gigabytes of weights
-  that native code opens, so no snapshot was built. `test_new_process_ignores_an_overwritten_file_that_the_factory_loads` shows it.
+- **Second fix.** A restarted worker and `evaluate` still read the new file, as in 0.3.0. The snapshot now also holds 4 MiB of binary
+  files, including those of `load_file` of `safetensors`, but none that the factory itself rewrites. Larger ones have a digest of their
+  first 4 MiB, so `evaluate` refuses a changed file of any size that gives another loss than the recorded one.
+- **Its tests.** `test_new_process_ignores_an_overwritten_file_that_the_factory_loads` and
+  `test_evaluate_refuses_only_a_binary_file_that_changes_the_recorded_loss`.
+- **Its cost.** Up to 4 MiB more a process, which each call of the factory compares with the files.
+- **Still open,** as `xfail` rows of the first test. A larger file can be gigabytes of weights, so a restarted worker only warns of its
+  change. A refusal would fail a sound job whose saved tensors replace those weights. Other native readers raise no audit event, and
+  a name such as `safe_open` that a module has imported cannot be replaced.

@@ -4,6 +4,7 @@
 - **Symptom.** A job whose loss rose with its curriculum wrote and scored `final`, and then exited 1 because its pretrained file
   had been deleted.
 - **Cause.** After such a rise, `measure_step_losses` builds new training stages to tell harder data from a collapse.
-- **Open; no fix was built.** Skipping the measurement would let a collapsed model exit 0, which is worse. The evaluator's model
-  cannot serve, since it may be in another process.
-- **Test.** `test_collapse_test_outlasts_a_file_that_the_factory_loads`, an expected failure.
+- **Fix.** A small file has a snapshot (bug 345). If the factory still fails, the model that the evaluator has kept scores the same
+  steps. Skipping the measurement would let a collapsed model exit 0.
+- **Test.** `test_collapse_test_outlasts_a_file_that_the_factory_loads`.
+- **Cost.** Those losses are in evaluation mode, and of the averaged weights if the job has any.

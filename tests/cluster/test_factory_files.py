@@ -16,6 +16,7 @@ from torch import nn
 from kinetic import api
 from kinetic.backends.factory_files import freeze_files
 from kinetic.errors import ConfigError
+from kinetic.runtime.evaluation import Evaluator
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.training.scores import read_metrics
 from kinetic.training.training_losses import measure_step_losses
@@ -172,12 +173,33 @@ def test_restarted_worker_ignores_an_edit_of_a_file_that_an_import_reads(create_
     assert not list(job.directory.glob("Sigmoid-*"))
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 358: the collapse test builds the model again")
-def test_collapse_test_outlasts_a_file_that_the_factory_loads(create_job):
+@pytest.mark.parametrize("padding_bytes", [0, 5 << 20])
+def test_evaluate_refuses_only_a_binary_file_that_changes_the_recorded_loss(create_job, padding_bytes):
+    def write_binary_settings(*arguments, **options):
+        write_model(job.directory, *arguments, **options)
+        contents = (job.directory / "settings.json").read_bytes() + b" " * padding_bytes
+        (job.directory / "settings.bin").write_bytes(contents)
+
     job = create_job(SETTINGS, 40)
     (job.directory / "model.py").write_text(SOURCE.replace("settings.json", "settings.bin"))
+    write_binary_settings()
+    path = api.train_model(job.job_file, job.run_directory)
+    write_binary_settings(weight="1")
+    for directory in (path, shutil.copytree(path, job.directory / "copy-without-score")):
+        assert api.evaluate_checkpoint(directory)["loss"] == pytest.approx(read_metrics(path)["loss"])
+    write_binary_settings("Sigmoid")
+    with pytest.raises(ConfigError, match=r"settings\.bin was edited after training"):
+        api.evaluate_checkpoint(path)
+
+
+def test_collapse_test_outlasts_a_file_that_the_factory_loads(create_job):
+    job = create_job(SETTINGS, 40)
     write_model(job.directory)
-    settings_path = (job.directory / "settings.json").rename(job.directory / "settings.bin")
     assert job.run_training().returncode == 0
-    settings_path.unlink()
-    assert measure_step_losses(job.run.job, Checkpoint(job.final_directory))
+    record, checkpoint = job.run.job, Checkpoint(job.final_directory)
+    record.model_profile.chain["files_digest"] = ""  # as for a file that is too large for a snapshot
+    evaluator = Evaluator(record.config, record.import_paths, record.model_profile)
+    evaluator.evaluate_parameters(checkpoint.parameters)
+    expected = measure_step_losses(record, checkpoint, evaluator)
+    (job.directory / "settings.json").unlink()
+    assert expected and measure_step_losses(record, checkpoint, evaluator) == pytest.approx(expected, rel=1e-3)

@@ -4,10 +4,14 @@ import datetime
 import json
 import time
 from collections import OrderedDict, deque
+from pathlib import Path
 from time import perf_counter
 
+import numpy as np
 import pytest
+import safetensors.numpy
 import torch
+from safetensors import safe_open
 from safetensors.torch import load_file, save_file
 from torch import nn
 from torch.nn import functional
@@ -231,17 +235,70 @@ def test_evaluation_ignores_an_overwritten_file_that_the_factory_loads(tmp_path)
     assert_loss_matches_pytorch(chain.train_steps(range(5)), stages)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 345: only a factory's text files have a snapshot")
-def test_new_process_ignores_an_overwritten_file_that_the_factory_loads(tmp_path):
-    torch.save(torch.tensor(1.0), path := tmp_path / "gain.pt")
+def load_with_safe_open(path):
+    with safe_open(path, "pt") as file:
+        return {"gain": file.get_tensor("gain")}
+
+
+NO_SNAPSHOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 345: the file has no snapshot")
+
+
+@pytest.mark.parametrize(
+    ("save_tensors", "load_tensors", "value_count"),
+    [
+        (torch.save, torch.load, 1),
+        (save_file, load_file, 1),
+        (save_file, safetensors.numpy.load_file, 1),
+        (lambda tensors, path: np.savez(path, **tensors), np.load, 1),
+        pytest.param(torch.save, torch.load, 1 << 20, marks=NO_SNAPSHOT),
+        pytest.param(save_file, load_with_safe_open, 1, marks=NO_SNAPSHOT),
+    ],
+)
+def test_new_process_ignores_an_overwritten_file_that_the_factory_loads(
+    tmp_path, save_tensors, load_tensors, value_count
+):
+    def build_stages():
+        gains.add(load_tensors(path)["gain"].mean().item())
+        return [nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    save_tensors({"gain": torch.ones(value_count)}, path := tmp_path / "gain.npz")
     gains = set()
-    model = create_model(lambda: gains.add(torch.load(path).item()) or [nn.Linear(FEATURE_COUNT, CLASS_COUNT)])
-    torch.save(torch.tensor(5.0), path)
+    model = create_model(build_stages)
+    save_tensors({"gain": 5 * torch.ones(value_count)}, path)
     reopen_model(model, model.profile, is_validated=True)
     assert gains == {1.0}
+    path.unlink()
+    reopen_model(model, model.profile, is_validated=True)
 
 
-@pytest.mark.parametrize(("save_tensors", "load_tensors"), [(torch.save, torch.load), (save_file, load_file)])
+def test_new_process_warns_only_of_a_changed_file_without_a_snapshot(tmp_path, caplog):
+    paths = {tmp_path / "small.bin": 1, tmp_path / "large.bin": 5 << 20}
+    for path, byte_count in paths.items():
+        path.write_bytes(b"1" * byte_count)
+    model = create_model(lambda: list(map(Path.read_bytes, paths)) and [nn.Linear(FEATURE_COUNT, CLASS_COUNT)])
+    for value in (b"1", b"5"):
+        for path, byte_count in paths.items():
+            path.write_bytes(value * byte_count)
+        reopen_model(model, model.profile, is_validated=True)
+        assert "small.bin" not in caplog.text and ("large.bin" in caplog.text) == (value == b"5")
+
+
+def test_a_factory_reads_back_what_it_has_saved(tmp_path):
+    def build_stages():
+        for expected in (torch.randn(3), torch.randn(3)):
+            torch.save(expected, tmp_path / "temporary.pt")
+            assert torch.load(tmp_path / "temporary.pt").equal(expected)
+        return [nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    model = create_model(build_stages)
+    torch.save(torch.zeros(3), tmp_path / "temporary.pt")
+    reopen_model(model, model.profile, is_validated=True)
+
+
+@pytest.mark.parametrize(
+    ("save_tensors", "load_tensors"),
+    [(torch.save, torch.load), (save_file, load_file), (save_file, load_with_safe_open)],
+)
 def test_reused_model_has_its_first_statistics_and_no_cache_of_earlier_weights(tmp_path, save_tensors, load_tensors):
     def apply_cached_kernel(layer, values):
         if not layer.training and not hasattr(layer, "kernel"):
@@ -268,13 +325,44 @@ def test_reused_model_has_its_first_array_and_no_ordered_cache(tmp_path):
 
     def build_stages():
         layer = Layer(apply_cached_kernel)
-        layer.gain, layer.cache = load_file(path)["gain"].numpy().copy(), OrderedDict()
+        layer.gain, layer.cache = load_with_safe_open(path)["gain"].numpy().copy(), OrderedDict()
         return [layer]
 
     save_file({"gain": torch.tensor(1.0)}, path := tmp_path / "statistics")
     chain, stages = Chain(build_stages), build_stages()
     chain.evaluate_model()
     save_file({"gain": torch.tensor(5.0)}, path)
+    assert_loss_matches_pytorch(chain.train_steps(range(10)), stages)
+
+
+@pytest.mark.parametrize("number_type", [float, np.float32, pytest.param(int, marks=NO_SNAPSHOT)])
+def test_evaluation_keeps_a_number_from_a_file_that_native_code_reads(tmp_path, number_type):
+    def build_stages():
+        gain = number_type(load_with_safe_open(path)["gain"].item())
+        return [Layer(lambda layer, values: layer.linear(values) * gain)]
+
+    save_file({"gain": torch.tensor(1.0)}, path := tmp_path / "statistics")
+    chain, stages = Chain(build_stages), build_stages()
+    chain.evaluate_model()
+    save_file({"gain": torch.tensor(5.0)}, path)
+    assert_loss_matches_pytorch(chain.train_steps(range(10)), stages)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 359: a reused model keeps a cache in a closure")
+def test_reused_model_has_no_cache_in_a_closure(tmp_path):
+    def build_stages():
+        gain, kernels = torch.load(path), {}
+
+        def apply_cached_kernel(layer, values):
+            kernel = layer.linear.weight.tanh()
+            return gain * values @ (kernel if layer.training else kernels.setdefault("kernel", kernel))
+
+        return [Layer(apply_cached_kernel)]
+
+    torch.save(torch.tensor(1.0), path := tmp_path / "gain.pt")
+    chain, stages = Chain(build_stages), build_stages()
+    chain.evaluate_model()
+    path.unlink()
     assert_loss_matches_pytorch(chain.train_steps(range(10)), stages)
 
 

@@ -1,9 +1,10 @@
-"""Gives each call of a job's model factory the configuration and source files as they were when the job was checked.
+"""Gives each call of a job's model factory the small files that it reads, as they were when the job was checked.
 
 Every evaluation and every restarted worker calls the factory again, and the user may have edited them by then.
 """
 
 import hashlib
+import importlib
 import os
 import sys
 import sysconfig
@@ -16,17 +17,22 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from safetensors import safe_open
 
-from kinetic.backends.patching import redirect_files
+from kinetic.backends.patching import limit_to_thread, redirect_files, replace_attribute
 
 _SUFFIXES = (".json", ".jsonnet", ".yaml", ".yml", ".toml", ".ini", ".cfg", ".conf", ".gin", ".xml", ".txt")
 _LIBRARY_PATH_PARTS = ("-packages/", f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[1]}/")
-_SNAPSHOT_BYTES_MAX = 4 << 20
+_SNAPSHOT_BYTES_MAX = 4 << 20  # of the text files, and again of the binary ones
 _PATH_COUNT_MAX = 64  # bounds the job record
 
 Snapshot = dict[str, bytes]  # by absolute path
 snapshots: dict[str, Snapshot] = {}  # by digest; they may hold secrets, so only child processes get them
 _opened_paths: ContextVar[dict[str, bool] | None] = ContextVar("opened_paths", default=None)  # whether it was written
+
+
+def is_text_file(path: str) -> bool:
+    return path.endswith((*_SUFFIXES, ".py"))
 
 
 def register_snapshot(snapshot: Snapshot) -> str:
@@ -37,14 +43,27 @@ def register_snapshot(snapshot: Snapshot) -> str:
     return digest
 
 
-def compute_file_digests(snapshot: Snapshot) -> dict[str, str]:
-    return {path: hashlib.sha256(snapshot[path]).hexdigest() for path in list(snapshot)[:_PATH_COUNT_MAX]}
+def compute_file_digests(snapshot: Snapshot, read_paths: list[str]) -> dict[str, str]:
+    """Digest the files in `snapshot`, and the first 4 MiB of the other binary files in `read_paths`."""
+    paths = sorted(snapshot, key=is_text_file, reverse=True)
+    paths += [path for path in read_paths if path not in snapshot and not is_text_file(path)]
+    return {
+        path: hashlib.sha256(snapshot[path]).hexdigest() if path in snapshot else _compute_prefix_digest(path)
+        for path in paths[:_PATH_COUNT_MAX]
+    }
 
 
 def list_changed_files(digests: Mapping[str, str]) -> list[str]:
     """A missing file does not count, because another machine has other paths."""
-    snapshot = {path: data for path in digests if (data := _read_file(path, _SNAPSHOT_BYTES_MAX)) is not None}
-    return [path for path, digest in compute_file_digests(snapshot).items() if digest != digests[path]]
+    return [path for path, digest in digests.items() if _compute_prefix_digest(path) not in ("", digest)]
+
+
+def _compute_prefix_digest(path: str) -> str:
+    with suppress(OSError):
+        if Path(path).is_file():
+            with Path(path).open("rb") as file:
+                return hashlib.sha256(file.read(_SNAPSHOT_BYTES_MAX)).hexdigest()
+    return ""
 
 
 def read_file_states(paths: Iterable[str]) -> dict[str, tuple[int, int, int]]:
@@ -58,25 +77,39 @@ def read_file_states(paths: Iterable[str]) -> dict[str, tuple[int, int, int]]:
 
 @contextmanager
 def freeze_files(snapshot: Snapshot, *, is_recording: bool, read_paths: list[str] | None = None) -> Iterator[None]:
-    """Make the block read the contents in `snapshot`. `is_recording` adds the other text files that it only reads.
+    """Make the block read the contents in `snapshot`. `is_recording` adds the other small files that it only reads.
 
     It also adds the last files of any kind to `read_paths`.
     """
+    copies: dict[str, Path] = {}
     with ExitStack() as stack:
+        _redirect_safetensors(copies, stack)
         if is_recording:
             stack.enter_context(_record_files(snapshot, [] if read_paths is None else read_paths))
         if changed := [path for path, data in snapshot.items() if _read_file(path, len(data)) != data]:
             directory = stack.enter_context(tempfile.TemporaryDirectory())
-            copies = {path: Path(directory, str(index)) for index, path in enumerate(changed)}
+            copies |= {path: Path(directory, str(index)) for index, path in enumerate(changed)}
             for path, copy in copies.items():
                 copy.write_bytes(snapshot[path])
             stack.enter_context(redirect_files(lambda path, _: copies.get(str(path), path)))
         yield
 
 
+def _redirect_safetensors(copies: Mapping[str, Path], stack: ExitStack) -> None:
+    """`load_file` opens its file in native code, which neither calls `open` nor raises an audit event."""
+
+    def open_tensors(filename: str | Path, *args: Any, **kwargs: Any) -> Any:
+        _record_open("open", (filename, "r", os.O_RDONLY))
+        return safe_open(copies.get(str(Path(filename).absolute()), filename), *args, **kwargs)
+
+    for module in map(importlib.import_module, ("safetensors.numpy", "safetensors.torch")):  # PyTorch is optional
+        replace_attribute(module, "safe_open", limit_to_thread(module.safe_open, open_tensors, stack), stack)
+
+
 @contextmanager
 def _record_files(snapshot: Snapshot, read_paths: list[str]) -> Iterator[None]:
     _install_audit_hook()
+    earlier_states = read_file_states(path for path in read_paths if not is_text_file(path))
     token = _opened_paths.set(opened := dict[str, bool]())
     try:
         yield
@@ -86,9 +119,19 @@ def _record_files(snapshot: Snapshot, read_paths: list[str]) -> Iterator[None]:
     user_paths = [path for path in paths if _is_user_file(path)]
     read_paths[:] = list(dict.fromkeys(read_paths + user_paths))[-_PATH_COUNT_MAX:]
     source_paths = [path for path in user_paths if path.endswith(".py")]
-    for path in [path for path in paths if path.endswith(_SUFFIXES)] + source_paths:
-        if (contents := _read_file(path, _SNAPSHOT_BYTES_MAX - sum(map(len, snapshot.values())))) is not None:
+    _add_files(snapshot, [path for path in paths if path.endswith(_SUFFIXES)] + source_paths, is_text=True)
+    states = read_file_states([path for path in user_paths if not is_text_file(path)][-_PATH_COUNT_MAX:])
+    _add_files(snapshot, sorted(states, key=lambda path: states[path][1]), is_text=False)  # the smallest first
+    for path, _ in earlier_states.items() - read_file_states(earlier_states).items():
+        snapshot.pop(path, None)  # The block has written it in native code, as `torch.save` does.
+
+
+def _add_files(snapshot: Snapshot, paths: list[str], *, is_text: bool) -> None:
+    byte_count = sum(len(contents) for path, contents in snapshot.items() if is_text_file(path) == is_text)
+    for path in paths:
+        if (contents := _read_file(path, _SNAPSHOT_BYTES_MAX - byte_count)) is not None:
             snapshot[path] = contents
+            byte_count += len(contents)
 
 
 def _read_file(path: str, byte_count_max: int) -> bytes | None:

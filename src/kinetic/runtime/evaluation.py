@@ -84,6 +84,7 @@ class Evaluator:
         thread_count: int | None = 1,  # the workers may be using every core; None leaves the libraries' settings
         on_batch: Callable[[], None] = lambda: None,
         microbatch_count: int | None = None,  # selects the training microbatches just below this id instead
+        sample_size: int = _TRAINING_SAMPLE_MICROBATCHES,  # the number of those microbatches
         convert_batch: Callable[[Batch], Batch] | None = None,
         predictions: PredictionSummary | None = None,
     ) -> Evaluation:
@@ -92,7 +93,7 @@ class Evaluator:
 
         def iterate_batches() -> Iterator[Batch]:
             nonlocal example_count
-            ids = range(microbatch_count or 0)[-_TRAINING_SAMPLE_MICROBATCHES:]
+            ids = range(microbatch_count or 0)[-sample_size:]
             training_batches = (self._dataset.read_microbatches(range(index, index + 1)) for index in ids)
             for batch in self._dataset.iterate_validation(frame_limit) if is_held_out else training_batches:
                 on_batch()

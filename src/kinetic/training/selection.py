@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig
-from kinetic.errors import ConfigError, DataError
+from kinetic.errors import ConfigError, DataError, KineticError
 from kinetic.interfaces import Tensors
 from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, SCORES_NAME
@@ -219,7 +219,7 @@ class CheckpointSelector:
     def summarize_start(self, microbatch_count: int) -> PredictionSummary:
         """Return the initial weights' predictions on the training sample before `microbatch_count`."""
         predictions = PredictionSummary()
-        with suppress(DataError):  # Weights that are out of reach are from a file, and so were trained.
+        with suppress(KineticError):  # Weights that are out of reach are from a file, and so were trained.
             self._run_evaluator(self._read_start()[1], microbatch_count=microbatch_count, predictions=predictions)
         return predictions
 

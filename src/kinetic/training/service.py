@@ -182,7 +182,7 @@ class MonitorService:
         if verdict := judge_run(
             *(history, comparisons, trained, self._selector.table.evaluated_training_loss),
             held_out_loss=score.loss,
-            measure_step_losses=lambda: measure_step_losses(job, checkpoint),
+            measure_step_losses=lambda: measure_step_losses(job, checkpoint, self._selector.evaluator),
         ):
             self._report_verdict(verdict, "the run ended worse than it had been", FINAL_NAME)
         self._check_predictions(predictions, trained, history.step_count, start)

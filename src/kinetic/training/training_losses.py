@@ -1,14 +1,16 @@
 """Reads a checkpoint's earlier training losses, and measures its present ones in the same way."""
 
 import math
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from kinetic.backends.models import select_evaluation_device
-from kinetic.errors import NonFiniteError
+from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.learning.divergence import BLOCK_STEPS, DivergenceDetector, LossHistory, read_detector_state
 from kinetic.learning.sums import view_sums
 from kinetic.protocol.plan import Plan
+from kinetic.runtime.evaluation import Evaluator
 from kinetic.runtime.job import Job, create_job_model, open_job_dataset
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 
@@ -20,11 +22,26 @@ def read_loss_history(checkpoint: Checkpoint) -> LossHistory:
     return DivergenceDetector(read_detector_state(state)).get_history()
 
 
-def measure_step_losses(job: Job, checkpoint: Checkpoint) -> list[float]:
+def measure_step_losses(job: Job, checkpoint: Checkpoint, evaluator: Evaluator) -> list[float]:
     """Return the losses of the weights of `checkpoint`, as the workers compute them, in the steps of `upper_loss`.
 
-    Later data may be harder, as in a curriculum.
+    Later data may be harder, as in a curriculum. If the factory fails, as after the deletion of its pretrained weights,
+    return the losses in evaluation mode, of the model that `evaluator` has kept.
     """
+    steps = _list_step_batches(job.plan, read_loss_history(checkpoint).upper_progress)
+    with suppress(ConfigError):
+        return _measure_stage_losses(job, checkpoint, steps)
+    losses, parameters = [], checkpoint.parameters
+    for batches in steps:
+        with suppress(DataError):  # The step has no labels.
+            result = evaluator.evaluate_parameters(
+                parameters, thread_count=None, microbatch_count=batches[-1].stop, sample_size=sum(map(len, batches))
+            )
+            losses.append(result.metrics["loss"])
+    return losses
+
+
+def _measure_stage_losses(job: Job, checkpoint: Checkpoint, steps: list[list[range]]) -> list[float]:
     plan, config = job.plan, job.config
     config = replace(config, model=replace(config.model, device=select_evaluation_device(config.model)))
     model = create_job_model(
@@ -32,7 +49,6 @@ def measure_step_losses(job: Job, checkpoint: Checkpoint) -> list[float]:
         is_validated=True,
         saved_parameters=checkpoint.parameters,
     )
-    steps = _list_step_batches(plan, read_loss_history(checkpoint).upper_progress)
     payloads = {batch: b"" for batches in steps for batch in batches}
     losses = []
     for stage in range(plan.stage_count):

@@ -17,6 +17,7 @@ from torch import nn
 from kinetic.backends.factory_files import (
     compute_file_digests,
     freeze_files,
+    list_changed_files,
     register_snapshot,
     snapshots,
 )
@@ -107,6 +108,9 @@ class PytorchModel:
         digest = self._chain.files_digest if is_validated else ""
         files = snapshots.setdefault(digest, {}) if digest else {}
         read_paths = list(self._chain.read_paths) if is_validated else []
+        file_digests = self._chain.file_digests if is_validated else {}
+        for path in list_changed_files({path: value for path, value in file_digests.items() if path not in files}):
+            logger.warning("model.factory loads %s, which has changed since the job's start and has no snapshot", path)
         is_recording = not is_validated or bool(digest and not files)
         self._freeze_files = partial(freeze_files, files, is_recording=is_recording, read_paths=read_paths)
         if not is_validated:  # The first call has the job's seed, as in a worker, because the factory may cache it.
@@ -141,7 +145,7 @@ class PytorchModel:
         self._update_chain(
             has_cached_modules=is_cached,
             files_digest=register_snapshot(files),
-            file_digests=compute_file_digests(files),
+            file_digests=compute_file_digests(files, read_paths),
             read_paths=read_paths,
         )
         is_random = other_samples is not None and has_random_weights(get_unsplit_model(self._unused), other_samples)

@@ -55,6 +55,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
     rate_assigning_optimizers: list[list[int]] = []  # of each stage: the indices of those whose first step sets `lr`
     files_digest: str = ""  # a key of `factory_files.snapshots`
-    file_digests: dict[str, str] = {}  # of that snapshot's files, by path
+    file_digests: dict[str, str] = {}  # by path; see `compute_file_digests`
     read_paths: list[str] = []  # the last files of any kind that the factory has read
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

@@ -14,6 +14,7 @@ from kinetic.backends.pytorch.unsaved_state import list_variables
 from kinetic.errors import ConfigError
 
 _DICT_TYPES = (dict, OrderedDict, defaultdict)
+_COMPARED_TYPES = (Tensor | np.ndarray, np.number | float)  # An `int` may be an id, which differs in every model.
 
 
 class PipelineRenewer:
@@ -21,7 +22,7 @@ class PipelineRenewer:
         """`read_paths` are the files that the factory opens in Python. Native code may read others."""
         self._file_states = read_file_states(read_paths)
         self._pipeline: Pipeline | None = None
-        self._summaries: list[str] = []
+        self._summaries: list[list[str]] = []
 
     @contextmanager
     def renew_pipeline(
@@ -34,16 +35,17 @@ class PipelineRenewer:
         elif read_file_states(self._file_states) == self._file_states:
             with suppress(ConfigError):
                 summaries = _summarize_unsaved_tensors(candidate := build_pipeline())
-                if summaries in (self._summaries, _summarize_unsaved_tensors(pipeline)):  # They may share a cache.
+                rows = zip(summaries, self._summaries, _summarize_unsaved_tensors(pipeline), strict=True)
+                if all(summary in expected for summary, *expected in rows):  # The models may share a cache.
                     pipeline = candidate
         is_reused, self._pipeline = pipeline is self._pipeline, pipeline
         with _preserve_attributes(get_unsplit_model(pipeline)):
             yield pipeline, is_reused
 
 
-def _summarize_unsaved_tensors(pipeline: Pipeline) -> list[str]:
+def _summarize_unsaved_tensors(pipeline: Pipeline) -> list[list[str]]:
     variables = list_variables({"model": get_unsplit_model(pipeline)}).values()
-    return sorted(variable.summary for variable in variables if isinstance(variable.value, Tensor | np.ndarray))
+    return [sorted(item.summary for item in variables if isinstance(item.value, kind)) for kind in _COMPARED_TYPES]
 
 
 @contextmanager
