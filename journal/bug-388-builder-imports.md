@@ -5,5 +5,6 @@
   the model had an accuracy of 0.
 - **Cause and fix.** Imports were followed only from modules with a layer class. They are now followed from every executed module
   with a layer.
+- **Failed attempt.** Following them before the strict comparison was chosen also compared their paths, as in bug 346.
 - **Test.** `test_imports_of_a_dynamically_imported_layer_are_compared`.
 - **Cost.** More modules must match, as with a static import.

@@ -36,12 +36,13 @@ def compute_source_digests(
     executed_names = [name for name, source in modules.items() if str(source.file) in executed_files]
     names += filter(_has_layer_class, executed_names)
     layer_names = [name for name in executed_names if _has_layer(name, modules[name].file)]
-    imported_names = _list_imported_modules(names + layer_names, modules, import_paths)
+    imported_names = _list_imported_modules(names, modules, import_paths)
     names += [
         name
         for name, source in modules.items()
         if (name in imported_names or find_module_source(name, import_paths)) and _has_layer(name, source.file)
     ]
+    imported_names += _list_imported_modules(layer_names, modules, import_paths)
     return {
         name: digest
         for name in dict.fromkeys(names + imported_names)
