@@ -6,6 +6,7 @@ import importlib
 import json
 import random
 import sqlite3
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import pytest
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, DataError
+from kinetic.runtime import user_modules
 from kinetic.runtime.evaluation import create_initial_parameters, evaluate_model
 from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.registration import resolve_job
@@ -283,6 +285,48 @@ def test_any_sqlite_connection_is_read_from_any_thread(tmp_path, splits, is_impo
             for batches in (read_batches(), executor.submit(read_batches).result()):
                 assert batches[0].features.tolist() == [[0.5], [0.5]]
         assert import_database() is module
+
+
+@pytest.mark.parametrize(
+    ("is_installed", "source"),
+    [
+        (False, "from database import connection"),
+        (False, "from database_client import rows; connection = rows.connection"),
+        (True, "from database import connection"),
+        (True, "import database; connection = database.get_connection()"),
+        (True, "import sqlite3; connection = sqlite3.connect(':memory:')"),
+        (True, "from database_client import rows; connection = rows.connection"),
+    ],
+)
+def test_sqlite_connection_may_come_from_another_package(tmp_path, monkeypatch, request, is_installed, source):
+    (library_directory := tmp_path / "library").mkdir()
+    (library_directory / "database.py").write_text(DATABASE_SOURCE)
+    (library_directory / "database_client.py").write_text("import database\nrows = database.Rows(database.connection)")
+    ((library_directory if is_installed else tmp_path) / "database_recipe.py").write_text(
+        f"{source}\nfrom database import Rows\nfrom kinetic.data import Corpus\n"
+        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
+    )
+    for name in ("database", "database_client", "database_recipe"):
+        sys.modules.pop(name, None)
+        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
+    if is_installed:
+        prefixes = (*user_modules._LIBRARY_PREFIXES, f"{library_directory}/")
+        monkeypatch.setattr(user_modules, "_LIBRARY_PREFIXES", prefixes)
+    with reserve_import_paths([str(tmp_path), str(library_directory)]), ThreadPoolExecutor(1) as executor:
+        module = importlib.import_module("database")
+        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
+        for batches in (read_all(dataset), executor.submit(read_all, dataset).result()):
+            assert batches[0].features.tolist() == [[0.5], [0.5]]
+        assert importlib.import_module("database") is module
+
+
+def test_connection_that_only_the_caller_has_is_refused_with_its_cause(tmp_path):
+    source = "connection = None\nbuild = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
+    (tmp_path / "database_recipe.py").write_text(f"from kinetic.data import Corpus\n{DATABASE_SOURCE}{source}")
+    with reserve_import_paths([str(tmp_path)]):
+        importlib.import_module("database_recipe").connection = sqlite3.connect(":memory:")
+        with pytest.raises(ConfigError, match="workers are other processes"):
+            read_all(open_job_dataset(load_config(None, ["data.factory=database_recipe:build"])))
 
 
 STRIDED_LABELS = [[0, 1, 1, 0], [1, 0, 0], [1, 1, 0, 1, 0]]

@@ -241,12 +241,16 @@ def activate_import_paths(import_paths: list[str]) -> None:
     _STATE.activate_paths(import_paths, reload_edited=False)
 
 
-@contextmanager
-def hide_loaded_modules(module_name: str) -> Iterator[None]:
-    """Make the block import private copies of `module_name` and of the user's modules in the same import path."""
+def list_sibling_packages(module_name: str) -> set[str]:
+    """Return the top-level names of the user's loaded modules that are in the import path of `module_name`."""
     sources = list_user_modules()
     import_path = sources[module_name].import_path if module_name in sources else None
-    packages = {name.partition(".")[0] for name, source in sources.items() if source.import_path == import_path}
+    return {name.partition(".")[0] for name, source in sources.items() if source.import_path == import_path}
+
+
+@contextmanager
+def hide_loaded_modules(packages: set[str]) -> Iterator[None]:
+    """Make the block import private copies of the top-level `packages`."""
 
     def pop_modules() -> dict[str, ModuleType]:
         return {name: sys.modules.pop(name) for name in list(sys.modules) if name.partition(".")[0] in packages}

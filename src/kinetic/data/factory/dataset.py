@@ -15,6 +15,7 @@ from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -44,7 +45,7 @@ from kinetic.data.factory.measurement import (
 )
 from kinetic.data.factory.reader import SplitReader, report_errors
 from kinetic.data.factory.seeding import seed_generators
-from kinetic.data.factory.threads import CorpusThread, is_thread_bound, is_thread_error
+from kinetic.data.factory.threads import CorpusThread, is_thread_bound, is_thread_error, iterate_connection_packages
 from kinetic.data.factory.tokenizers import Tokenizer
 from kinetic.data.schedules import (
     BucketedSchedule,
@@ -59,7 +60,7 @@ from kinetic.data.shards import find_non_finite
 from kinetic.data.shuffle import Indices, compute_fingerprint
 from kinetic.errors import ConfigError, DataError, NonFiniteError, NonFiniteInputError
 from kinetic.interfaces import IGNORED_LABEL, Batch
-from kinetic.runtime.user_modules import hide_loaded_modules
+from kinetic.runtime.user_modules import hide_loaded_modules, list_sibling_packages
 
 MAPPING_VERSION = 1
 FRAMES_PER_SECOND = 100
@@ -219,13 +220,19 @@ class FactoryDataset:
             except DataError as error:
                 if not (has_own_thread or is_thread_error(error)):
                     raise
-        with hide_loaded_modules((self._settings.factory or "").partition(":")[0]):  # an import has created it
-            if opened := self._open_corpus(has_own_thread=True):
-                return opened
+        module_name, cause = (self._settings.factory or "").partition(":")[0], None
+        for packages in chain([list_sibling_packages(module_name)], iterate_connection_packages(module_name)):
+            try:
+                with hide_loaded_modules(packages):  # an import has created it
+                    if opened := self._open_corpus(has_own_thread=True):
+                        return opened
+            except DataError as error:
+                cause = error
         raise ConfigError(
-            f"data.factory {self._settings.factory!r} uses an SQLite connection of another thread; open it in the "
-            "factory, or with check_same_thread=False"
-        )
+            f"data.factory {self._settings.factory!r} uses an SQLite connection or another object of one thread; "
+            "create it in the factory, because workers are other processes and read in several threads"
+            + (f". In a new thread, {cause}" if cause else "")
+        ) from cause
 
     @property
     def _corpus(self) -> Corpus:
