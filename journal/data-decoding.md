@@ -28,7 +28,7 @@ from 0.57 to 0.17 ms. The remaining 1.6 times the CPU is the price of the single
 and CAF then report the shorter length as the duration, and so does Ogg. A "corrupt packet" flag appears for some, but it
 depends on where the cut falls. So `containers.py` compares the declared byte count for chunked formats and MP3, and looks
 for Ogg's last page. For NIST, AU, FLAC, MP4 and Matroska the declared duration is compared with the decoded one.
-A file without any declared length (ADTS, MP3 without Xing, raw telephone audio) cannot be checked.
+In a file without any declared length, only an incomplete last packet shows it (bug 162).
 
 Other findings:
 

@@ -142,15 +142,43 @@ def test_truncated_voc_is_invalid(tmp_path, writer):
     ],
 )
 @pytest.mark.parametrize(
-    ("suffix", "codec", "packet_bytes"), [("ts", "mp2", 188), ("m2ts", "mp2", 192), ("ac3", "ac3", 384)]
+    ("suffix", "codec", "packet_bytes"),
+    [
+        ("ts", "mp2", 188),
+        ("m2ts", "mp2", 192),
+        ("ac3", "ac3", 384),
+        ("mp2", "mp2", 1152),
+        ("mpg", "mp2", 2048),
+        ("vob", "mp2", 2048),
+        ("mp3", "libmp3lame", 192),
+    ],
 )
 def test_truncated_stream_is_invalid(tmp_path, suffix, codec, packet_bytes, extra_bytes):
     write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
+    if suffix == "mp3":
+        remove_xing_header(path)
     assert read_header(Clip("row", path))
     path.write_bytes(path.read_bytes()[: 500 * packet_bytes + extra_bytes])
     assert read_header(Clip("row", path, end=1))
     with pytest.raises(InvalidClipError, match="is truncated"):
         read_header(Clip("row", path))
+
+
+def remove_xing_header(path):
+    data = path.read_bytes()
+    path.write_bytes(data[data.index(b"\xff\xfb", data.index(b"Info") + 120) :])
+
+
+@pytest.mark.parametrize("rate", [44100, 48000])
+@pytest.mark.parametrize(
+    ("missing_bytes", "trailer"),
+    [(0, b""), (3, b""), (0, b"TAG" + bytes(125)), (0, b"APETAGEX" + bytes(24)), (0, bytes(50))],
+)
+def test_complete_mp3_without_a_xing_header_is_valid(tmp_path, rate, missing_bytes, trailer):
+    write_recording(path := tmp_path / "a.mp3", "libmp3lame", rate)
+    remove_xing_header(path)
+    path.write_bytes(path.read_bytes()[: path.stat().st_size - missing_bytes] + trailer)
+    assert read_header(Clip("row", path))
 
 
 def write_video(path, codec, delay_seconds, options, has_video=True):

@@ -27,6 +27,7 @@ _TRAILING_BYTES_MAX = 4096  # of padding after the audio chunk
 _TRAILER_START = re.compile(rb"\0{0,7}(ID3|[\w ]{4})|\0{256}")  # a tag, a chunk id or padding
 # The bytes from a packet's sync byte to its end, and its size: plain, after a timestamp, and with error correction.
 _TRANSPORT_PACKET_LAYOUTS = ((188, 188), (188, 192), (204, 204))
+_PROGRAM_TAIL_BYTES = 1 << 17
 _FFMPEG_VENDOR = re.compile(rb"Lavf|\x06\0\0\0ffmpeg")  # the second, after its length, with `-fflags +bitexact`
 _OGG_PAGE_BYTES_MAX = 65307
 _OGG_START_OF_STREAM, _OGG_END_OF_STREAM = 2, 4
@@ -46,11 +47,15 @@ def find_size_mismatch(file: BinaryIO) -> str | None:
         return _check_last_ogg_page(file, file_bytes)
     if header.startswith(b"Creative Voice File\x1a"):
         return _check_voc_blocks(file, int.from_bytes(header[20:22], "little"), file_bytes)
-    # The first frame of an MP3 file may hold the stream's frame count and byte count.
+    return _compare_sizes(file_bytes, read_mp3_size(file))
+
+
+def read_mp3_size(file: BinaryIO) -> int:
+    """Return the byte count that the first frame of an MP3 file declares, or else 0."""
+    header = _read_at(file, _skip_id3_tags(file), 64)
     xing = re.match(rb"\xff.{12,37}(?:Xing|Info)\0\0\0[\x03\x07\x0b\x0f].{4}(.{4})", header, re.DOTALL)
-    if match := xing or re.match(rb"\xff.{35}VBRI.{6}(.{4})", header, re.DOTALL):
-        return _compare_sizes(file_bytes, int.from_bytes(match[1]))
-    return None
+    match = xing or re.match(rb"\xff.{35}VBRI.{6}(.{4})", header, re.DOTALL)
+    return int.from_bytes(match[1]) if match else 0
 
 
 def _read_video_size(file: BinaryIO, header: bytes) -> int | None:
@@ -109,6 +114,18 @@ def has_partial_transport_packet(file: BinaryIO) -> bool:
     """Return whether an MPEG-TS file ends within a packet, and not with padding."""
     tail = _read_at(file, max(0, file.seek(0, os.SEEK_END) - 1024), 1024)
     return any(tail[-188:]) and all(tail[-offset::-size].strip(b"\x47") for offset, size in _TRANSPORT_PACKET_LAYOUTS)
+
+
+def has_partial_program_packet(file: BinaryIO) -> bool:
+    """Return whether a packet of the last pack of an MPEG-PS file declares more bytes than the file has left."""
+    tail = _read_at(file, max(0, file.seek(0, os.SEEK_END) - _PROGRAM_TAIL_BYTES), _PROGRAM_TAIL_BYTES)
+    offset = tail.rfind(b"\0\0\1\xba")
+    if offset < 0 or offset + 14 > len(tail):
+        return offset >= 0
+    offset += 14 + (tail[offset + 13] & 7) if tail[offset + 4] >> 6 == 1 else 12  # the header of MPEG-2 or MPEG-1
+    while re.match(rb"\0\0\x01[\xbb-\xff]", tail[offset : offset + 4]):
+        offset += 6 + int.from_bytes(tail[offset + 4 : offset + 6])
+    return offset > len(tail)
 
 
 def _read_at(file: BinaryIO, offset: int, byte_count: int) -> bytes:

@@ -22,9 +22,11 @@ from kinetic.data.clips import Clip, ClipHeader, create_clip_error
 from kinetic.data.containers import (
     find_size_mismatch,
     has_mp4_fragments,
+    has_partial_program_packet,
     has_partial_transport_packet,
     iterate_ogg_links,
     read_first_granule,
+    read_mp3_size,
 )
 from kinetic.errors import DataError
 
@@ -57,6 +59,8 @@ _DELAY_SECONDS_MIN = 0.01
 _G721_WAV_TAG = "\x40\0\0\0"
 _SWAPPED_NIBBLES = bytes(value >> 4 | (value & 15) << 4 for value in range(256))
 _AC3_SYNC_WORD = b"\x0b\x77"
+_MPEG_SYNC_BITS = 0x7FF
+_MPEG_MISSING_BYTES_MAX = 3  # `shineenc` omits up to this many bytes of the last frame
 _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICS")
 _CHANNEL_INDICES = {"a": 0, "b": 1, "l": 0, "r": 1, "left": 0, "right": 1}
 # By channel count: the index in FFmpeg's output, which has the order of WAV, of each stored Vorbis or Opus channel.
@@ -145,10 +149,24 @@ def _get_demuxer(container: InputContainer) -> str:
 
 def _has_partial_packet(file: BinaryIO, container: InputContainer) -> bool:
     """These streams declare no size, so only their last packet can show a truncation."""
+    if _get_demuxer(container) == "mp3":
+        return not read_mp3_size(file) and _has_partial_mpeg_frame(container)
+    if _get_demuxer(container) == "mpeg":
+        return has_partial_program_packet(file)
     if _get_demuxer(container) not in ("ac3", "eac3"):
         return _get_demuxer(container) == "mpegts" and has_partial_transport_packet(file)
     sizes = [packet.size for packet in container.demux(audio=0) if bytes(packet).startswith(_AC3_SYNC_WORD)]
     return len(sizes) > 1 and sizes[-1] < min(sizes[:-1]) - 2  # at 44.1 kHz, frames differ by 2 bytes
+
+
+def _has_partial_mpeg_frame(container: InputContainer) -> bool:
+    """The first 22 bits of an MP2 or MP3 frame determine its size, apart from one byte of padding."""
+    sizes_by_header, is_partial = dict[int, int](), False
+    for data in map(bytes, container.demux(audio=0)):
+        if (header := int.from_bytes(data[:3]) >> 2) >> 11 == _MPEG_SYNC_BITS:
+            size = sizes_by_header.get(header, len(data))
+            sizes_by_header[header], is_partial = min(size, len(data)), len(data) < size - _MPEG_MISSING_BYTES_MAX
+    return is_partial
 
 
 def _list_videos(container: InputContainer) -> list[av.VideoStream]:
