@@ -16,4 +16,8 @@ entries ([bug 323](bug-323-hook-flag-without-its-list.md)). Refusing it at start
 
 **Open**, with an `xfail` test in `tests/unit/test_pytorch_hook_state.py`: a hook that needs a replay but uses tensors of the training starts
 anew, with a warning. Restoring its numbers caused bugs 306 and 325, and converting them bug 324. A hook that assigns no rate starts anew
-too. Saving its variables was rejected by reasoning: a logger's restored flag would skip the setup that a new process needs.
+too. Saving its variables passed its `xfail` test, and was undone: a logger's restored flag then skipped the setup that a new process
+needs (`test_a_logging_hook_repeats_its_setup_after_a_resume`).
+
+Two more variants have `xfail` tests, both for a worker that leads again. A module-level iterator cannot be rewound, and replaying it
+anyway advanced it twice. A module-level tensor of over 10,000 elements is not copied for a rewind, since it may be as large as the weights.

@@ -4,4 +4,4 @@
 - **Symptom.** When a worker led for a second time, the rate jumped, and was 0 for the last 300 of 1,500 steps.
 - **Cause and fix.** The global still had its old value. In the same job, changing numbers now first get their saved initial values.
 - **Test.** `test_a_replay_starts_from_the_first_value_of_a_global`.
-- **Cost and limits.** A global tensor or long collection is not rewound before a replay; that belongs to bug 298.
+- **Cost.** None. The fix of bug 386 extends this to tensors, lists and objects.

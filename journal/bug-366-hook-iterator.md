@@ -4,4 +4,4 @@
 - **Symptom and cause.** An iterator's position is not visible, so nothing counted as changed.
 - **Fix.** A hook with an iterator is replayed.
 - **Test.** `test_a_hooks_schedule_continues_at_the_trained_fraction`.
-- **Cost and limits.** A global iterator or a generator (bug 377) still restarts, since a replay could exhaust it; that belongs to bug 298.
+- **Cost.** A replay repeats what the hook logs. The fix of bug 385 extends this to generators and global iterators.

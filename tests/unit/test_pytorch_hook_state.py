@@ -3,15 +3,21 @@
 import enum
 import io
 import itertools
+import os
 import time
 from collections import defaultdict, deque
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import patch
 
+import numpy as np
 import pytest
 import torch
 
-from kinetic.backends.pytorch.hook_state import HookState
+from kinetic.backends.pytorch import hook_variables
+from kinetic.backends.pytorch.parameters import create_layout
+from kinetic.backends.pytorch.updater import TorchUpdater
+from kinetic.learning.settings import TrainingSettings
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import Chain
 from tests.unit.test_pytorch_optimizers import SometimesUnused
@@ -126,6 +132,40 @@ def create_hook_with_iterator(optimizer, rate, step_count, convert=list):
     return lambda *_: optimizer.param_groups[0].update(lr=next(rates))
 
 
+def create_hook_with_tensor_chain(optimizer, rate, step_count):
+    rates = itertools.chain(torch.linspace(rate / 2, rate, 2), torch.linspace(rate, 0, step_count))
+    return lambda *_: optimizer.param_groups[0].update(lr=float(next(rates)))
+
+
+def create_hook_with_tensor_generator(optimizer, rate, step_count):
+    def generate_rates():
+        yield from torch.linspace(optimizer.defaults["lr"], 0, step_count).tolist()
+
+    rates = generate_rates()
+    return lambda *_: optimizer.param_groups[0].update(lr=next(rates))
+
+
+def create_hook_with_clamping_generator(optimizer, rate, step_count, convert=iter):
+    def generate_rates():
+        for step in itertools.count(1):
+            optimizer.param_groups[0]["params"][0].data.clamp_(-9, 9)
+            yield rate / step
+
+    rates = convert(generate_rates())
+    return lambda *_: optimizer.param_groups[0].update(lr=next(rates))
+
+
+def create_hook_with_initial_id_keys(optimizer, rate, step_count):
+    (group,) = optimizer.param_groups
+    counts = {id(parameter): torch.zeros_like(parameter) for parameter in group["params"]}
+
+    def set_rate(*_):
+        parameter = group["params"][0]
+        group["lr"] = rate / counts[id(parameter)].add_(torch.ones_like(parameter)).mean().item()
+
+    return set_rate
+
+
 def create_hook_with_parameter_keys(optimizer, rate, step_count, get_key=lambda parameter: parameter):
     state, counts = SimpleNamespace(is_initialized=False), {}
 
@@ -214,6 +254,8 @@ def measure_rates(create_hook, changed_settings):
         create_hook_with_schedule,
         create_hook_with_attribute,
         create_hook_with_iterator,
+        create_hook_with_tensor_chain,
+        create_hook_with_tensor_generator,
     ],
 )
 def test_a_hooks_schedule_continues_at_the_trained_fraction(create_hook, settings):
@@ -249,6 +291,7 @@ def test_a_failed_replay_leaves_the_initial_variables_and_logs_its_cause(caplog)
     [
         create_hook_with_parameter_keys,
         partial(create_hook_with_parameter_keys, get_key=id),
+        create_hook_with_initial_id_keys,
         create_hook_with_cached_groups,
         create_hook_with_enum,
         create_clamping_hook_with_timer,
@@ -277,8 +320,10 @@ def create_chain_with_global_step():
     return Chain(lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer), rule="backprop")
 
 
-def test_a_replay_starts_from_the_first_value_of_a_global():
+def test_a_replay_starts_from_the_first_value_of_a_global(monkeypatch):
     chain = create_chain_with_global_step()
+    monkeypatch.setattr(hook_variables, "_first_values", {})  # A worker's process has made no dry run.
+    chain.leaders = [chain.model.create_optimizer(0, None)]
     (state,), expected = chain.train_steps(range(8)).dump_states(), global_step
     for _ in range(2):  # The same process leads again.
         state = chain.model.create_optimizer(0, state).dump_state()
@@ -304,10 +349,36 @@ def test_a_hook_is_replayed_if_its_list_of_milestones_has_changed(convert):
     assert measure_rates(create_hook, {})[0] == pytest.approx([1e-3, 1e-4, 1e-4])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: a generator is neither saved nor replayed")
 def test_a_hooks_generator_continues_after_a_resume():
     actual, expected = measure_rates(partial(create_hook_with_iterator, convert=iter), {})
     assert actual == pytest.approx(expected[-3:])
+
+
+@pytest.mark.parametrize("convert", [iter, itertools.chain])
+def test_a_generator_that_a_replay_closes_starts_anew_with_a_warning(convert, caplog):
+    actual, expected = measure_rates(partial(create_hook_with_clamping_generator, convert=convert), {})
+    assert actual[0] == pytest.approx(expected[0])
+    assert "it uses a tensor of shape" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: the generator cannot be saved or replayed")
+def test_a_generator_that_uses_weights_continues_after_a_resume():
+    actual, expected = measure_rates(create_hook_with_clamping_generator, {})
+    assert actual == pytest.approx(expected[-3:])
+
+
+def test_a_replay_does_not_use_a_view_of_the_weights(caplog):
+    def create_hook(optimizer, rate, _):
+        view, rates = optimizer.param_groups[0]["params"][0].detach()[1:], itertools.repeat(rate)
+
+        def set_rate(*_):
+            view.mul_(0.9)
+            optimizer.param_groups[0]["lr"] = next(rates)
+
+        return set_rate
+
+    measure_rates(create_hook, {})
+    assert "it uses a tensor of shape" in caplog.text
 
 
 def test_a_replay_starts_from_an_edited_initial_value():
@@ -336,7 +407,163 @@ def test_a_replay_starts_from_an_edited_initial_value():
 def test_a_new_process_replays_from_the_edited_value_of_a_global(monkeypatch):
     chain = create_chain_with_global_step()
     (state,) = chain.train_steps(range(8)).dump_states()
-    monkeypatch.setattr(HookState, "_has_earlier_term", False)
+    monkeypatch.setattr(hook_variables, "_first_values", {})
     monkeypatch.setitem(globals(), "global_step", 1000)
     chain.model.create_optimizer(0, state)
     assert global_step == 1008
+
+
+MODULE_SOURCE = """
+import io
+import torch
+
+count, history, state, last_optimizer = torch.zeros(2), [], {{}}, None
+large_count = torch.zeros(10_001)
+steps, generator = iter(range(1, 200)), (step for step in range(1, 200))
+weight_generator = (step for step in range(1, 200) if last_optimizer.param_groups[0]["params"][0].isfinite().all())
+
+
+class Schedule:
+    def __init__(self):
+        self.step, self.file = 0, None
+
+    def set_rate(self, optimizer, *_):
+        self.step, self.file = self.step + 1, self.file or {file}
+        optimizer.param_groups[0]["lr"] = 0.01 / ({step})
+
+
+schedule = Schedule()
+"""
+
+
+def create_worker(step_source, file_source):
+    """Return a function that leads for some steps, as a process that has imported `MODULE_SOURCE` once does."""
+    namespace, first_values, rates = {"__name__": "recipe"}, {}, []
+    exec(MODULE_SOURCE.format(step=step_source, file=file_source), namespace)
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer = namespace["last_optimizer"] = torch.optim.AdamW(parameters.values(), learning_rate)
+        optimizer.register_step_pre_hook(namespace["schedule"].set_rate)
+        optimizer.register_step_pre_hook(lambda item, *_: rates.append(float(item.param_groups[0]["lr"])))
+        return optimizer
+
+    def lead_term(state, steps):
+        with patch.object(hook_variables, "_first_values", first_values):
+            updater = TorchUpdater(
+                create_layout(parameters := {"weight": torch.nn.Parameter(torch.ones(2))}),
+                *np.ones((2, 2), np.float32),
+                create_optimizer=create_optimizer,
+                create_scheduler=None,
+                training=TrainingSettings(learning_rate=0.01),
+                model_parameters=parameters,
+                microbatch_count=1000,
+            )
+            updater.load_state(state)
+        for step in steps:
+            updater.apply_gradient(1.0, [True], SimpleNamespace(step=step, rule_factor=1.0, schedule_factor=1.0))
+        return updater.dump_state(), rates[-1]
+
+    return lead_term
+
+
+def require_continuous_schedule(workers):
+    state = {}
+    for worker, steps in zip(workers, [range(70), range(70, 80), range(80, 90), range(90, 100)], strict=True):
+        state, rate = worker(state, steps)
+        assert rate == pytest.approx(0.01 / steps.stop)
+
+
+@pytest.mark.parametrize("file_source", ["None", "io.StringIO()"])
+@pytest.mark.parametrize("order", [(0, 1, 0, 1), (0, 1, 0, 2)], ids=str)
+@pytest.mark.parametrize(
+    "step_source",
+    [
+        "self.step",
+        "count.add_(1)[0].item()",
+        "history.append(0.5) or len(history)",
+        "state.__setitem__('step', state.get('step', 0) + 1) or state['step']",
+    ],
+)
+def test_module_level_state_continues_when_a_worker_leads_again(step_source, order, file_source):
+    workers = [create_worker(step_source, file_source) for _ in range(3)]
+    require_continuous_schedule([workers[index] for index in order])
+
+
+NO_REPLAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: the iterator is not replayed")
+
+
+@pytest.mark.parametrize("name", ["steps", "generator", pytest.param("weight_generator", marks=NO_REPLAY)])
+def test_a_global_iterator_continues_in_a_new_process(name):
+    require_continuous_schedule([create_worker(f"next({name})", "None") for _ in range(4)])
+
+
+@NO_REPLAY
+def test_a_global_iterator_continues_when_a_worker_leads_again():
+    require_continuous_schedule([create_worker("next(steps)", "None") for _ in range(2)] * 2)
+
+
+@pytest.mark.parametrize("file_source", ["None", "io.StringIO()"])
+def test_a_second_term_keeps_the_position_of_a_global_iterator_and_warns(file_source, caplog):
+    workers = [create_worker("next(steps)", file_source) for _ in range(2)]
+    require_continuous_schedule([workers[index] for index in (0, 0, 0, 1)])
+    assert "module-level iterator" in caplog.text
+
+
+def test_a_replay_keeps_the_items_that_other_code_has_added_to_a_global():
+    shared = {}
+
+    def create_hook(optimizer, rate, _):
+        shared[f"optimizer {len(names)}"], rates = 0, itertools.repeat(rate)
+        names.extend(shared.keys() - names)
+        return lambda *_: optimizer.param_groups[0].update(lr=next(rates) + sum(shared.values()))
+
+    names = []
+    measure_rates(create_hook, {})
+    assert shared.keys() == set(names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: a large global tensor is not rewound")
+def test_a_large_global_tensor_is_rewound_before_a_replay():
+    workers = [create_worker("large_count.add_(1)[0].item()", "io.StringIO()") for _ in range(2)]
+    require_continuous_schedule(workers * 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: a replacement of step cannot be replayed")
+def test_the_iterator_of_a_step_wrapper_continues_after_a_resume():
+    def replace_step(optimizer, *arguments):
+        set_rate, step = create_hook_with_iterator(optimizer, *arguments), optimizer.step
+        optimizer.step = lambda: set_rate() or step()
+        return lambda *_: None
+
+    actual, expected = measure_rates(replace_step, {})
+    assert actual == pytest.approx(expected[-3:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: only a rate hook's variables are saved")
+def test_the_counter_of_a_hook_that_assigns_no_rate_continues_after_a_resume(capsys):
+    def create_hook(*_):
+        steps = itertools.count(1)
+        return lambda *_: print(next(steps))
+
+    measure_rates(create_hook, {})
+    assert capsys.readouterr().out.split().count("11") == 2  # the resumed job and plain PyTorch
+
+
+def test_a_logging_hook_repeats_its_setup_after_a_resume(monkeypatch):
+    def create_optimizer(parameters, learning_rate):
+        monkeypatch.setenv("LOGGER_STATE", "closed")  # that of a library in a new process
+        optimizer, state = torch.optim.AdamW(parameters.values(), learning_rate), SimpleNamespace(is_initialized=False)
+
+        def write_log(*_):
+            if not state.is_initialized:
+                os.environ["LOGGER_STATE"], state.is_initialized = "open", True
+
+        optimizer.register_step_post_hook(write_log)
+        return optimizer
+
+    def build_pipeline():
+        return Pipeline([SometimesUnused()], create_optimizer=create_optimizer)
+
+    states = Chain(build_pipeline, rule="backprop").train_steps(range(2)).dump_states()
+    Chain(build_pipeline, rule="backprop", states=states).train_steps([2])
+    assert os.environ["LOGGER_STATE"] == "open"

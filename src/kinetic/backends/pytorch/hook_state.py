@@ -4,7 +4,6 @@ Their variables are restored all together, and only under the settings that they
 are replayed from their initial state, as schedulers are. No variable is interpreted or converted.
 """
 
-import ast
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -43,8 +42,6 @@ class _HookRecord(msgspec.Struct):
 
 
 class HookState:
-    _has_earlier_term = False  # whether this process has led, and so may have changed the hooks' globals
-
     def __init__(
         self,
         optimizers: Sequence[Optimizer],
@@ -57,7 +54,7 @@ class HookState:
         self._wrappers = [item.step for item in optimizers if "step" in vars(item) and has_rate_assignment(item.step)]
         self._rate_hooks = [hook for hook, _ in self._hooks if has_rate_assignment(hook)] + self._wrappers
         self._variables = HookVariables(self._rate_hooks, optimizers, parameters)
-        self._iterator_names = self._variables.list_iterators()
+        self._iterator_names = set(self._variables.list_iterators())
         self._groups = [group for item in optimizers for group in item.param_groups if group.get("lr") is not None]
         self._initial_groups = [group | {"lr": _copy_array(group["lr"])} for group in self._groups]
         self._initial_attributes = [dict(vars(item)) for item in optimizers]
@@ -70,7 +67,6 @@ class HookState:
         self._initial = _HookRecord(0, step_microbatches, microbatch_count, rates, numbers, [])
 
     def dump_state(self) -> Tensors:
-        HookState._has_earlier_term = True
         if not (changes := self._read_changes()) and not self._iterator_names:
             return {}
         names = [name for name in self._initial_names if name in changes]
@@ -81,20 +77,31 @@ class HookState:
             record.paths = sorted({*paths, *(path for path, _ in changes)})
         return arrays | {_RECORD_NAME: np.frombuffer(msgspec.msgpack.encode(record), np.uint8)}
 
-    def load_state(self, state: Tensors) -> None:
-        """Call this after the optimizers have loaded their state."""
-        has_earlier_term, HookState._has_earlier_term = HookState._has_earlier_term, True
+    def load_state(self, state: Tensors, replay_error: Exception | None = None) -> Exception | None:
+        """Call this after the optimizers have loaded their state.
+
+        A failed replay may have closed an iterator. Then return its error, to be the `replay_error` of new hooks.
+        """
         if _RECORD_NAME not in state or not self._rate_hooks:
-            return
+            return None
         saved = msgspec.msgpack.decode(state[_RECORD_NAME].tobytes(), type=_HookRecord)
         self.step_count = saved.step_count * saved.step_microbatches // self._initial.step_microbatches
         data = saved.values if self._variables.has_paths(saved.paths) else None
         is_same_job = _get_job_settings(saved) == _get_job_settings(self._initial)
-        if is_same_job and has_earlier_term:
-            self._rewind_numbers(saved)
-        if not data or self._iterator_names or not self._has_same_settings(saved):
-            if not (error := self._replay_hooks(saved.changed_names)):
-                return
+        needs_replay = not data or self._iterator_names or not self._has_same_settings(saved)
+        if self._variables.has_irreplaceable_iterator():
+            data, needs_replay = data if is_same_job else None, False
+            logger.warning(
+                "A module-level iterator of a step hook that assigns lr does not continue at its saved position. Use "
+                "Pipeline.create_scheduler for the schedule."
+            )
+        elif is_same_job:
+            self._rewind_variables(saved.changed_names)
+        if needs_replay:
+            if not (error := replay_error or self._replay_hooks(saved.changed_names)):
+                return None
+            if self._iterator_names and not replay_error:
+                return error
             data = data if is_same_job else None  # A number such as a timestamp differs in every process.
             if not data or self._iterator_names:
                 logger.warning(
@@ -106,15 +113,14 @@ class HookState:
             values = self._variables.decode_value(data, state)
             self._variables.assign_values(values)
             self._loaded_names |= set(values)
+        return None
 
-    def _rewind_numbers(self, saved: _HookRecord) -> None:
-        """Give the changing globals their first values, since they have those of this process's previous term."""
-        names = saved.numbers.keys() & self._initial.numbers.keys() & set(saved.changed_names)
-        for name in filter(self._variables.is_global, names):
-            with suppress(ValueError, SyntaxError):  # no literal, as for inf or an enumeration
-                self._variables.assign_values({name: ast.literal_eval(saved.numbers[name])})
-                self._initial.numbers[name] = saved.numbers[name]
-                self._loaded_names.add(name)
+    def _rewind_variables(self, names: list[VariableName]) -> None:
+        """Give module-level variables their first values, since they have those of this process's previous term."""
+        values = self._variables.read_first_values(names)
+        self._variables.assign_values(values)
+        self._initial.numbers |= {name: repr(value) for name, value in values.items() if _is_numeric(value)}
+        self._loaded_names |= set(values)
 
     def _read_changes(self) -> dict[VariableName, Any]:
         return {
@@ -144,11 +150,13 @@ class HookState:
         namespaces = [*self._groups, *map(vars, self._optimizers)]
         guard = _TensorAccessGuard(self._optimizers)
         loaded, failure = _replace_contents(namespaces, starts), None
+        variables.delete_values(added_names := variables.list_added_names())
+        self._loaded_names |= added_names
         try:
             self._call_hooks(changed_names, guard)
         except Exception as error:
             failure = error
-            names = self._read_changes().keys()
+            names = self._read_changes().keys() | added_names
             variables.delete_values(names - initial_values.keys())
             variables.assign_values({name: initial_values[name] for name in names & initial_values.keys()})
         else:
@@ -160,6 +168,7 @@ class HookState:
                 is_assigned = group["lr"] is not start["lr"] or float(group["lr"]) != rate
                 if OWN_RATE_KEY in content:
                     content[OWN_RATE_KEY] = float(group["lr"]) if is_assigned else None
+        variables.assign_values({name: initial_values[name] for name in added_names - variables.read_values().keys()})
         _replace_contents(namespaces, loaded)
         return failure
 
@@ -204,11 +213,17 @@ class _TensorAccessGuard(TorchFunctionMode):
 
     def __init__(self, optimizers: Sequence[Optimizer]) -> None:
         self._state_ids = set(map(id, tree_leaves([list(item.state.items()) for item in optimizers])))
+        weights = [weight for item in optimizers for group in item.param_groups for weight in group["params"]]
+        self._weight_pointers = {weight.untyped_storage().data_ptr() for weight in weights}
+
+    def _is_training_tensor(self, tensor: Tensor) -> bool:
+        is_weight = tensor.requires_grad or tensor.untyped_storage().data_ptr() in self._weight_pointers
+        return is_weight or id(tensor) in self._state_ids
 
     def __torch_function__(
         self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         for item in tree_leaves((args, kwargs)):
-            if isinstance(item, Tensor) and (item.numel() > 1 or item.requires_grad or id(item) in self._state_ids):
+            if isinstance(item, Tensor) and self._is_training_tensor(item):
                 raise ConfigError(f"it uses a tensor of shape {tuple(item.shape)}")
         return func(*args, **kwargs or {})

@@ -7,9 +7,11 @@ import sys
 import zlib
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from copy import copy
 from dataclasses import is_dataclass
+from enum import Enum
 from functools import partial
-from types import CellType, FunctionType, GeneratorType, MethodType, ModuleType
+from types import CellType, FunctionType, GeneratorType, MethodType, ModuleType, NoneType
 from typing import Any
 
 import numpy as np
@@ -28,17 +30,28 @@ VariableName = tuple[str, Any]  # the path of an object, and a key in it
 _CONTENT_KEY = ""  # of an array, a sequence or a set, which is one variable
 _ID_PREFIX = "id:"  # of a reference to the result of `id`, which differs in each process
 _COLLECTION_TYPES = (dict, list, tuple, set, deque)
+_FIXED_KEY_TYPES = (list, tuple, Tensor, np.ndarray, partial, FunctionType, MethodType)  # get no new variables
 _ITEM_COUNT_MAX = 10_000  # limits the time of each save
 _LIBRARY_NAMES = {*sys.stdlib_module_names, "torch", "numpy", "kinetic"}
 ENCODING_ERRORS = (ConfigError, OverflowError, RecursionError)
+# By id: each object that holds variables of this process's newest hooks, and the values that they first had.
+_FirstValues = dict[int, tuple[object, dict[Any, Any]]]
+_first_values: _FirstValues = {}
+_NOT_COPIED = object()
 
 
 class HookVariables:
     """The variables in the objects that `hooks` refer to now, apart from the state of `optimizers`."""
 
     def __init__(self, hooks: Sequence[Any], optimizers: Sequence[Optimizer], parameters: Mapping[str, Tensor]) -> None:
-        objects = dict(iterate_objects({"hooks": hooks}))
         groups = [group for item in optimizers for group in item.param_groups]
+        named_objects: dict[str, Any] = {f"parameters.{name}": item for name, item in parameters.items()}
+        named_objects |= {f"groups.{index}": group for index, group in enumerate(groups)}
+        id_names = {str(id(item)): _ID_PREFIX + path for path, item in named_objects.items()}
+        objects = {
+            ".".join(id_names.get(key, key) for key in path.split(".")): item
+            for path, item in iterate_objects({"hooks": hooks})
+        }
         saved_ids = {*map(id, groups), *(id(item.state) for item in optimizers)}
         weights = [parameter for group in groups for parameter in group["params"]]
         excluded = [path for path, item in objects.items() if id(item) in saved_ids or not _is_hook_object(item)]
@@ -56,23 +69,65 @@ class HookVariables:
         )
         self._objects = {f"{path}.{type(item).__name__}": item for path, item in objects.items()}
         self._owners = {path: item for path, item in self._objects.items() if not path.startswith(prefixes)}
-        self._objects |= {f"parameters.{name}": item for name, item in parameters.items()}
-        self._objects |= {f"groups.{index}": group for index, group in enumerate(groups)}
+        self._objects |= named_objects
         self._paths_by_id = {id(item): path for path, item in self._objects.items()}
+        self._reused_records = self._record_first_values() if hooks else {}
 
     def read_values(self) -> dict[VariableName, Any]:
         return {(path, key): value for path, item in self._owners.items() for key, value in _read_entries(item).items()}
 
-    def list_iterators(self) -> set[VariableName]:
-        """Their positions cannot be read. A replay could not rewind a global one, and its failure ends a generator."""
+    def list_iterators(self) -> dict[VariableName, Any]:
+        """Their positions cannot be read."""
         return {
-            (path, key)
-            for (path, key), value in self.read_values().items()
+            name: value
+            for name, value in self.read_values().items()
             if issubclass(type(value), Iterator) and not hasattr(value, "write")
-            if type(value) is not GeneratorType and not self.is_global((path, key))
         }
 
-    def is_global(self, name: VariableName) -> bool:
+    def has_irreplaceable_iterator(self) -> bool:
+        """Return whether earlier hooks have advanced an iterator, or a failed replay could close a global one."""
+        return any(
+            id(value) in self._reused_records or (self._is_global(name) and _is_generator_of_weights(value))
+            for name, value in self.list_iterators().items()
+        )
+
+    def read_first_values(self, names: Sequence[VariableName]) -> dict[VariableName, Any]:
+        """Return the first values of those variables that earlier hooks of this process have used, as globals are."""
+        values = {name: self._get_first_entries(name).get(name[1], _NOT_COPIED) for name in names}
+        return {name: _copy_plain_value(value) for name, value in values.items() if value is not _NOT_COPIED}
+
+    def list_added_names(self) -> set[VariableName]:
+        """Return the items and attributes that earlier hooks of this process have added."""
+        return {
+            name
+            for name in self.read_values()
+            if type(name[1]) is str and id(self._get_holder(name)) in self._reused_records
+            if name[1] not in self._get_first_entries(name) and not inspect.isfunction(self._owners[name[0]])
+        }
+
+    def _get_first_entries(self, name: VariableName) -> dict[Any, Any]:
+        return self._reused_records.get(id(self._get_holder(name)), (None, {}))[1]
+
+    def _get_holder(self, name: VariableName) -> object:
+        """A new function may share its globals or a cell with an earlier one."""
+        if not inspect.isfunction(item := self._owners.get(name[0])):
+            return item
+        return dict(zip(item.__code__.co_freevars, item.__closure__ or (), strict=True)).get(name[1], item.__globals__)
+
+    def _record_first_values(self) -> _FirstValues:
+        """Return the records that `_first_values` already had."""
+        items = [item for item in self._owners.values() if not issubclass(type(item), _FIXED_KEY_TYPES)]
+        records = {id(item): (item, dict[Any, Any]()) for item in (*items, *self.list_iterators().values())}
+        for name, value in self.read_values().items():
+            holder, first_value = self._get_holder(name), _copy_plain_value(value)
+            if id(holder) in records or first_value is not _NOT_COPIED:  # A record keeps its object in memory.
+                records.setdefault(id(holder), (holder, {}))[1][name[1]] = first_value
+        reused = {key: record for key, record in _first_values.items() if key in records}
+        _first_values.clear()
+        _first_values.update(records | reused)
+        return reused
+
+    def _is_global(self, name: VariableName) -> bool:
         """Return whether the variable is a global, or in an object that a global refers to."""
         return f"{name[0].rpartition('.')[0]}.{name[1]}.".startswith(self._global_prefixes)
 
@@ -135,6 +190,25 @@ class _VariableEncoder(StateEncoder):
         if isinstance(value, _COLLECTION_TYPES) and len(value) > _ITEM_COUNT_MAX:
             raise ConfigError(f"cannot save more than {_ITEM_COUNT_MAX} items, got {len(value)}")
         return super()._convert_value(value)
+
+
+def _copy_plain_value(value: Any) -> Any:
+    """Copy a scalar, a collection of scalars, or a short array."""
+    if type(value) is Tensor:
+        return value.detach().clone() if value.numel() <= _ITEM_COUNT_MAX else _NOT_COPIED
+    if type(value) is np.ndarray:
+        return value.copy() if value.size <= _ITEM_COUNT_MAX else _NOT_COPIED
+    items = value if type(value) in (list, tuple, set) else [value]
+    is_plain = all(issubclass(type(item), int | float | str | np.generic | Enum | NoneType) for item in items)
+    return copy(value) if is_plain else _NOT_COPIED
+
+
+def _is_generator_of_weights(value: Any) -> bool:
+    """Return whether `value` is a generator whose variables refer to an optimizer or a parameter."""
+    if type(value) is not GeneratorType or not (frame := value.gi_frame):
+        return False
+    roots = {name: frame.f_globals.get(name) for name in list_global_names(frame.f_code)} | dict(frame.f_locals)
+    return any(issubclass(type(item), Optimizer | nn.Parameter) for _, item in iterate_objects(roots))
 
 
 def _is_library_function(function: Any) -> bool:

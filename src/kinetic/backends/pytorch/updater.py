@@ -65,24 +65,9 @@ class TorchUpdater:
             vars(parameter).update(vars(model_parameters[name]))
         self.parameters = parameters
         self.create_optimizers = partial(_call_optimizer_factory, create_optimizer, training, self._step_count)
-        with capture_schedulers() as captured:
-            self.optimizers, returned = self.create_optimizers(dict(parameters), captured), list[LRScheduler | None]()
-            for optimizer in self.optimizers:
-                start = len(captured)
-                returned.append(
-                    require_scheduler(create_scheduler(optimizer, self._step_count)) if create_scheduler else None
-                )
-                discard_unreturned_schedulers(captured, start, returned[-1])
-        # This precedes `ScheduledOptimizer`, which wraps the hooks.
-        self._hook_state = HookState(self.optimizers, parameters, training.microbatches_per_step, microbatch_count)
-        self._scheduled = [
-            ScheduledOptimizer(
-                optimizer,
-                select_schedulers(captured, optimizer, scheduler),
-                assigns_first_rate=index in rate_assigning_indices,
-            )
-            for index, (optimizer, scheduler) in enumerate(zip(self.optimizers, returned, strict=True))
-        ]
+        self._create_scheduler, self._rate_assigning_indices = create_scheduler, rate_assigning_indices
+        self._step_microbatches, self._microbatch_count = training.microbatches_per_step, microbatch_count
+        self._build_optimizers()
         self.is_scale_invariant = all(
             type(item) is torch.optim.AdamW and not has_user_code(item) for item in self.optimizers
         )
@@ -93,6 +78,27 @@ class TorchUpdater:
         self._seed = derive_seed(training.seed, zlib.crc32(" ".join(parameters).encode()))
         # Whether a step draws random numbers; None until the first one has shown it.
         self._is_random: bool | None = None if any(map(has_user_code, self.optimizers)) else False
+
+    def _build_optimizers(self) -> None:
+        parameters, create_scheduler = self.parameters, self._create_scheduler
+        with capture_schedulers() as captured:
+            self.optimizers, returned = self.create_optimizers(dict(parameters), captured), list[LRScheduler | None]()
+            for optimizer in self.optimizers:
+                start = len(captured)
+                returned.append(
+                    require_scheduler(create_scheduler(optimizer, self._step_count)) if create_scheduler else None
+                )
+                discard_unreturned_schedulers(captured, start, returned[-1])
+        # This precedes `ScheduledOptimizer`, which wraps the hooks.
+        self._hook_state = HookState(self.optimizers, parameters, self._step_microbatches, self._microbatch_count)
+        self._scheduled = [
+            ScheduledOptimizer(
+                optimizer,
+                select_schedulers(captured, optimizer, scheduler),
+                assigns_first_rate=index in self._rate_assigning_indices,
+            )
+            for index, (optimizer, scheduler) in enumerate(zip(self.optimizers, returned, strict=True))
+        ]
         self._states = [OptimizerState(item, index, parameters) for index, item in enumerate(self.optimizers)]
 
     def detect_rate_assignments(self) -> list[int]:
@@ -134,14 +140,18 @@ class TorchUpdater:
         tensors = {name: values for state in self._states for name, values in state.dump_state().items()}
         return tensors | self._hook_state.dump_state()
 
-    def load_state(self, state: Tensors) -> None:
+    def load_state(self, state: Tensors, replay_error: Exception | None = None) -> None:
         if not (saved_count := count_saved_optimizers(state)):  # the stage was frozen
             return
         if saved_count != len(self._states):
             raise DataError(f"the saved state is for {saved_count} optimizers, but the stage has {len(self._states)}")
         for optimizer_state in self._states:
             optimizer_state.load_state(state)
-        self._hook_state.load_state(state)
+        if error := self._hook_state.load_state(state, replay_error):
+            weights = self._weights.copy()  # The factory may modify them.
+            self._build_optimizers()
+            self._weights[:] = weights
+            self.load_state(state, error)
 
 
 def _get_momentum(group: Mapping[str, Any]) -> float:
