@@ -66,6 +66,7 @@ class Node:
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
         self._reported_slowdown = 1.0
+        self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
         self._reported_state: tuple[bool, bool, float] | None = None
 
     def get_control(self) -> Control:
@@ -165,9 +166,16 @@ class Node:
             if not messages:
                 return
 
+    def start_drain(self) -> None:
+        """Claim no further term and issue no further step, but keep training."""
+        self._election.suspend_claims(math.inf)
+        if self.leader:
+            self.leader.start_drain()
+
     def prepare_exit(self) -> bool:
         """Claim no further term. Return whether this node has no unsaved steps, so that it may exit."""
         self._election.suspend_claims(math.inf)
+        self._report_deadline = self._host.now + self.context.plan.failure_timeout_seconds
         return not self.leader or self.leader.prepare_exit()
 
     def close(self) -> None:
@@ -188,6 +196,8 @@ class Node:
 
     def _send_due_report(self) -> None:
         replica, now = self.replica, self._host.now
+        if now > self._report_deadline:
+            return
         state = replica.is_stranded, replica.is_slow, replica.time_share
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
         source = replica.inbox if isinstance(replica.inbox, SourceInbox) else None

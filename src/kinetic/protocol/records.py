@@ -23,6 +23,7 @@ WORKER_PREFIX = "workers/"
 TAG = struct.Struct("<II")
 
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
+DrainState = Literal["running", "ended"]
 
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
 
@@ -157,6 +158,7 @@ class CommitRecord(Struct, frozen=True):
     copy_count: int | None = None  # the fewest failure domains that have confirmed a version; None until checked
     failed_disks: tuple[str, ...] = ()  # while nothing can be saved, the workers whose disks fail to write
     has_low_disk: bool = False  # a worker of this stage or of a later one reports `is_disk_low`
+    drain_state: DrainState | None = None  # of a leader that exits under `backprop`; see `runtime.process.drain`
 
     def get_members(self) -> list[Member]:
         return [replica.member for replica in self.replicas] or [self.leader]

@@ -29,6 +29,7 @@ class Allocator:
         self._plan, self._stepper = plan, stepper
         self.complete = decode_ids(state.complete)
         self._issue_limit = 0
+        self.stop_step = math.inf  # once the stage has made this step, only batches that lost their holder are assigned
         self._has_orphans = False  # some batch below the limit may have no holder
         self._served_request = self._cut_request = state.checkpoint_request
         self._served_cut = (state.requested_cut or state.pinned_cut) if state.checkpoint_request else 0
@@ -36,6 +37,11 @@ class Allocator:
         self._request = self._rejected_cut = 0  # the newest in the control record
         self._advance_cut_at = -math.inf
         self._announced_cuts = pinned_cuts  # later stages may not have reached them, so replays announce them again
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether the stage has applied every batch that this leader has issued."""
+        return len(self._stepper.applied) >= self._issue_limit
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
         self.complete |= batches
@@ -78,7 +84,7 @@ class Allocator:
         end = plan.batch_count
         if plan.rule == "delayed":  # the sums of later steps could overtake a cut's at another stage
             end = min([end, *(cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut))])
-        is_due = min(plan.get_step_end(step), end) > self._issue_limit
+        is_due = min(plan.get_step_end(step), end) > self._issue_limit and self._stepper.step < self.stop_step
         if not (is_due or self._has_orphans):
             return
         holders = {follower.report.member.address: follower for follower in followers if follower.is_present}

@@ -22,6 +22,7 @@ from kinetic.protocol.records import (
     CommitId,
     CommitRecord,
     Control,
+    DrainState,
     StageState,
     get_commit_record_key,
 )
@@ -95,6 +96,8 @@ class Leader:
         self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
         self._successor: Follower | None = None
+        self._drain_state: DrainState | None = None
+        self._drain_commit_at = math.inf  # a long drain commits once early, since a scheduler's SIGKILL may end it
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {
@@ -147,6 +150,27 @@ class Leader:
         for follower in self.followers.members:
             follower.link.close()
 
+    def list_disk_addresses(self) -> list[str]:
+        return [disk.address for disk in self._committer.get_disks()]
+
+    def start_drain(self) -> None:
+        """Issue no further step. Call it repeatedly, since a leader that is loading has no allocator yet."""
+        if not self._drain_state:
+            self._drain_state, self._drain_commit_at = "running", self._host.now + self._plan.failure_timeout_seconds
+        if self._allocator and self._allocator.stop_step == math.inf:
+            self._allocator.stop_step = 0
+
+    def update_drain(self, stage_steps: list[int]) -> bool:
+        """Issue the steps that another stage has made. Return whether all have applied exactly the issued batches."""
+        if not (self._allocator and self._stepper):
+            return True
+        self._allocator.stop_step = max(stage_steps)
+        return self._allocator.is_drained and set(stage_steps) == {self._stepper.step}
+
+    def finish_drain(self) -> None:
+        self._drain_state = "ended"
+        self._writer.propose_commit_record(replace(self._writer.proposed))  # A copy is written without delay.
+
     def prepare_exit(self) -> bool:
         """Stop making steps. Once all are saved, ask a follower to take over and return True."""
         self._is_leaving = True
@@ -167,7 +191,7 @@ class Leader:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
             return True
-        if self._stepper and self._stepper.is_hung and self.followers.list_others():
+        if self._stepper and self._stepper.is_hung and self._has_candidate():
             return True
         is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self.followers.list_others())
         commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
@@ -251,6 +275,13 @@ class Leader:
     def check_invariants(self) -> None:
         if self._stepper:
             self._stepper.check_invariants()
+
+    def _has_candidate(self) -> bool:
+        """Return whether a follower would claim the term. One that is exiting too no longer sends reports."""
+        timeout_seconds = STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds if self._is_leaving else math.inf
+        return not self.control.is_stopped and any(
+            self._host.now - follower.reported_at < timeout_seconds for follower in self.followers.list_others()
+        )
 
     def _start_initial_state(self, initial: tuple[StageState, Tensors | None]) -> None:
         self._snapshot = replace(initial[0], weights_term=self.term)
@@ -344,6 +375,7 @@ class Leader:
         plan, snapshot, periods = self._plan, self._snapshot, self._committer.count_elapsed_periods()
         if unsaved_count := stepper.step - snapshot.step:
             is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= plan.max_unsaved_steps or stepper.is_finished
+            is_awaited |= self._host.now > self._drain_commit_at
             return is_awaited or periods >= 1 or self._is_leaving
         if stepper.sequence != snapshot.sequence:
             is_awaited = len(stepper.accepted[Kind.FEEDBACK]) == plan.batch_count
@@ -368,6 +400,8 @@ class Leader:
             state, self._has_unsaved_completion = self._allocator.update_state(state, self._list_pinned_cuts()), False
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
+        if self._host.now > self._drain_commit_at:
+            self._drain_commit_at = math.inf
 
     def _set_locations(self, version: Commit) -> None:
         self._writer.propose_commit_record(self._writer.proposed.replace_version(version))
@@ -476,7 +510,7 @@ class Leader:
         commit_record = replace(
             commit_record, copy_count=self._repairer.copy_count, step_seconds=self._router.step_seconds
         )
-        commit_record = replace(commit_record, has_low_disk=self._has_low_disk())
+        commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), drain_state=self._drain_state)
         if not (stepper := self._stepper):
             return replace(
                 commit_record, pause_reason=self._loader.describe_wait() if self._loader else "loading the model"

@@ -8,36 +8,55 @@ import msgspec
 
 from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.protocol.stage.leader import Leader
 from kinetic.runtime.job import Job
+from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.network.network import Network
+from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.transfer import fetch_identity
 
 # After `stop`, the wait in failure timeouts for a silent leader or disk. A spare would replace it after as long.
 STOP_TIMEOUTS = 8
+BUSY_TIMEOUTS_MAX = 40  # the longest that an exiting worker waits for other workers' passes
 
 
 def compute_stop_seconds(job: Job) -> float:
-    """Return the longest time that a leader takes to save its steps before it exits."""
+    """Return the longest time that a leader takes to save its steps before it exits, without a running step."""
     return STOP_TIMEOUTS * job.plan.failure_timeout_seconds + job.exit_seconds
 
 
-async def wait_for_leaders(job: Job, store: Store, network: Network, stages: list[int], *, is_stopped: bool) -> None:
+async def has_busy_disk(job: Job, leader: Leader | None) -> bool:
+    """Return whether a disk of `leader` is unavailable because a pass or step holds its worker's interpreter lock."""
+    addresses = leader.list_disk_addresses() if leader else []
+    probes = (probe_process(address, job.plan.heartbeat_seconds) for address in addresses)
+    return "busy" in await asyncio.gather(*probes)
+
+
+async def wait_for_leaders(
+    job: Job, store: Store, network: Network, activity: Activity, stages: list[int], *, is_stopped: bool
+) -> None:
     """Return once the leader of each of `stages` has saved its steps, or has timed out.
 
     Unless the job `is_stopped`, only the leaders that report that they are exiting are awaited.
     """
     keys = map(get_commit_record_key, stages)
-    await asyncio.gather(*(_wait_for_leader(job, store, network, key, is_stopped) for key in keys))
+    await asyncio.gather(*(_wait_for_leader(job, store, network, activity, key, is_stopped) for key in keys))
 
 
-async def _wait_for_leader(job: Job, store: Store, network: Network, key: str, is_stopped: bool) -> None:
+async def _wait_for_leader(
+    job: Job, store: Store, network: Network, activity: Activity, key: str, is_stopped: bool
+) -> None:
     timeout_seconds, has_answered = STOP_TIMEOUTS * job.plan.failure_timeout_seconds, False
     deadline = time.monotonic() + timeout_seconds
     with suppress(KineticError):  # Without this run's store, no leader can save.
         while time.monotonic() < deadline and (record := (await asyncio.to_thread(store.get_records, [key])).get(key)):
             commit_record = msgspec.msgpack.decode(record.value, type=CommitRecord)
-            reply = await fetch_identity(network, commit_record.leader.address)
+            request = asyncio.create_task(fetch_identity(network, commit_record.leader.address))
+            while not request.done():  # The link has a timeout, which is long if a step holds the interpreter lock.
+                activity.extend_exit()
+                await asyncio.wait([request], timeout=job.plan.heartbeat_seconds)
+            reply = request.result()
             if reply and not reply.is_leading:
                 return
             # A leader may answer once before it handles a signal that this worker has also received.
@@ -45,6 +64,6 @@ async def _wait_for_leader(job: Job, store: Store, network: Network, key: str, i
                 return
             if not reply and commit_record.step <= (commit_record.commit.state.step if commit_record.commit else 0):
                 return
-            if reply and not has_answered:
+            if reply and (reply.is_leaving or not has_answered):  # An exiting leader has timeouts of its own.
                 has_answered, deadline = True, time.monotonic() + compute_stop_seconds(job)
             await asyncio.sleep(job.plan.heartbeat_seconds)

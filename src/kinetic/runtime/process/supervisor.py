@@ -107,11 +107,12 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
                 )
         yield process
     finally:
-        process.terminate()
         try:
-            process.wait(5 + job.plan.failure_timeout_seconds + compute_stop_seconds(job))
-        except subprocess.TimeoutExpired:
-            pass
+            while process.poll() is None:  # The supervisor limits the time that its workers take to exit.
+                process.terminate()
+                process.send_signal(signal.SIGCONT)
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(job.plan.failure_timeout_seconds)
         finally:
             process.kill()
             process.wait()
@@ -158,8 +159,18 @@ def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> No
         if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
             child.watchdog.add_time(elapsed_seconds)
         if reason := child.watchdog.describe_hang():
-            print_without_blocking(f"Warning: restarting the worker of {child.spec.data_directory}: {reason}")
+            action = "killing" if child.activity.is_exiting else "restarting"
+            print_without_blocking(f"Warning: {action} the worker of {child.spec.data_directory}: {reason}")
             os.kill(pid, signal.SIGKILL)
+
+
+def _abandon_late_workers(workers: dict[int, _Child], job: Job) -> None:
+    """Kill the workers whose exit has timed out. They are not awaited, since one may be blocked on a hung disk."""
+    period_seconds = job.plan.failure_timeout_seconds
+    for pid, child in list(workers.items()):
+        if child.watchdog.add_exit_time(period_seconds) > 5 + period_seconds + compute_stop_seconds(job):
+            os.kill(pid, signal.SIGKILL)
+            del workers[pid]
 
 
 def _open_store(assignment: Assignment) -> "closing[FencedStore]":
@@ -199,7 +210,8 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
         workers[_fork_worker(assignment, child)] = child
 
     def stop_workers(exit_code: ExitCode) -> ExitCode:
-        for pid in workers:
+        for pid, child in workers.items():
+            child.activity.extend_exit()
             os.kill(pid, signal.SIGTERM)
             os.kill(pid, signal.SIGCONT)
         return exit_code
@@ -212,6 +224,8 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             result = stop_workers(ExitCode.STOPPED)
         elif number == signal.SIGALRM:
             _kill_hung_workers(workers, plan.failure_timeout_seconds)
+            if result is not None:
+                _abandon_late_workers(workers, assignment.job)
         while workers and (status := os.waitpid(-1, os.WNOHANG))[0]:
             if not (child := workers.pop(status[0], None)):
                 continue

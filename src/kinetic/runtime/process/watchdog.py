@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from kinetic.protocol.plan import Plan
 
 PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE, _LOAD_QUEUE = range(4)
-_PROGRESS_INDEX, _GUEST_INDEX, _RETURN_INDEX = 4, 5, 6
+_PROGRESS_INDEX, _GUEST_INDEX, _RETURN_INDEX, _EXTENSION_INDEX = 4, 5, 6, 7
 _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
 _SETUP_FACTOR = 10  # building a model may download its weights and index the data
@@ -44,6 +44,18 @@ class Activity:
     def mark_return(self) -> None:
         self._counters[_RETURN_INDEX] = 1
 
+    def extend_exit(self) -> None:
+        """Restart the supervisor's timeout for this worker's exit. The caller's wait must have a bound of its own."""
+        self._counters[_EXTENSION_INDEX] += 1
+
+    @property
+    def extension_count(self) -> int:
+        return self._counters[_EXTENSION_INDEX]
+
+    @property
+    def is_exiting(self) -> bool:
+        return self.extension_count > 0
+
     def toggle_job(self, queue: int) -> None:
         """Call it when a job starts, and again when it ends."""
         self._counters[queue] += 1
@@ -74,12 +86,23 @@ class Watchdog:
         self._backoff_factor: int = _BACKOFF_FACTOR**crash_count
         self._timeout_seconds = _FAILURE_TIMEOUT_COUNT * plan.failure_timeout_seconds
         self._timers = {queue: _JobTimer() for queue in (PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE, _LOAD_QUEUE)}
+        self._exit_progress, self._exit_seconds = (0, 0.0), 0.0
+
+    def add_exit_time(self, seconds: float) -> float:
+        """Return the time since the last `Activity.extend_exit` or the end of a long step."""
+        # A step that holds the interpreter lock keeps the worker from calling `extend_exit`.
+        progress = self._activity.extension_count, self._timers[STEP_QUEUE].seconds
+        self._exit_seconds = self._exit_seconds + seconds if progress == self._exit_progress else 0.0
+        self._exit_progress = progress
+        return self._exit_seconds
 
     def describe_hang(self) -> str | None:
         for queue, timer in self._timers.items():
             is_setup = queue in (SETUP_QUEUE, _LOAD_QUEUE)
             name, factor = ("building the model", _SETUP_FACTOR) if is_setup else ("a pass or step", 1)
-            if timer.seconds > (timeout_seconds := factor * self._backoff_factor * self._timeout_seconds):
+            if not (queue == STEP_QUEUE and self._activity.is_exiting):  # An exit must not wait for hours.
+                factor *= self._backoff_factor
+            if timer.seconds > (timeout_seconds := factor * self._timeout_seconds):
                 return f"{name} has not returned for {timeout_seconds:g} s"
         return None
 

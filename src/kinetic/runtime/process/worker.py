@@ -38,12 +38,13 @@ from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
+from kinetic.runtime.process.drain import drain_pipeline
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.restore_wait import ABSENCE_TIMEOUTS, wait_for_disk_quorum
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.stage_builder import JobEndedError, StageBuilder
-from kinetic.runtime.process.stop_wait import compute_stop_seconds, wait_for_leaders
+from kinetic.runtime.process.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, has_busy_disk, wait_for_leaders
 from kinetic.runtime.process.watchdog import STEP_QUEUE, Activity
 from kinetic.runtime.registration import require_finished_job
 from kinetic.runtime.storage.clones import transfer_versions
@@ -141,6 +142,8 @@ class Worker:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.cancel)
             with suppress(asyncio.CancelledError):
                 await stopping
+        if exit_code == ExitCode.STOPPED:
+            await drain_pipeline(self._plan, self._store, driver, self._activity)
         await self._leave_job(driver, disk)
         return exit_code
 
@@ -366,13 +369,23 @@ class Worker:
         return ExitCode.FAILED
 
     async def _save_steps(self, driver: Driver, timeout_seconds: float) -> None:
-        """`timeout_seconds` counts from the end of the optimizer's last call, within `compute_stop_seconds`."""
+        """`timeout_seconds` counts from the end of the optimizer's last call. Only the watchdog limits a long call."""
         driver.can_start_pass, driver.versions.is_leaving = False, True
-        stepped_at = time.monotonic()
+        stepped_at, previous_job = time.monotonic(), None
         deadline = stepped_at + compute_stop_seconds(self._job)
+        busy_deadline = stepped_at + BUSY_TIMEOUTS_MAX * self._plan.failure_timeout_seconds
         while driver.group and not driver.group.prepare_exit():
-            if self._activity.get_running_job(STEP_QUEUE) and not driver.error.done():
+            is_probe_due = stepped_at + self._plan.failure_timeout_seconds / 2 < time.monotonic() < busy_deadline
+            if is_probe_due and await has_busy_disk(self._job, driver.group.leading_node.leader):
                 stepped_at = time.monotonic()
+                deadline = max(deadline, stepped_at + timeout_seconds)
+                self._activity.extend_exit()
+            running_job = self._activity.get_running_job(STEP_QUEUE)
+            if running_job and not driver.error.done():
+                if running_job == previous_job:
+                    deadline += time.monotonic() - stepped_at
+                    self._activity.extend_exit()
+                stepped_at, previous_job = time.monotonic(), running_job
             if time.monotonic() >= min(deadline, stepped_at + timeout_seconds):
                 logger.warning("this leader exits with unsaved steps, which will be repeated")
                 break
@@ -382,8 +395,10 @@ class Worker:
 
     async def _wait_for_late_workers(self, driver: Driver, disk: Disk) -> None:
         """Machines notice `stop` at different times, and a leader needs the disks of others to save its steps."""
+        await drain_pipeline(self._plan, self._store, driver, self._activity)
         await self._save_steps(driver, compute_stop_seconds(self._job))
-        await wait_for_leaders(self._job, self._store, driver.network, self._list_writing_stages(disk), is_stopped=True)
+        stages = self._list_writing_stages(disk)
+        await wait_for_leaders(self._job, self._store, driver.network, self._activity, stages, is_stopped=True)
 
     def _list_writing_stages(self, disk: Disk) -> list[int]:
         """Return the stages whose leaders may write to `disk`."""
@@ -395,13 +410,10 @@ class Worker:
     async def _leave_job(self, driver: Driver, disk: Disk) -> None:
         """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
         plan, started_at = self._plan, time.monotonic()
-        stop_deadline = started_at + compute_stop_seconds(self._job)
         deadline = started_at + self._job.exit_seconds
         await self._save_steps(driver, self._job.exit_seconds)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(stop_deadline - time.monotonic()):
-                stages = self._list_writing_stages(disk)
-                await wait_for_leaders(self._job, self._store, driver.network, stages, is_stopped=False)
+        stages = self._list_writing_stages(disk)
+        await wait_for_leaders(self._job, self._store, driver.network, self._activity, stages, is_stopped=False)
         while time.monotonic() < min(
             deadline,
             max(started_at + self._job.snapshot_seconds, driver.versions.written_at + 3 * plan.heartbeat_seconds),

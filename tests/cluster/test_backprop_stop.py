@@ -1,0 +1,106 @@
+"""Under `backprop`, the stages of a job that is interrupted or stopped save the same step, so its resume is exact."""
+
+import signal
+
+import numpy as np
+import psutil
+import pytest
+from safetensors.numpy import load_file
+
+from kinetic import api
+from tests.cluster.support import wait_until
+
+MODEL_SOURCE = """
+import time
+from pathlib import Path
+
+import torch
+from torch import nn
+
+DELAY_PATH = Path(__file__).with_name("delay")
+
+
+class DelayedBackward(torch.autograd.Function):
+    @staticmethod
+    def forward(context, inputs):
+        return inputs.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        if DELAY_PATH.exists():
+            DELAY_PATH.unlink(missing_ok=True)
+            time.sleep(8)
+        return gradient
+
+
+class DelayedLinear(nn.Linear):
+    def forward(self, inputs):
+        return DelayedBackward.apply(super().forward(inputs))
+
+
+def build_stages(feature_count, class_count):
+    return [DelayedLinear(feature_count, 8), nn.Linear(8, 8), nn.Linear(8, class_count)]
+"""
+SETTINGS = {"training.rule": "backprop", "cluster.replicas": 1, "cluster.durable_copies": 2}
+
+
+def create_delayed_job(create_job, settings, **options):
+    job = create_job(SETTINGS | {"model.factory": "delayed_model:build_stages"} | settings, **options)
+    (job.directory / "delayed_model.py").write_text(MODEL_SOURCE)
+    return job
+
+
+def stop_in_backward_pass(job, action):
+    job.wait_for_replicas()
+    (delay_path := job.directory / "delay").touch()
+    wait_until(lambda: not delay_path.exists(), job.describe_state)
+    if action == "stop":
+        api.stop_run(job.location)
+    else:
+        for command in job.commands:
+            command.process.send_signal(signal.SIGTERM)
+    for command in job.commands:
+        command.wait_for_exit()
+
+
+def assert_equal_saved_steps(job):
+    saved_steps = [record.commit.state.step for record in job.run.read_commit_records().values()]
+    assert len(set(saved_steps)) == 1, f"{saved_steps}\n{job.describe_state()}"
+
+
+@pytest.mark.parametrize("action", ["signal", "stop"])
+def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action):
+    settings = {"training.microbatches_per_step": 1}  # With several, timing decides the order of the additions.
+    job, reference_job = (create_delayed_job(create_job, settings, microbatch_count=200) for _ in range(2))
+    job.block_completion()
+    job.start_training()
+    stop_in_backward_pass(job, action)
+    job.allow_completion()
+    for launcher in (job.start_training(), reference_job.start_training()):
+        assert launcher.wait_for_exit() == 0, launcher.read_output()
+    weights, expected = (load_file(item.final_directory / "model.safetensors") for item in (job, reference_job))
+    np.testing.assert_equal(weights, expected)
+
+
+@pytest.mark.parametrize("action", ["signal", "stop"])
+def test_stages_of_a_cluster_save_the_same_step(create_job, cluster_settings, action):
+    job = create_delayed_job(create_job, cluster_settings | {"cluster.replicas": 2})
+    for name in "ab":
+        job.start_worker(name, "--processes", 3)
+    stop_in_backward_pass(job, action)
+    assert_equal_saved_steps(job)
+
+
+@pytest.mark.parametrize("dead_stage", [0, 1])
+def test_workers_save_and_exit_if_a_stage_is_dead(create_job, cluster_settings, dead_stage):
+    job = create_job(SETTINGS | cluster_settings | {"cluster.commit_seconds": 600, "limits.max_unsaved_steps": 10**6})
+    workers = {stage: job.start_worker(f"machine{stage}", "--stage", stage) for stage in range(3)}
+    expected = job.wait_for_commit_records(lambda records: all(record.step for record in records.values()))
+    psutil.Process(job.get_pids(dead_stage)[0]).suspend()
+    del workers[dead_stage]
+    for worker in workers.values():
+        worker.process.terminate()
+    for stage, worker in workers.items():
+        worker.wait_for_exit()
+        record = job.run.read_commit_records()[stage]
+        assert record.commit.state.step == record.step >= expected[stage].step, job.describe_state()
