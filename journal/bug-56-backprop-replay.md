@@ -29,3 +29,11 @@ still joining, and senders dropped its batches. They now wait half a failure tim
 **An interrupt also triggers it.** An upgrade from 0.3.0 in mid-run once ended 0.13 from the weights of an uninterrupted run. SIGTERM to a
 two-stage `train` left the last stage one saved step ahead in 3 of 8 runs of 0.3.0 and 4 of 10 of 0.3.1, and those ended 0.08 to 0.15 away.
 One run of each with equal steps was resumed, and was exact. Both releases resumed 0.3.0's directories to bit-identical weights, so the upgrade is not the cause.
+
+**Fix of the interrupt.** An exiting worker first drains (`runtime/process/drain.py`): the first stage's leader issues no further step, and
+all keep training until every stage has applied the issued batches. `tests/cluster/test_backprop_stop.py` sends SIGTERM or `stop` during an 8 s
+backward pass. Without the drain its four such cases fail, with weights 6e-5 away; with it a resumed job is bit-identical to an uninterrupted one.
+The commit record has a new informational field. A stop takes the rest of a step (at most 40 failure timeouts), 4 more timeouts if a stage is dead,
+and the removal of one machine 2 more. A drain that lasts a failure timeout commits once early, since a scheduler's SIGKILL may end it.
+
+A drain that times out, or that a worker misses because its signal came over 2 failure timeouts earlier, leaves the stages at different steps, as a crash does.
