@@ -209,9 +209,19 @@ def test_replacement_that_starts_first_waits_for_the_other_machines(table, tmp_p
     assert table.poll_slots(2) == Slot(1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 373: it waits for only 7 failure timeouts")
-def test_replacement_that_starts_long_before_the_other_machines_chooses_no_stage(table, tmp_path):
+@pytest.mark.parametrize("has_other_stage_returned", [False, True])
+def test_replacement_that_chose_among_silent_stages_leaves_only_for_one_that_stays_silent(
+    table, tmp_path, has_other_stage_returned
+):
+    members = dict(table.members)
     create_partial_table(table, tmp_path / "partial", [Slot(1, 0)])
     record = CommitRecord(1, table.members.pop(Slot(0, 0)), step=5)
     table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(record))
-    assert table.poll_slots(10) is None
+    slot = table.poll_slots(10)
+    table.members[slot] = Member("spare", "address", "d", slot.number)
+    assert table.poll_slots(1) == slot and not table.spare.release_surplus_slot(slot)
+    table.members[Slot(slot.stage, 0)] = members[Slot(slot.stage, 0)]
+    if has_other_stage_returned:
+        assert SlotFinder(table.store, PLAN, members[Slot(1 - slot.stage, 0)].worker_id, None).announce_start()
+    assert table.poll_slots(1) == slot
+    assert table.spare.release_surplus_slot(slot) != has_other_stage_returned

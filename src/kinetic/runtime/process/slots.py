@@ -57,6 +57,8 @@ class SlotFinder:
         self._commit_ids: dict[str, CommitId] = {}  # by commit record key, at the previous poll
         self._initial_revisions: dict[str, int] = {}  # of the slots and commit records, at `_observed_at`
         self._observed_at = 0.0
+        self._silent_positions: dict[int, tuple[int, int]] = {}  # the term and step of each stage that is still silent
+        self._checked_at = -math.inf
 
     def is_holder(self, slot: Slot) -> bool:
         record = self._store.get_records([slot.key]).get(slot.key)
@@ -88,6 +90,39 @@ class SlotFinder:
             self._absent_since.clear()  # an outage of the store does not count against the holders
             self._initial_revisions = {}
             raise
+
+    @property
+    def is_move_check_due(self) -> bool:
+        elapsed_seconds = time.monotonic() - self._checked_at
+        return bool(self._silent_positions) and elapsed_seconds >= self._plan.failure_timeout_seconds
+
+    def release_surplus_slot(self, slot: Slot) -> bool:
+        """Free `slot` if its stage has another replica, and a stage has stayed silent since before the claim.
+
+        A worker that chose among several silent stages could not know whose machines would start later.
+        """
+        self._checked_at = time.monotonic()
+        holders = self._store.list_records(self._prefix)
+        commit_records = _decode_commit_records(self._store.list_records(COMMIT_RECORD_PREFIX))
+        live_stages = {
+            other.stage
+            for other in self._slots
+            if other.key in holders and holders[other.key].revision != self._initial_revisions.get(other.key)
+        }
+        # The repair of a silent stage's copies changes the revision of its commit record, but not these fields.
+        self._silent_positions = {
+            stage: (record.term, record.step)
+            for stage, record in commit_records.items()
+            if stage not in live_stages and self._silent_positions.get(stage) == (record.term, record.step)
+        }
+        members = commit_records[slot.stage].get_members() if slot.stage in commit_records else []
+        is_listed = any(member.worker_id.encode() == self._worker_id for member in members)
+        is_surplus = is_listed and any(member.slot < slot.number for member in members)
+        holder = holders.get(slot.key)
+        if not (self._silent_positions and is_surplus and holder and _get_holder_id(holder) == self._worker_id):
+            return not holder  # An earlier deletion may have timed out after it took effect.
+        self._store.delete_record(slot.key, holder.revision)
+        return True
 
     def _claim_slot(self, host: str) -> Slot | None:
         # Every stage gets a first replica before any gets a second, unless many workers are competing.
@@ -130,10 +165,7 @@ class SlotFinder:
         No stage is silent before the job's first step, or `_FREE_SLOT_TIMEOUTS` after the first call.
         """
         records, timeout_seconds = self._store.list_records(COMMIT_RECORD_PREFIX), self._plan.failure_timeout_seconds
-        commit_records = {
-            int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord)
-            for key, record in records.items()
-        }
+        commit_records = _decode_commit_records(records)
         if not any(record.step for record in commit_records.values()):
             return set()
         revisions = {key: record.revision for key, record in (holders | records).items()}
@@ -154,7 +186,11 @@ class SlotFinder:
             probes = (probe_process(commit_records[stage].leader.address, timeout_seconds) for stage in stages)
             return set(compress(stages, (reply != "busy" for reply in await asyncio.gather(*probes))))
 
-        return asyncio.run(probe_leaders())
+        silent_stages = asyncio.run(probe_leaders())
+        self._silent_positions = {
+            stage: (commit_records[stage].term, commit_records[stage].step) for stage in silent_stages
+        }
+        return silent_stages
 
     def _find_own_slot(self, records: dict[str, Record]) -> Slot | None:
         keys = {key for key, record in records.items() if _get_holder_id(record) == self._worker_id}
@@ -271,6 +307,13 @@ class SlotFinder:
             commit_record is not None
             and asyncio.run(probe_process(commit_record.leader.address, timeout_seconds)) == "busy"
         )
+
+
+def _decode_commit_records(records: dict[str, Record]) -> dict[int, CommitRecord]:
+    return {
+        int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord)
+        for key, record in records.items()
+    }
 
 
 def _get_holder_id(record: Record) -> bytes:

@@ -338,6 +338,10 @@ class Worker:
                 if not await self._call_store(partial(self._slot_finder.is_holder, slot)):
                     logger.warning("a spare has taken stage %d, slot %d", *slot)
                     return ExitCode.EVICTED
+            finder = self._slot_finder
+            if finder.is_move_check_due and await self._call_store(partial(finder.release_surplus_slot, slot)):
+                logger.info("leaving stage %d for a stage that has no worker", slot.stage)
+                return ExitCode.EVICTED
 
     async def _verify_records(self, driver: Driver) -> None:
         """Rewrite the records that a restored store has lost. Raise if a copy of this worker has registered."""

@@ -1,0 +1,23 @@
+"""A new machine that has to choose among several silent stages ends up in the one that stays without a worker."""
+
+from kinetic import api
+from tests.cluster.support import THROTTLED, wait_until
+
+
+def test_replacement_moves_to_the_stage_whose_machine_does_not_return(create_job, cluster_settings):
+    settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
+    job = create_job(cluster_settings | THROTTLED | settings)
+    machines = [job.start_worker(f"machine-{stage}", "--stage", stage) for stage in range(2)]
+    job.wait_for_progress()
+    api.stop_run(job.location)
+    assert [machine.wait_for_exit() for machine in machines] == [0, 0]
+    api.resume_run(job.location)
+
+    job.start_worker("replacement")
+    records = job.wait_for_commit_records(
+        lambda items: any(item.leader.host == "replacement" for item in items.values())
+    )
+    chosen_stage = int(records[1].leader.host == "replacement")
+    job.start_worker(f"machine-{chosen_stage}", "--stage", chosen_stage)
+    wait_until(lambda: job.run.read_commit_records()[1 - chosen_stage].leader.host == "replacement", job.describe_state)
+    job.wait_for_progress()
