@@ -19,3 +19,6 @@ such a `step` at the unscaled rate and scaling its change of the weights passed 
 [bug 245](bug-245-first-step-skips-warmup.md) to the whole warm-up of any optimizer whose assignment never runs.
 Calling such a `step` as a hook is called, with unscaled numbers and scaled tensor operations, was tried too. It did not pass that test, and
 broke six tests of bugs 245 and 299, because `float(lr)` loses the warm-up.
+
+For a variable as the key, counting every such store in a function that has the constant `"lr"` passed its `xfail` row. It was undone,
+because it repeated bug 300 in a hook that decays other entries of a group in a loop and only reads the rate.

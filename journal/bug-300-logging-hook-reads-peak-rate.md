@@ -16,3 +16,5 @@ whatever its target, since a copy computes no rate.
 
 **Open**, with an `xfail` row: any other value, stored in an argument, an alias or an item, such as `history[step]["lr"]`. That target may be a group, as
 in the row `191-logging`, so ignoring it would repeat bug 191. A trial step cannot decide, because the store may first run much later.
+Ignoring stores to arguments and items passed the row for an argument. It was undone, because it broke 14 tests of hooks that do assign
+the rate. Each of the three targets has an `xfail` row.

@@ -8,3 +8,4 @@
 - **Test.** `test_a_hooks_generator_continues_after_a_resume`, `test_a_global_iterator_continues_in_a_new_process` and
   `test_a_hook_that_cannot_be_replayed_continues_after_a_resume`.
 - **Cost and limits.** A replay repeats what the hook logs. Bug 298 lists the iterators that cannot be replayed, which now cause a warning.
+  The check of a restore also prints that warning for a module-level iterator, although the workers replay it.

@@ -198,6 +198,17 @@ def test_several_replicas_continue_a_maximum_after_its_reset():
     assert_buffers_match(train_steps(create_chain(build_stages, 2), range(6)), build_stages, 6 * STEP_SIZE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: a reset to a higher value counts as a maximum")
+def test_several_replicas_discard_a_maximum_before_its_reset():
+    def update_maximum(value, features, count):
+        return (value * (count != 16)).maximum(features.max() + {15: 90, 16: 50}.get(int(count), 0))
+
+    def build_stages():
+        return [BufferLayer(0.0, update_maximum), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    assert_buffers_match(train_steps(create_chain(build_stages, 2), range(6)), build_stages, 6 * STEP_SIZE)
+
+
 @pytest.mark.parametrize("name", ORDERED)
 def test_several_replicas_apply_the_last_pass_of_a_step_if_no_rule_fits(name, caplog):
     chain, layer = train_steps(create_chain(create_factory(name), 2), range(9)), create_factory(name)()[0]

@@ -1,11 +1,15 @@
 """State that layers keep outside their saved tensors: caches, stored terms, histories, clocks and files."""
 
+import csv
 import datetime
 import json
+import os
 import time
 from collections import OrderedDict, deque
+from operator import methodcaller
 from pathlib import Path
 from time import perf_counter
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -182,12 +186,25 @@ def test_a_file_that_a_layer_keeps_open_is_refused_only_if_a_result_depends_on_i
     assert len(text := (tmp_path / "passes").read_text()) < 60 and text.count("header") == 1
 
 
-@pytest.mark.parametrize("mode", ["r", "rb"])
-def test_a_layer_that_reads_one_gain_in_each_pass_is_refused_only_if_the_gains_differ(tmp_path, mode):
+UNKNOWN_POSITION = pytest.mark.xfail(strict=True, reason="bug 78: the position of this reader is not visible")
+
+
+@pytest.mark.parametrize(
+    ("mode", "create_reader", "read_gain"),
+    [
+        *((mode, iter, function) for mode in ("r", "rb") for function in (methodcaller("readline"), next)),
+        pytest.param("r", csv.reader, lambda reader: next(reader)[0], marks=UNKNOWN_POSITION),
+        pytest.param("rb", methodcaller("fileno"), lambda descriptor: os.read(descriptor, 2), marks=UNKNOWN_POSITION),
+    ],
+)
+def test_a_layer_that_reads_one_gain_in_each_pass_is_refused_only_if_the_gains_differ(
+    tmp_path, mode, create_reader, read_gain
+):
     def check_model(last_gain):
         (tmp_path / "gains").write_text("1\n" * 50 + f"{last_gain}\n" * 50)
         with (tmp_path / "gains").open(mode) as file:
-            create_model(create_factory(lambda layer, values: layer.linear(values) * int(file.readline())))
+            reader = create_reader(file)
+            create_model(create_factory(lambda layer, values: layer.linear(values) * int(read_gain(reader))))
 
     check_model(last_gain=1)
     with pytest.raises(ConfigError, match="position in the file"):
@@ -348,21 +365,37 @@ def test_evaluation_keeps_a_number_from_a_file_that_native_code_reads(tmp_path, 
     assert_loss_matches_pytorch(chain.train_steps(range(10)), stages)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 359: a reused model keeps a cache in a closure")
-def test_reused_model_has_no_cache_in_a_closure(tmp_path):
+KEPT_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 359: a reused model keeps this cache")
+
+
+@pytest.mark.parametrize(
+    ("location", "change_file"),
+    [
+        ("closure", lambda path: os.utime(path, (0, 0))),
+        ("attribute", Path.unlink),
+        ("item", Path.unlink),
+        pytest.param("closure", Path.unlink, marks=KEPT_CACHE),
+        pytest.param("object", Path.unlink, marks=KEPT_CACHE),
+    ],
+)
+def test_evaluation_after_a_change_of_a_file_uses_no_list_of_earlier_weights(tmp_path, location, change_file):
     def build_stages():
-        gain, kernels = torch.load(path), {}
+        gain, kernels = torch.load(path), []
 
         def apply_cached_kernel(layer, values):
             kernel = layer.linear.weight.tanh()
-            return gain * values @ (kernel if layer.training else kernels.setdefault("kernel", kernel))
+            kernels.extend([] if layer.training or kernels else [kernel])
+            return gain * values @ (kernel if layer.training else kernels[0])
 
-        return [Layer(apply_cached_kernel)]
+        layer = Layer(apply_cached_kernel)
+        caches = {"attribute": kernels, "item": {"": kernels}, "object": SimpleNamespace(items=kernels)}
+        layer.cache = caches.get(location)
+        return [layer]
 
     torch.save(torch.tensor(1.0), path := tmp_path / "gain.pt")
     chain, stages = Chain(build_stages), build_stages()
     chain.evaluate_model()
-    path.unlink()
+    change_file(path)
     assert_loss_matches_pytorch(chain.train_steps(range(10)), stages)
 
 

@@ -3,6 +3,7 @@
 import enum
 import io
 import itertools
+import math
 import os
 import time
 from collections import defaultdict, deque
@@ -19,7 +20,7 @@ from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.learning.settings import TrainingSettings
 from kinetic.pytorch import Pipeline
-from tests.pytorch_support import Chain
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
 from tests.unit.test_pytorch_optimizers import SometimesUnused
 
 
@@ -190,6 +191,28 @@ def create_hook_with_cached_groups(optimizer, rate, step_count):
     return set_rate
 
 
+def create_hook_with_cached_state(optimizer, rate, get_object):
+    cache = []
+
+    def set_rate(optimizer, *_):
+        (group,) = optimizer.param_groups
+        if not cache and (state := optimizer.state.get(group["params"][0])):
+            cache.append(get_object(state))
+        group["lr"] = rate / (1 + sum(int(state["step"]) for state in cache))
+
+    return set_rate
+
+
+def create_hook_with_pending_milestones(optimizer, rate, step_count, convert=int):
+    steps, pending = itertools.count(1), dict.fromkeys(map(convert, (2, 10)), 0.1)
+
+    def set_rate(*_):
+        if next(steps) >= min(pending, default=math.inf):
+            optimizer.param_groups[0]["lr"] *= pending.pop(min(pending))
+
+    return set_rate
+
+
 def create_hook_with_enum(optimizer, rate, step_count):
     first_phase, second_phase = enum.IntEnum("Phase", "FIRST SECOND")
     state = SimpleNamespace(step=0, phase=first_phase)
@@ -254,6 +277,8 @@ def measure_rates(create_hook, changed_settings):
         create_hook_with_schedule,
         create_hook_with_attribute,
         create_hook_with_iterator,
+        create_hook_with_pending_milestones,
+        partial(create_hook_with_pending_milestones, convert=float),
         create_hook_with_tensor_chain,
         create_hook_with_tensor_generator,
     ],
@@ -300,6 +325,25 @@ def test_a_failed_replay_leaves_the_initial_variables_and_logs_its_cause(caplog)
 def test_a_hook_that_cannot_be_replayed_continues_after_a_resume(create_hook):
     actual, expected = measure_rates(create_hook, {})
     assert actual == pytest.approx(expected[-3:])
+
+
+@pytest.mark.parametrize("get_object", [lambda state: state, dict])
+def test_a_hooks_reference_to_the_optimizers_state_follows_it_after_a_resume(get_object):
+    rates = []
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+        optimizer.register_step_pre_hook(create_hook_with_cached_state(optimizer, 0.01, get_object))
+        optimizer.register_step_pre_hook(lambda item, *_: rates.append(float(item.param_groups[0]["lr"])))
+        return optimizer
+
+    def build_pipeline():
+        return Pipeline([torch.nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer)
+
+    states = None
+    for steps in (range(3), range(3, 6), range(6, 9)):
+        states = Chain(build_pipeline, rule="backprop", states=states).train_steps(steps).dump_states()
+        assert rates[-1] == pytest.approx(0.01 / steps.stop)
 
 
 global_step = 0
@@ -381,7 +425,18 @@ def test_a_replay_does_not_use_a_view_of_the_weights(caplog):
     assert "it uses a tensor of shape" in caplog.text
 
 
-def test_a_replay_starts_from_an_edited_initial_value():
+@pytest.mark.parametrize(
+    ("open_file", "uses_weights"),
+    [
+        (io.StringIO, False),
+        (lambda: None, False),
+        pytest.param(
+            *(lambda: None, True),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: the hook cannot be replayed"),
+        ),
+    ],
+)
+def test_a_replay_starts_from_an_edited_initial_value(open_file, uses_weights):
     rates = []
 
     def build_pipeline(initial_rate):
@@ -390,7 +445,9 @@ def test_a_replay_starts_from_an_edited_initial_value():
 
             def set_rate(*_):
                 nonlocal rate, file
-                rate, file = rate / 2, io.StringIO()
+                rate, file = rate / 2, open_file()
+                if uses_weights:
+                    optimizer.param_groups[0]["params"][0].data.clamp_(-9, 9)
                 optimizer.param_groups[0]["lr"] = rate
 
             optimizer.register_step_pre_hook(set_rate)
@@ -418,6 +475,7 @@ import io
 import torch
 
 count, history, state, last_optimizer = torch.zeros(2), [], {{}}, None
+pending = dict.fromkeys(range(1, 101), 0)
 large_count = torch.zeros(10_001)
 steps, generator = iter(range(1, 200)), (step for step in range(1, 200))
 weight_generator = (step for step in range(1, 200) if last_optimizer.param_groups[0]["params"][0].isfinite().all())
@@ -479,6 +537,7 @@ def require_continuous_schedule(workers):
     "step_source",
     [
         "self.step",
+        "min(pending) + pending.pop(min(pending))",
         "count.add_(1)[0].item()",
         "history.append(0.5) or len(history)",
         "state.__setitem__('step', state.get('step', 0) + 1) or state['step']",

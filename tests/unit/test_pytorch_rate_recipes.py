@@ -10,10 +10,11 @@ from torch.optim.lr_scheduler import ExponentialLR
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import Chain
 from tests.unit.test_pytorch_optimizers import STEP_COUNT, SometimesUnused, assert_matches_reference, create_adamw
-from tests.unit.test_pytorch_step_hooks import VelocitySgd, create_closure_hook
+from tests.unit.test_pytorch_step_hooks import SCALED_RATE, VelocitySgd, create_closure_hook
 
 WARMUP_STEPS = 50
 STATISTICS = {}
+AMBIGUOUS_TARGET = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 300: the target may be a group")
 
 
 def count_step(group):
@@ -93,6 +94,24 @@ def log_rounded_rate(group, statistics=STATISTICS):
     decay_weights(group)
 
 
+def log_rounded_rate_to_alias(group):
+    statistics = STATISTICS
+    statistics["lr"] = round(group["lr"], 6)
+    decay_weights(group)
+
+
+def log_rounded_rate_to_item(group):
+    history = [{}]
+    history[-1]["lr"] = round(group["lr"], 6)
+    decay_weights(group)
+
+
+def decay_multiple_of_base_rate(group):
+    group.setdefault("peak_lr", 2 * group.get("base_lr", group["lr"]))  # Only the reference has `base_lr`.
+    if (step := count_step(group)) >= 3:
+        group["lr"] = group["peak_lr"] / step
+
+
 def log_to_item(group):
     history = [{}]
     history[-1]["lr"] = float(group["lr"])
@@ -164,13 +183,11 @@ RECIPES = [
     create_recipe("300-item", "pre", bind_group(log_to_item), 10),
     create_recipe("300-table", "pre", bind_group(copy_rate_from_table), 3),
     create_recipe("300-branch", "pre", bind_group(halve_rate_in_expression), 3),
-    create_recipe(
-        "300-rounded",
-        "post",
-        bind_group(log_rounded_rate),
-        10,
-        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 300: an argument may be a group"),
+    *(
+        create_recipe(f"300-{function.__name__}", "post", bind_group(function), 10, marks=AMBIGUOUS_TARGET)
+        for function in (log_rounded_rate, log_rounded_rate_to_alias, log_rounded_rate_to_item)
     ),
+    create_recipe("191-multiple", "step", bind_group(decay_multiple_of_base_rate), 3, marks=SCALED_RATE),
 ]
 
 

@@ -198,14 +198,29 @@ def reduce_entries(group):
         group[key] /= 2
 
 
+def reduce_converted_rate(convert, group):
+    group["lr"] = float(convert(group["lr"]) / 2)
+
+
+def reduce_converted_entries(group):
+    for key in ("lr", "weight_decay"):
+        group[key] = float(group[key]) / 2
+
+
+SCALED_RATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 191: the code reads a scaled rate")
+
+
 @pytest.mark.parametrize(
     ("kind", "change_rate"),
     [
         *((kind, function) for kind in ("pre", "post") for function in (reduce_rate, RateController())),
         ("post", reduce_entries),
-        pytest.param(
-            "wrapper", reduce_rate, marks=pytest.mark.xfail(strict=True, reason="bug 191: step reads a scaled rate")
+        pytest.param("wrapper", reduce_rate, marks=SCALED_RATE),
+        *(
+            pytest.param("wrapper", functools.partial(reduce_converted_rate, convert), marks=SCALED_RATE)
+            for convert in (float, np.float64, torch.tensor)
         ),
+        pytest.param("post", reduce_converted_entries, marks=SCALED_RATE),
     ],
 )
 def test_code_that_changes_the_rate_in_the_warmup_also_decays_and_clamps_weights_as_in_pytorch(kind, change_rate):

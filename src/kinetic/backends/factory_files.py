@@ -43,6 +43,12 @@ def register_snapshot(snapshot: Snapshot) -> str:
     return digest
 
 
+def select_snapshots(chain: Mapping[str, Any] | None) -> dict[str, Snapshot]:
+    """Return the entry of `snapshots` for a profile's `chain`. A program may have checked many other jobs."""
+    digest = (chain or {}).get("files_digest", "")
+    return {digest: snapshots[digest]} if digest in snapshots else {}
+
+
 def compute_file_digests(snapshot: Snapshot, read_paths: list[str]) -> dict[str, str]:
     """Digest the files in `snapshot`, and the first 4 MiB of the other binary files in `read_paths`."""
     paths = sorted(snapshot, key=is_text_file, reverse=True)
@@ -66,6 +72,11 @@ def _compute_prefix_digest(path: str) -> str:
     return ""
 
 
+def list_outdated_paths(snapshot: Snapshot) -> list[str]:
+    """Return the files that are missing, or have other contents than in `snapshot`."""
+    return [path for path, data in snapshot.items() if _read_file(path, len(data)) != data]
+
+
 def read_file_states(paths: Iterable[str]) -> dict[str, tuple[int, int, int]]:
     states = {}
     for path in paths:
@@ -86,7 +97,7 @@ def freeze_files(snapshot: Snapshot, *, is_recording: bool, read_paths: list[str
         _redirect_safetensors(copies, stack)
         if is_recording:
             stack.enter_context(_record_files(snapshot, [] if read_paths is None else read_paths))
-        if changed := [path for path, data in snapshot.items() if _read_file(path, len(data)) != data]:
+        if changed := list_outdated_paths(snapshot):
             directory = stack.enter_context(tempfile.TemporaryDirectory())
             copies |= {path: Path(directory, str(index)) for index, path in enumerate(changed)}
             for path, copy in copies.items():

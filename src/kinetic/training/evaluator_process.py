@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from kinetic.backends.factory_files import snapshots
+from kinetic.backends.factory_files import select_snapshots, snapshots
 from kinetic.config import JobConfig
 from kinetic.errors import KineticError
 from kinetic.interfaces import ModelProfile, Tensors
@@ -31,7 +31,7 @@ class EvaluatorProcess:
 
     def __init__(self, config: JobConfig, import_paths: list[str], profile: ModelProfile) -> None:
         self._arguments, self._working_directory = (config, import_paths, profile), Path.cwd()
-        self._sources = read_imported_sources()
+        self._sources, self._chain = read_imported_sources(), profile.chain
         self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
 
     def evaluate_parameters(
@@ -71,7 +71,7 @@ class EvaluatorProcess:
                 start_new_session=True,  # Ctrl-C is for the parent.
             )
         self._child = process, connection
-        connection.send((*self._arguments, self._sources, snapshots))
+        connection.send((*self._arguments, self._sources, select_snapshots(self._chain)))
         return connection
 
 

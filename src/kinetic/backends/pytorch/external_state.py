@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import IO, Any
 
@@ -79,15 +80,32 @@ def _require_no_file_positions(values: list[Any], has_changed: Callable[[], bool
             continue
         is_changed = False
         with suppress(Exception), ExitStack() as stack:  # it may be a pipe, or its later data may be invalid
-            start = file.tell()
-            stack.callback(file.seek, start)
+            read_position, set_position, end = _select_position_functions(file)
+            start = read_position()
+            stack.callback(set_position, start)
             has_changed()
-            if (distance := file.tell() - start) > 0:
-                pass_count = min(call_count, (Path(file.name).stat().st_size - start) // distance)
-                file.seek(start + distance * (pass_count - 1))
+            if (distance := read_position() - start) > 0:
+                set_position(start + distance * (min(call_count, (end - start) // distance) - 1))
                 is_changed = has_changed()
         if is_changed:
             raise ConfigError(f"its result depends on its position in the file {file.name}. {STATE_REMEDY}")
+
+
+def _select_position_functions(file: IO[Any]) -> tuple[Callable[[], int], Callable[[int], object], int]:
+    """Return `tell`, `seek` and the last position. They count lines if `next` has disabled a text file's `tell`."""
+    with suppress(OSError):
+        file.tell()
+        return file.tell, file.seek, Path(file.name).stat().st_size
+    if not file.seekable():
+        raise io.UnsupportedOperation(f"{file.name} has no position")
+    with Path(file.name).open("rb") as copy:
+        line_count = sum(1 for _ in copy)
+
+    def seek_line(index: int) -> int:
+        file.seek(0)
+        return sum(1 for _ in islice(file, index))
+
+    return lambda: seek_line(line_count - sum(1 for _ in file)), seek_line, line_count
 
 
 def _is_written_file(owner: object, value: Any) -> bool:

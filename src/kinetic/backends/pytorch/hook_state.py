@@ -16,7 +16,7 @@ from torch.optim import Optimizer
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from kinetic.backends.pytorch.hook_variables import ENCODING_ERRORS, HookVariables, VariableName
+from kinetic.backends.pytorch.hook_variables import DELETED, ENCODING_ERRORS, HookVariables, VariableName
 from kinetic.backends.pytorch.rate_assignments import has_rate_assignment
 from kinetic.backends.pytorch.schedulers import OWN_RATE_KEY, list_step_hooks
 from kinetic.backends.pytorch.seeding import CPU, seed_generators
@@ -67,6 +67,7 @@ class HookState:
         self._initial = _HookRecord(0, step_microbatches, microbatch_count, rates, numbers, [])
 
     def dump_state(self) -> Tensors:
+        self._variables.update_references()
         if not (changes := self._read_changes()) and not self._iterator_names:
             return {}
         names = [name for name in self._initial_names if name in changes]
@@ -86,18 +87,19 @@ class HookState:
             return None
         saved = msgspec.msgpack.decode(state[_RECORD_NAME].tobytes(), type=_HookRecord)
         self.step_count = saved.step_count * saved.step_microbatches // self._initial.step_microbatches
+        self._variables.update_references()
         data = saved.values if self._variables.has_paths(saved.paths) else None
         is_same_job = _get_job_settings(saved) == _get_job_settings(self._initial)
-        needs_replay = not data or self._iterator_names or not self._has_same_settings(saved)
-        if self._variables.has_irreplaceable_iterator():
-            data, needs_replay = data if is_same_job else None, False
+        is_replayable = not self._variables.has_irreplaceable_iterator()
+        if not is_replayable:
+            data = data if is_same_job else None
             logger.warning(
                 "A module-level iterator of a step hook that assigns lr does not continue at its saved position. Use "
                 "Pipeline.create_scheduler for the schedule."
             )
         elif is_same_job:
             self._rewind_variables(saved.changed_names)
-        if needs_replay:
+        if is_replayable and (not data or self._iterator_names or not self._has_same_settings(saved)):
             if not (error := replay_error or self._replay_hooks(saved.changed_names)):
                 return None
             if self._iterator_names and not replay_error:
@@ -120,22 +122,23 @@ class HookState:
         values = self._variables.read_first_values(names)
         self._variables.assign_values(values)
         self._initial.numbers |= {name: repr(value) for name, value in values.items() if _is_numeric(value)}
+        self._initial_names = list(dict.fromkeys([*self._initial_names, *values]))
         self._loaded_names |= set(values)
 
     def _read_changes(self) -> dict[VariableName, Any]:
+        values = dict.fromkeys([*self._checksums, *self._loaded_names], DELETED) | self._variables.read_values()
         return {
             name: value
-            for name, value in self._variables.read_values().items()
+            for name, value in values.items()
             if name in self._loaded_names
             or name not in self._checksums
             or self._variables.compute_checksum(value) != self._checksums[name]
         }
 
     def _has_same_settings(self, saved: _HookRecord) -> bool:
-        """The initial value of a changing variable counts only in a job of another length, since a global's varies."""
         initial = self._initial
         ignored = saved.changed_names if saved.microbatch_count == initial.microbatch_count else []
-        names = (saved.numbers.keys() & initial.numbers.keys()).difference(ignored)
+        names = (saved.numbers.keys() & initial.numbers.keys()) - self._variables.list_added_names()
         has_same_numbers = all(saved.numbers[name] == initial.numbers[name] for name in names)
         other_names = (saved.numbers.keys() - initial.numbers.keys()).difference(ignored)
         has_same_numbers &= not any(type(key) is int for _, key in other_names)  # such as milestones

@@ -38,6 +38,7 @@ ENCODING_ERRORS = (ConfigError, OverflowError, RecursionError)
 _FirstValues = dict[int, tuple[object, dict[Any, Any]]]
 _first_values: _FirstValues = {}
 _NOT_COPIED = object()
+DELETED = object()  # the value of an item or an attribute that a hook has removed
 
 
 class HookVariables:
@@ -69,9 +70,22 @@ class HookVariables:
         )
         self._objects = {f"{path}.{type(item).__name__}": item for path, item in objects.items()}
         self._owners = {path: item for path, item in self._objects.items() if not path.startswith(prefixes)}
-        self._objects |= named_objects
-        self._paths_by_id = {id(item): path for path, item in self._objects.items()}
+        self._factory_objects = self._objects | named_objects | {"deleted": DELETED}
+        self._optimizers, self._parameters = optimizers if hooks else [], parameters
+        self.update_references()
         self._reused_records = self._record_first_values() if hooks else {}
+
+    def update_references(self) -> None:
+        """Give paths to the objects in the optimizers' state, which a step or a load may have created."""
+        objects: dict[str, Any] = {}
+        for index, optimizer in enumerate(self._optimizers):
+            objects[f"state.{index}"] = optimizer.state
+            for name, parameter in self._parameters.items():
+                if isinstance(state := optimizer.state.get(parameter), dict):
+                    objects[path := f"state.{index}.{name}"] = state
+                    objects |= {f"{path}.{key}": item for key, item in state.items() if isinstance(item, Tensor)}
+        self._objects = objects | self._factory_objects
+        self._paths_by_id = {id(item): path for path, item in self._objects.items()}
 
     def read_values(self) -> dict[VariableName, Any]:
         return {(path, key): value for path, item in self._owners.items() for key, value in _read_entries(item).items()}
@@ -165,8 +179,7 @@ class HookVariables:
         )
 
     def delete_values(self, names: set[VariableName]) -> None:
-        for path, key in names:
-            _get_namespace(self._objects[path]).pop(key, None)
+        self.assign_values(dict.fromkeys(names, DELETED))
 
 
 class _VariableEncoder(StateEncoder):
@@ -255,7 +268,9 @@ def _read_entries(item: Any) -> dict[Any, Any]:
 
 
 def _assign_entry(item: Any, key: Any, value: Any) -> None:
-    if isinstance(item, Tensor | np.ndarray):
+    if value is DELETED:
+        _get_namespace(item).pop(key, None)
+    elif isinstance(item, Tensor | np.ndarray):
         (item.detach() if isinstance(item, Tensor) else item)[...] = value
     elif isinstance(item, list | set | deque):
         item.clear()

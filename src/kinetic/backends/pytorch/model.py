@@ -124,7 +124,7 @@ class PytorchModel:
         is_standard = pipeline.loss is nn.functional.cross_entropy or type(pipeline.loss) is nn.CrossEntropyLoss
         self._has_own_loss = callable(pipeline.loss) and not is_standard
         self._devices = _select_devices(model.device, self.stage_count)
-        self._is_validated, self._renewer = is_validated, PipelineRenewer(read_paths)
+        self._is_validated, self._renewer = is_validated, PipelineRenewer(read_paths, files)
         if is_validated and is_lazy(pipeline):
             return
         self._unused = self._complete_pipeline(pipeline, training.seed)

@@ -25,7 +25,7 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kinetic.backends.factory_files import Snapshot, snapshots
+from kinetic.backends.factory_files import Snapshot, select_snapshots, snapshots
 from kinetic.errors import KineticError
 from kinetic.native.loader import load_kernels
 from kinetic.resources import read_memory_limit
@@ -84,6 +84,7 @@ class _Child:
 def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
     sources = read_imported_sources() if job.config.model.factory or job.config.data.factory else {}
+    job_snapshots = select_snapshots(job.model_profile.chain)
     threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
     job = replace(job, spill_threshold_bytes=threshold_bytes)
     # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
@@ -103,7 +104,7 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
         if process.stdin:
             with process.stdin:
                 process.stdin.write(
-                    msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources, snapshots))
+                    msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources, job_snapshots))
                 )
         yield process
     finally:
