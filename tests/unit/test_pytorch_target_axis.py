@@ -2,11 +2,13 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional
 
+from kinetic.interfaces import Batch
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import FEATURE_COUNT, Chain
 from tests.unit.test_pytorch_training import assert_same_arrays, create_sgd
@@ -81,3 +83,35 @@ def test_a_quantile_loss_gets_targets_to_which_it_adds_the_axis_itself():
 
     expected = train_quantiles(lambda labels: labels.reshape(-1, 1))
     assert train_quantiles(lambda labels: labels.unsqueeze(-1)) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("kind", ["regression", "clips"])
+@pytest.mark.parametrize("output_type", [ScalarOutput, nn.Linear])
+@pytest.mark.parametrize(
+    "metric",
+    [
+        lambda outputs, labels: np.abs(outputs.numpy() - labels.numpy()).mean(),
+        lambda outputs, labels: np.mean((np.array(outputs.tolist()) > 0.5) == (np.array(labels.tolist()) > 0.5)),
+        lambda outputs, labels: (((outputs > 0) & (labels > 0.5)).sum(), (labels > 0.5).sum()),
+        lambda outputs, labels: torch.logical_xor(outputs > -9, labels > 9).sum(),
+    ],
+    ids=["numpy", "lists", "recall", "constant"],
+)
+def test_a_metric_does_not_broadcast_with_any_operation(kind, output_type, metric):
+    def compute_loss(outputs, labels):  # selects the targets' shape that `metric` would broadcast
+        return compute_error(outputs[:, 0] if output_type is nn.Linear else outputs[:, None], labels)
+
+    expected = train_model(kind, output_type, compute_loss, lambda *tensors: metric(*map(torch.flatten, tensors)))
+    actual = train_model(kind, output_type, compute_loss, metric)
+    assert actual.evaluate_model() == pytest.approx(expected.evaluate_model())
+
+
+def test_a_metric_does_not_broadcast_if_a_training_microbatch_has_one_row():
+    def build_pipeline():
+        metrics = {"error": lambda outputs, labels: np.square(outputs[:, 0].numpy() - labels.numpy()).mean()}
+        return Pipeline([nn.Linear(FEATURE_COUNT, 1)], metrics=metrics)
+
+    features = np.random.default_rng(0).standard_normal((8, FEATURE_COUNT), np.float32)
+    chain = Chain(build_pipeline, "regression", transform=lambda _: Batch(features[:1], features[:1, :1]))
+    metrics = chain.model.evaluate(chain.get_parameters(), [Batch(features, features[:, :1])])
+    assert metrics["error"] == pytest.approx(metrics["loss"], rel=1e-5)

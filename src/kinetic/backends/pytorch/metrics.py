@@ -25,7 +25,7 @@ from kinetic.backends.pytorch.losses import Loss, move_module
 from kinetic.backends.pytorch.named_inputs import get_signature
 from kinetic.backends.pytorch.pipeline import Pipeline, TokenDecoder
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
-from kinetic.backends.pytorch.target_axis import select_target_shape
+from kinetic.backends.pytorch.target_axis import prefers_flat_targets, select_target_shape
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.predictions import PredictionSummary
@@ -168,7 +168,9 @@ def list_flat_target_names(pipeline: Pipeline, loss: Loss, outputs: Sequence[Ten
         if isinstance(function, nn.Module):
             move_module(function, outputs[0].device)
         with report_user_errors(f"Pipeline.metrics[{name!r}]"), torch.no_grad():
-            if select_target_shape(partial(call_metric, function), targets, prefers_flat="loss" in names):
+            arguments = loss.create_arguments(get_signature(function), outputs, targets)
+            prefers_flat = prefers_flat_targets(function, arguments, default="loss" in names)
+            if select_target_shape(partial(call_metric, function), targets, prefers_flat=prefers_flat):
                 names.append(name)
     return names
 

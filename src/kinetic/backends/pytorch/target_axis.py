@@ -5,19 +5,26 @@ output with every target.
 """
 
 import re
+import warnings
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import permutations
+from dataclasses import replace
+from itertools import permutations, product
 from typing import Any, TypeVar
 
+import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.denominators import Arguments, draw_values
 
 T = TypeVar("T")
+_PROBE_ROW_COUNT = 11
+_METRIC_TOLERANCE = 1e-4
 _BROADCASTING_FUNCTION = re.compile(
     r"_*[ri]?(add|sub(tract)?|mul(tiply)?|(true_?)?div(ide)?|pow|eq|ne|[lg][te]|(min|max)(imum)?|where|isclose|dist)_*"
+    r"|(_*[ri]?|logical_|bitwise_)(and|x?or)_*|(not_equal|greater|less)(_equal)?"
     r"|.*_loss|kl_div|xlogy|cosine_similarity|pairwise_distance"
 )
 
@@ -34,6 +41,34 @@ def select_target_shape(
             with suppress(Exception), _BroadcastGuard(needs_gradient):
                 return run_check(is_flat)
     return run_check(False)
+
+
+def prefers_flat_targets(metric: Callable[..., Any], arguments: Arguments, *, default: bool) -> bool:
+    """Return `default`, unless only the other shape makes `metric` compare each output with its own target.
+
+    Unlike `_BroadcastGuard`, this also covers a metric that computes outside PyTorch.
+    """
+    if not len(arguments.labels) or 1 not in arguments.labels.shape[1:]:
+        return default
+    rows = arguments.select_rows(torch.arange(_PROBE_ROW_COUNT) % len(arguments.labels))
+    return next((is_flat for is_flat in (default, not default) if _depends_on_pairs(metric, rows, is_flat)), default)
+
+
+def _depends_on_pairs(metric: Callable[..., Any], rows: Arguments, is_flat: bool) -> bool:
+    """A metric that broadcasts ignores the order of the targets. Drawn values cross the usual thresholds."""
+
+    def compute_metric(outputs: Tensor, labels: Tensor) -> float:
+        result = replace(rows, outputs=outputs.clone(), labels=labels.clone()).apply_function(metric, is_flat=is_flat)
+        return float(result[0] if isinstance(result, tuple) else result)
+
+    outputs = draw_values(rows.outputs.shape, rows.outputs.device)
+    labels = draw_values(rows.labels.shape, rows.labels.device)
+    for item, targets in product((outputs, 2 * outputs - 1, rows.outputs), (labels.round(), labels, rows.labels)):
+        with suppress(Exception), warnings.catch_warnings(action="ignore"):
+            first, second = compute_metric(item, targets), compute_metric(item, targets.roll(1, 0))
+            if abs(first - second) > _METRIC_TOLERANCE * max(1, abs(first)):
+                return True
+    return False
 
 
 class _BroadcastGuard(TorchFunctionMode):
