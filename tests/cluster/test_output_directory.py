@@ -146,6 +146,36 @@ def test_early_stopping_ends_training_while_the_callback_blocks(create_job):
     assert training.wait_for_exit() == 0 and "Early stopping" in training.read_output(), training.read_output()
 
 
+def test_checkpoints_from_before_a_rollback_cause_no_early_stop(create_job, tmp_path):
+    job = create_job(SETTINGS | EARLY_STOPPING)
+
+    def train_without_checkpoints():
+        training = job.start_training("--set=monitor.checkpoint_seconds=3600", "--set=monitor.evaluate_seconds=0.2")
+        wait_until(lambda: training.read_output().count("held-out") >= 5 or training.process.poll() is not None)
+        training.process.terminate()
+        assert training.wait_for_exit() == 130, training.read_output()
+
+    train_without_checkpoints()
+    for name in ("store", "workers"):
+        shutil.copytree(job.run_directory / name, tmp_path / "backup" / name)
+    assert "Early stopping" in job.run_training().stderr
+    for name in ("store", "workers"):
+        shutil.rmtree(job.run_directory / name)
+        (tmp_path / "backup" / name).rename(job.run_directory / name)
+    train_without_checkpoints()
+
+
+def test_same_command_resumes_after_an_export_has_replaced_its_start_checkpoint(create_job):
+    first, extension = create_job(SETTINGS, 40), create_job(SETTINGS, 400)
+    start_directory = api.train_model(first.job_file, first.run_directory)
+    assert extension.run_training("--from", start_directory).returncode == 0
+    shutil.rmtree(start_directory)
+    shutil.copytree(extension.final_directory, start_directory)
+    assert_refusal(extension.run_training("--from", extension.final_directory), "was not started from")
+    result = extension.run_training("--from", start_directory)
+    assert result.returncode == 0, result.stderr
+
+
 def test_monitor_directory_serves_an_early_stop_twice_and_then_another_job(create_cluster_job, tmp_path):
     job, output = create_cluster_job("first", EARLY_STOPPING), tmp_path / "output"
     job.start_worker("machine", "--processes", 2)

@@ -95,3 +95,7 @@ def test_positional_encodings_are_no_trained_weights():
     for layer in model:
         layer.register_buffer("encoding", torch.outer(torch.arange(64), 0.75 ** torch.arange(32)).sin())
     assert not has_trained_weights(model)
+    for layer in model:
+        layer.table = nn.Parameter(layer.encoding, requires_grad=False)
+        layer.positions = nn.Embedding.from_pretrained(layer.encoding)
+    assert not has_trained_weights(model)

@@ -160,3 +160,15 @@ def test_a_job_record_without_signatures_is_compared_by_its_parameter_counts():
     renamed = resolve_test_job(stored)
     OPTIONS.clear()
     assert resolve_test_job(renamed).run_id == stored.run_id
+
+
+@pytest.mark.parametrize("names", ["abd", "cba"])
+def test_a_reverted_edit_does_not_reorder_the_vectors_of_an_earlier_release(names):
+    OPTIONS.update(names="abc")
+    fields = msgspec.to_builtins(expected := resolve_test_job())
+    for name in ("signatures", "has_verified_signatures"):
+        del fields["model_profile"][name]
+    OPTIONS.update(names=names)
+    edited = resolve_test_job(decode_job(msgspec.json.encode(fields)))
+    OPTIONS.update(names="abc")
+    assert resolve_test_job(edited).model_profile.signatures == expected.model_profile.signatures

@@ -44,6 +44,7 @@ logger = logging.getLogger(__name__)
 
 def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
     """Return the job that continues `stored`, or else restores `checkpoint`, or else is new. Nothing is written."""
+    stored = stored and _discard_unverified_signatures(stored)
     return verify_data(
         _resolve_settings(config, import_paths, stored, checkpoint), is_new_job=not (stored or checkpoint)
     )
@@ -75,7 +76,9 @@ def _resolve_settings(
         return _create_new_job(config, import_paths)
     manifest = checkpoint.manifest
     first_microbatch = manifest.microbatch_count if manifest.is_drained else None
-    job = create_job(config, import_paths, previous=manifest.job, first_microbatch=first_microbatch)
+    job = create_job(
+        config, import_paths, previous=_discard_unverified_signatures(manifest.job), first_microbatch=first_microbatch
+    )
     require_compatible(_adopt_head_width(manifest.job, config), job, is_restore=True)
     if job.plan.microbatch_count <= manifest.microbatch_count:
         raise ConfigError(
@@ -95,10 +98,21 @@ def _resolve_settings(
     )
 
 
+def _discard_unverified_signatures(job: Job) -> Job:
+    """They may be those of an edited model that the workers refused, and so must not order the saved vectors."""
+    profile = job.model_profile
+    return job if profile.has_verified_signatures else replace(job, model_profile=replace(profile, signatures=None))
+
+
 def _find_start_checkpoint(stored: Job, checkpoint: Checkpoint) -> Checkpoint | None:
-    """Return the checkpoint from which the run started, or None if a link has moved on and it has been deleted."""
+    """Return the checkpoint from which the run started, or None if a link has moved on or the run has replaced it."""
     if checkpoint.digest == stored.checkpoint_digest:
         return checkpoint
+    if (
+        checkpoint.manifest.job.run_id == stored.run_id
+        and str(checkpoint.directory.absolute()) == stored.checkpoint_path
+    ):
+        return None
     if checkpoint.is_link and stored.checkpoint_path:
         path = checkpoint.directory.with_name(Path(stored.checkpoint_path).name)
         with suppress(DataError):

@@ -49,6 +49,7 @@ class CheckpointSelector:
         self.output_handle = DirectoryHandle(output_directory)
         self.has_current_scores = not self.table.scores
         self._evaluated_path: Path | None = None
+        self._taken_names: set[str] = set()
         self._damaged_paths: list[Path] = []  # They are neither candidates nor deleted.
         self.process: EvaluatorProcess | None = None  # evaluates instead of `evaluator` while it is set
         retention.remove_partial_checkpoints(self.directory)
@@ -136,6 +137,7 @@ class CheckpointSelector:
         export_checkpoint(self._run, partial_path, on_wait=on_wait)
         with self._lock_checkpoints():
             retention.mark_checkpoint(partial_path, run_id, path.name)  # Without a marker, it would never be scored.
+            self._taken_names.add(path.name)
             partial_path.rename(path)
             sync_directory(self.directory)
             self._delete_old_checkpoints()
@@ -318,12 +320,17 @@ class CheckpointSelector:
                 f"monitor.best_metric is {self._settings.best_metric!r}; the held-out metrics are {', '.join(metrics)}"
             )
 
-    def get_early_stopping_reason(self) -> str | None:
+    def get_early_stopping_reason(self, initial_saved_count: int) -> str | None:
+        """An earlier monitor's checkpoint past `initial_saved_count` microbatches has steps that a rollback undid."""
         step_limit, best, name = self._settings.early_stopping_steps, self.table.find_best(), self._settings.best_metric
         if not step_limit or not best or not self.has_current_scores or self.pending_paths:
             return None
-        microbatch_count = self.table.scores[-1].microbatch_count - best.microbatch_count
-        step_count = microbatch_count // self._config.training.microbatches_per_step
+        counts = [
+            score.microbatch_count
+            for score in self.table.scores
+            if score.microbatch_count <= initial_saved_count or score.name in self._taken_names
+        ]
+        step_count = (max(counts, default=0) - best.microbatch_count) // self._config.training.microbatches_per_step
         if step_count < step_limit:
             return None
         return (

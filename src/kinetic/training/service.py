@@ -85,6 +85,7 @@ class MonitorService:
         self._newest_metrics: Mapping[str, float] | None = None
         self._checkpoint_losses: dict[Path, float | None] = {}  # the training loss at the newest periodic checkpoint
         self.status = self._observer.read_status()
+        self._initial_saved_count = self.status.saved_microbatches
         self._add_entry("transition", describe_disk_use(run.job, config, output_directory))
         if self.status.resume_count and self.status.state == "starting":
             self._add_entry("transition", describe_resume(self.status))
@@ -138,7 +139,9 @@ class MonitorService:
 
     def should_stop_early(self) -> bool:
         """Once this returns true, no further checkpoint is taken or evaluated."""
-        if not (reason := self._early_stopping_reason or self._selector.get_early_stopping_reason()):
+        if not (
+            reason := self._early_stopping_reason or self._selector.get_early_stopping_reason(self._initial_saved_count)
+        ):
             return False
         self.stop_tasks()
         self._add_entry("transition", reason)
@@ -286,7 +289,7 @@ class MonitorService:
                     self.status = Observer(run).read_status()
                     if self.status.is_training:
                         self._entries.put(create_training_entry(self.status))
-                    if reason := self._selector.get_early_stopping_reason():
+                    if reason := self._selector.get_early_stopping_reason(self._initial_saved_count):
                         self._early_stopping_reason = reason
                         update_control(run.store, lambda control: replace(control, is_stopped=True))
                         self._closed.set()

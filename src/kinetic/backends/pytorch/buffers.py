@@ -126,7 +126,8 @@ class FixedState:
             if result.shape != self.initial[name].shape:
                 raise ConfigError(
                     f"buffer {name!r} changed shape from {self.initial[name].shape} to {result.shape}: "
-                    "register a cache with persistent=False"
+                    "register a cache with persistent=False, or if the first pass sets the shape, as in a per-channel "
+                    "observer, call the layer once in the factory"
                 )
         return results
 

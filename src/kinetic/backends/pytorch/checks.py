@@ -29,6 +29,7 @@ from kinetic.backends.pytorch.named_inputs import (
     list_lengths_aliases,
     list_requested_names,
 )
+from kinetic.backends.pytorch.parameter_writes import create_modification_error
 from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
 from kinetic.backends.pytorch.profile import ChainProfile
@@ -254,10 +255,7 @@ def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
                 or item is not parameters[name][0]
                 or not item.to(device).equal(parameters[name][1])
             ):
-                raise ConfigError(
-                    f"forward modified parameter {name!r}, which only the optimizer may do: "
-                    "use torch.nn.utils.parametrize for a constraint, or a buffer for statistics"
-                )
+                raise create_modification_error(name)
     finally:
         for handle in handles:
             handle.remove()

@@ -48,7 +48,14 @@ def has_trained_weights(model: nn.Module) -> bool:
     Unlike `has_random_weights`, this recognizes the untrained weights of a factory that sets its own seed or caches
     its model. One such matrix beside random ones, such as a filter bank or an embedding table, does not count.
     """
-    ratios = [ratio for tensor in model.parameters() if (ratio := _compute_spectral_ratio(tensor.detach()))]
+    table_ids = {  # Fixed tables, such as positional encodings, are computed and not trained.
+        id(tensor)
+        for layer in model.modules()
+        for name, tensor in layer.named_parameters(recurse=False)
+        if not tensor.requires_grad and (isinstance(layer, nn.Embedding) or "weight" not in name)
+    }
+    tensors = (tensor for tensor in model.parameters() if id(tensor) not in table_ids)
+    ratios = [ratio for tensor in tensors if (ratio := _compute_spectral_ratio(tensor.detach()))]
     trained_count = sum(ratio > _SPECTRAL_RATIO_MAX for ratio in ratios)
     return 3 * trained_count > len(ratios) and trained_count >= min(2, len(ratios))
 

@@ -196,8 +196,8 @@ class ReplicaBuffers:
         """Give each buffer new memory, because the retained graphs of earlier passes may refer to the old."""
         for name, buffer in self._buffers.items():
             values = start_values.get(name, self._values[name])
-            values = np.zeros_like(values) if self._state.count_names.get(name) == name else values.copy()
-            buffer.data = torch.from_numpy(values).to(self._device)
+            values = np.zeros_like(values) if self._state.count_names.get(name) == name else values
+            buffer.data = torch.tensor(values, device=self._device)
             if getattr(*self._state.owners[name]) is not buffer:
                 setattr(*self._state.owners[name], buffer)
             self._write_stamps[name] = _get_write_stamp(buffer)

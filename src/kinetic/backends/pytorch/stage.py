@@ -33,6 +33,7 @@ from kinetic.backends.pytorch.loss_scale import LossScaler
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_named_inputs
+from kinetic.backends.pytorch.parameter_writes import ParameterWriteChecker
 from kinetic.backends.pytorch.parameters import (
     FlatParameters,
     allow_retained_graphs,
@@ -138,6 +139,7 @@ class PytorchStage:
         self._retains_graphs = not self._is_last and self._index not in loss.profile.recomputed_stages
         # A head must not train the weights behind an output that the newest true gradient did not reach.
         self._detached_outputs = loss.profile.detached_outputs[self._index] if loss.profile.detached_outputs else []
+        self._write_checker = ParameterWriteChecker(self._module)
         self._meter = DenominatorMeter(loss, dataset, self._device)
 
     def load_weights(self, data: bytes) -> Weights:
@@ -260,7 +262,11 @@ class PytorchStage:
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
         seed = derive_seed(self._seed, self._index, ids.start)
-        with seed_generators(seed, self._device, self._generators), record_saved_tensors(saved):
+        with (
+            seed_generators(seed, self._device, self._generators),
+            record_saved_tensors(saved),
+            self._write_checker.check_pass(),
+        ):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
             loss_sum, count_ratio = self._compute_loss(ids, outputs, targets) if self._is_last else (None, 1.0)
         if loss_sum is None:

@@ -1,0 +1,54 @@
+"""A `forward` that changes saved tensors in a way that the dry run cannot see stops the job with the cause."""
+
+import copy
+import itertools
+
+import pytest
+import torch
+from torch import nn
+
+from kinetic.errors import ConfigError
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
+
+
+class MeanTeacher(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.student = nn.Linear(FEATURE_COUNT, 8)
+        self.teacher = copy.deepcopy(self.student).requires_grad_(False)
+
+    def forward(self, values):
+        self.teacher.weight.data.lerp_(self.student.weight.data, 0.1)
+        return self.student(values) + self.teacher(values)
+
+
+class ClampedLinear(nn.Linear):
+    def __init__(self):
+        super().__init__(FEATURE_COUNT, 8)
+        nn.init.zeros_(self.bias)
+
+    def forward(self, values):
+        self.bias.data.clamp_(max=0)
+        return super().forward(values)
+
+
+@pytest.mark.parametrize(("layer_type", "name"), [(MeanTeacher, "teacher.weight"), (ClampedLinear, "bias")])
+def test_write_that_keeps_the_initial_weights_stops_the_job(monkeypatch, layer_type, name):
+    chain = Chain(lambda: [layer_type(), nn.Linear(8, CLASS_COUNT)])
+    monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
+    with pytest.raises(ConfigError, match=f"forward modified parameter '{name}'"):
+        chain.train_steps(range(5))
+
+
+def build_observed_stages(*, is_calibrated):
+    layer = nn.Sequential(nn.Linear(FEATURE_COUNT, 8), torch.ao.quantization.PerChannelMinMaxObserver(ch_axis=1))
+    if is_calibrated:
+        layer(torch.randn(4, FEATURE_COUNT))
+    return [layer, nn.Linear(8, CLASS_COUNT)]
+
+
+def test_observer_that_resizes_its_buffers_gets_a_remedy_that_works():
+    with pytest.raises(ConfigError, match=r"min_val.* changed shape .* call the layer once"):
+        Chain(lambda: build_observed_stages(is_calibrated=False)).train_steps(range(2))
+    chain = Chain(lambda: build_observed_stages(is_calibrated=True)).train_steps(range(2))
+    assert chain.get_parameters()["0.1.min_val"].shape == (8,)
