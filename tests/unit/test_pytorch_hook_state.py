@@ -374,7 +374,15 @@ def test_a_replay_starts_from_the_first_value_of_a_global(monkeypatch):
         assert global_step == expected
 
 
-@pytest.mark.parametrize("convert", [list, lambda steps: dict.fromkeys(steps, 0.1)])
+@pytest.mark.parametrize(
+    "convert",
+    [
+        list,
+        lambda steps: dict.fromkeys(steps, 0.1),
+        lambda steps: dict.fromkeys(map(float, steps), 0.1),
+        lambda steps: {step: {"factor": 0.1} for step in steps},
+    ],
+)
 def test_a_hook_is_replayed_if_its_list_of_milestones_has_changed(convert):
     trained_steps = []
 
@@ -391,6 +399,39 @@ def test_a_hook_is_replayed_if_its_list_of_milestones_has_changed(convert):
         return set_rate
 
     assert measure_rates(create_hook, {})[0] == pytest.approx([1e-3, 1e-4, 1e-4])
+
+
+def test_a_hook_is_replayed_if_an_earlier_milestone_was_added():
+    def create_hook(optimizer, rate, step_count):
+        steps, factors = itertools.count(1), dict.fromkeys([1, 5] if 8 in trained_steps else [1], 0.1)
+
+        def set_rate(*_):
+            optimizer.param_groups[0]["lr"] *= factors.get(next(steps), 1)
+
+        counts = itertools.count(1)
+        optimizer.register_step_post_hook(lambda *_: trained_steps.append(next(counts)))
+        return set_rate
+
+    trained_steps = []
+    assert measure_rates(create_hook, {})[0] == pytest.approx([1e-4] * 3)
+
+
+@pytest.mark.parametrize("create_view", [lambda weight: weight.data, lambda weight: weight.detach().t()[1:]])
+def test_a_hooks_view_of_a_weight_follows_it_after_a_resume(create_view):
+    def create_hook(optimizer, rate, _):
+        state = SimpleNamespace(step=0)
+
+        def set_rate(*_):
+            (group,) = optimizer.param_groups
+            if not state.step:
+                state.view = create_view(group["params"][0])
+            state.step += 1
+            group["lr"] = rate / state.step * state.view.equal(create_view(group["params"][0]))
+
+        return set_rate
+
+    actual, _ = measure_rates(create_hook, {})
+    assert actual == pytest.approx([0.01 / step for step in (9, 10, 11)])
 
 
 def test_a_hooks_generator_continues_after_a_resume():
@@ -471,9 +512,12 @@ def test_a_new_process_replays_from_the_edited_value_of_a_global(monkeypatch):
 
 
 MODULE_SOURCE = """
+import enum
 import io
 import torch
 
+Step = enum.IntEnum("Step", {{f"STEP_{{index}}": index for index in range(101)}})
+phases = {{"step": Step(0)}}
 count, history, state, last_optimizer = torch.zeros(2), [], {{}}, None
 pending = dict.fromkeys(range(1, 101), 0)
 large_count = torch.zeros(10_001)
@@ -537,6 +581,7 @@ def require_continuous_schedule(workers):
     "step_source",
     [
         "self.step",
+        "phases.__setitem__('step', Step(phases['step'] + 1)) or phases['step']",
         "min(pending) + pending.pop(min(pending))",
         "count.add_(1)[0].item()",
         "history.append(0.5) or len(history)",

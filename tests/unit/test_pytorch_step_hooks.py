@@ -1,12 +1,14 @@
 """Schedulers that other schedulers or step hooks advance, and the gradient that a step hook gets."""
 
 import functools
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import torch
 from torch.optim import lr_scheduler
 
+from kinetic.backends.pytorch.seeding import CPU, seed_generators
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import Chain
@@ -98,6 +100,39 @@ def test_a_rate_that_a_hook_sets_for_the_next_step_replaces_the_warmup_and_is_sa
     initial = chain.get_parameters()
     resumed = Chain(build_pipeline, states=chain.train_steps(range(5)).dump_states(), **settings)
     assert_matches_reference(resumed.train_steps(range(5, 10)), initial, create_optimizer)
+
+
+def create_chain_with_hook(hook):
+    def create_optimizer(parameters, learning_rate):
+        optimizer = create_adamw(parameters, learning_rate)
+        optimizer.register_step_post_hook(hook)
+        return optimizer
+
+    return Chain(lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer), rule="backprop")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 398: the step waits for the generators of a pass")
+def test_an_optimizer_that_draws_noise_steps_during_a_long_pass():
+    chain = create_chain_with_hook(lambda *_: torch.randn(2)).train_steps(range(3))
+    chain.run_forward(3)
+    chain.leaders[0].add_update(chain.stages[0].take_update(is_remote=True))
+    with ThreadPoolExecutor(1) as executor, seed_generators(0, CPU):  # as in a forward pass
+        expected = torch.get_rng_state()
+        executor.submit(chain.leaders[0].apply_update, 3, 0.2).result(timeout=3)
+        assert torch.get_rng_state().equal(expected)
+
+
+def test_a_hook_repeats_its_noise_with_its_own_seed():
+    values = set()
+
+    def draw_noise(*_):
+        with torch.random.fork_rng(devices=[]):
+            torch.manual_seed(7)
+            values.add(torch.randn(1).item())
+        torch.randn(1)
+
+    create_chain_with_hook(draw_noise).train_steps(range(3))
+    assert len(values) == 1
 
 
 def test_an_optimizer_draws_seeded_noise_without_disturbing_the_global_generator():

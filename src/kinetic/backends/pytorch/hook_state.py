@@ -35,7 +35,7 @@ class _HookRecord(msgspec.Struct):
     step_microbatches: int
     microbatch_count: int  # of the job
     rates: list[float]  # the initial ones of the groups
-    numbers: dict[VariableName, str]  # the `repr` of each initial one
+    numbers: dict[VariableName, str]  # the `repr` of each initial one; empty if only the key is a number
     changed_names: list[VariableName]  # of the variables that the factory created
     values: bytes | None = None  # of all changed variables; None if one of them cannot be saved
     paths: list[str] = []  # of the objects that `values` needs
@@ -61,8 +61,9 @@ class HookState:
         values = self._variables.read_values()
         self._checksums = {name: self._variables.compute_checksum(value) for name, value in values.items()}
         self._loaded_names: set[VariableName] = set()  # a global may have had its loaded value from an earlier term
-        self._initial_names = [name for name in values if type(name[1]) in (str, int)]
-        numbers = {name: repr(values[name]) for name in self._initial_names if _is_numeric(values[name])}
+        self._initial_names = list(filter(self._variables.has_constant_key, values))
+        numbers = {name: "" for name in self._initial_names if type(name[1]) is not str}
+        numbers |= {name: repr(values[name]) for name in self._initial_names if _is_numeric(values[name])}
         rates = [float(group["lr"]) for group in self._groups]
         self._initial = _HookRecord(0, step_microbatches, microbatch_count, rates, numbers, [])
 
@@ -136,12 +137,12 @@ class HookState:
         }
 
     def _has_same_settings(self, saved: _HookRecord) -> bool:
-        initial = self._initial
+        initial, added_names = self._initial, self._variables.list_added_names()
         ignored = saved.changed_names if saved.microbatch_count == initial.microbatch_count else []
-        names = (saved.numbers.keys() & initial.numbers.keys()) - self._variables.list_added_names()
+        names = (saved.numbers.keys() & initial.numbers.keys()) - added_names
         has_same_numbers = all(saved.numbers[name] == initial.numbers[name] for name in names)
-        other_names = (saved.numbers.keys() - initial.numbers.keys()).difference(ignored)
-        has_same_numbers &= not any(type(key) is int for _, key in other_names)  # such as milestones
+        other_names = (saved.numbers.keys() ^ initial.numbers.keys()).difference(ignored, added_names)
+        has_same_numbers &= not any(type(key) is not str for _, key in other_names)  # such as milestones
         return has_same_numbers and (saved.step_microbatches, saved.rates) == (initial.step_microbatches, initial.rates)
 
     def _replay_hooks(self, changed_names: list[VariableName]) -> Exception | None:

@@ -15,12 +15,13 @@ from types import CellType, FunctionType, GeneratorType, MethodType, ModuleType,
 from typing import Any
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from kinetic.backends.pytorch.rate_assignments import is_rate_assigned
-from kinetic.backends.pytorch.state_encoding import StateEncoder, decode_state, encode_reference
+from kinetic.backends.pytorch.state_encoding import StateEncoder, decode_state, encode_reference, encode_view
 from kinetic.backends.pytorch.unsaved_state import iterate_entries
 from kinetic.data.factory.seeding import iterate_objects, list_global_names
 from kinetic.errors import ConfigError
@@ -72,6 +73,7 @@ class HookVariables:
         self._owners = {path: item for path, item in self._objects.items() if not path.startswith(prefixes)}
         self._factory_objects = self._objects | named_objects | {"deleted": DELETED}
         self._optimizers, self._parameters = optimizers if hooks else [], parameters
+        self._paths_by_storage = {_identify_storage(item): f"parameters.{name}" for name, item in parameters.items()}
         self.update_references()
         self._reused_records = self._record_first_values() if hooks else {}
 
@@ -89,6 +91,10 @@ class HookVariables:
 
     def read_values(self) -> dict[VariableName, Any]:
         return {(path, key): value for path, item in self._owners.items() for key, value in _read_entries(item).items()}
+
+    def has_constant_key(self, name: VariableName) -> bool:
+        """Return whether the key is a string or a number that, unlike an object's id, is the same in every process."""
+        return type(name[1]) in (str, int, float) and name[1] not in self._paths_by_id
 
     def list_iterators(self) -> dict[VariableName, Any]:
         """Their positions cannot be read."""
@@ -115,7 +121,7 @@ class HookVariables:
         return {
             name
             for name in self.read_values()
-            if type(name[1]) is str and id(self._get_holder(name)) in self._reused_records
+            if self.has_constant_key(name) and id(self._get_holder(name)) in self._reused_records
             if name[1] not in self._get_first_entries(name) and not inspect.isfunction(self._owners[name[0]])
         }
 
@@ -154,7 +160,7 @@ class HookVariables:
 
     def encode_value(self, value: Any, prefix: str = "") -> tuple[bytes, Tensors, list[str]]:
         """Return the structure, its arrays, and the paths of the factory's objects that it refers to."""
-        encoder = _VariableEncoder(prefix, self._paths_by_id)
+        encoder = _VariableEncoder(prefix, self._paths_by_id, self._paths_by_storage)
         return encoder.encode_value(value), encoder.arrays, encoder.paths
 
     def decode_value(self, data: bytes, arrays: Tensors) -> Any:
@@ -185,9 +191,9 @@ class HookVariables:
 class _VariableEncoder(StateEncoder):
     """Saves each object of the factory as its path, and refuses a value that would be decoded as another type."""
 
-    def __init__(self, prefix: str, paths_by_id: Mapping[int, str]) -> None:
+    def __init__(self, prefix: str, paths_by_id: Mapping[int, str], paths_by_storage: Mapping[object, str]) -> None:
         super().__init__(prefix, {})
-        self._paths_by_id, self.paths = paths_by_id, list[str]()
+        self._paths_by_id, self._paths_by_storage, self.paths = paths_by_id, paths_by_storage, list[str]()
 
     def _convert_value(self, value: Any) -> Any:
         if type(value) is int and (path := self._paths_by_id.get(value)):
@@ -198,11 +204,18 @@ class _VariableEncoder(StateEncoder):
         if path := self._paths_by_id.get(id(value)):
             self.paths.append(path)
             return encode_reference(path)
+        if type(value) is Tensor and (path := self._paths_by_storage.get(_identify_storage(value))):
+            self.paths.append(path)
+            return encode_view(path, value)
         if isinstance(value, (*_COLLECTION_TYPES, int, str)) and type(value) not in _COLLECTION_TYPES:
             raise ConfigError(f"cannot save a value of type {type(value).__name__}")
         if isinstance(value, _COLLECTION_TYPES) and len(value) > _ITEM_COUNT_MAX:
             raise ConfigError(f"cannot save more than {_ITEM_COUNT_MAX} items, got {len(value)}")
         return super()._convert_value(value)
+
+
+def _identify_storage(tensor: Tensor) -> object:
+    return (tensor.untyped_storage().data_ptr(), tensor.dtype) if tensor.layout == torch.strided else None
 
 
 def _copy_plain_value(value: Any) -> Any:

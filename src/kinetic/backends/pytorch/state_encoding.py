@@ -77,6 +77,11 @@ def encode_reference(name: str) -> Ext:
     return _encode_typed("parameter", name)
 
 
+def encode_view(name: str, view: Tensor) -> Ext:
+    """`decode_state` replaces the result by that view of the item `name` of its `parameters`."""
+    return _encode_typed("view", name, tuple(view.shape), view.stride(), view.storage_offset())
+
+
 def _encode_typed(type_name: str, *arguments: Any) -> Ext:
     return Ext(_TYPED_EXTENSION, msgspec.msgpack.encode([type_name, *arguments]))
 
@@ -104,6 +109,7 @@ def decode_state(data: bytes, arrays: Tensors, parameters: Mapping[str, Any]) ->
         "device": torch.device,
         "parameter": parameters.get,
         "tensor": lambda name, dtype, shape: get_tensor(name).view(dtypes[dtype]).reshape(shape),
+        "view": lambda name, *layout: parameters[name].data.as_strided(*layout),
     }
 
     def decode_extension(code: int, content: memoryview) -> Any:
