@@ -62,3 +62,49 @@ def test_a_seed_that_the_module_sets_when_imported_does_not_change_the_first_mod
     models = [PytorchModel(*settings, PredictorSettings(), SampleDataset()) for _ in range(2)]
     sys.modules.pop("seeding_model", None)
     np.testing.assert_equal(*(model.create_optimizer(0, None).dump_state() for model in models))
+
+
+class Separator(nn.Conv1d):
+    def forward(self, waveforms, lengths):
+        return super().forward(waveforms[:, None])
+
+
+def compute_masked_error(outputs, labels, lengths):
+    return (outputs - labels).square().mean(1)[torch.arange(outputs.shape[-1]) < lengths[:, None]].mean()
+
+
+@pytest.mark.parametrize("count_labels", [None, lambda labels, lengths: lengths.sum()])
+@pytest.mark.parametrize("source_count", [1, 2])
+def test_a_loss_of_a_waveforms_sources_gets_their_lengths_in_samples(source_count, count_labels):
+    sources, lengths = np.random.default_rng(0).standard_normal((4, source_count, 20), "f"), np.array([20, 9, 5, 7])
+    batches = [
+        Batch(sources[rows].sum(1), sources[rows], lengths[rows], np.full(2, source_count)) for rows in ([0, 1], [2, 3])
+    ]
+
+    def build_pipeline():
+        stages, metrics = [Separator(1, 4, 1), nn.Conv1d(4, source_count, 1)], {"error": compute_masked_error}
+        return Pipeline(stages, loss=compute_masked_error, metrics=metrics, count_labels=count_labels)
+
+    chain = Chain(build_pipeline, transform=lambda _: batches[0], microbatches_per_step=2).train_steps(range(2))
+    zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
+    expected = np.square(sources).mean(1)[np.arange(20) < lengths[:, None]].mean()
+    assert chain.model.evaluate(zeros, batches) == pytest.approx({"loss": expected, "error": expected}, rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("output_kind", "loss"),
+    [("flat", nn.MSELoss()), ("frames", None), ("pooled", None), ("pooled", nn.MSELoss()), ("fixed_time", None)],
+)
+def test_as_many_float_targets_as_frames_follow_the_models_output(output_kind, loss):
+    class Model(nn.Linear):
+        def forward(self, features, lengths):
+            if output_kind in ("pooled", "fixed_time"):
+                return super().forward(features[:, 0 if output_kind == "pooled" else 8])
+            return super().forward(features)[..., 0 if output_kind == "flat" else slice(1)]
+
+    features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])
+    batch = Batch(features, features[..., 0].copy(), extras={"lengths": lengths})
+    chain = Chain(lambda: Pipeline([Model(4, 9)], loss=loss), transform=lambda _: batch).train_steps(range(2))
+    zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
+    labels = batch.labels[np.arange(9) < lengths[:, None]] if output_kind in ("flat", "frames") else batch.labels
+    assert chain.model.evaluate(zeros, [batch])["loss"] == pytest.approx(np.square(labels).mean())

@@ -98,15 +98,20 @@ class Loss:
     def prepare_targets(self, targets: Targets, device: torch.device) -> Targets:
         """Complete the targets of a new batch with the loss's denominator."""
         if targets.lengths is None and self.profile.has_clips:
-            targets = convert_to_clips(targets)
+            targets = convert_to_clips(targets, has_frame_values=self.profile.has_frame_values)
         if self._count_labels is not None:
             labels = targets.labels if targets.labels.is_floating_point() else targets.labels.long()
-            count = float(self._count_labels(labels, targets.row_lengths))
+            lengths = targets.lengths if self.counts_input_frames(self.signature) else targets.row_lengths
+            count = float(self._count_labels(labels, lengths))
         elif self.profile.denominator == "class_weights":
             count = self._class_weights.sum_weights(targets, device)
         else:
             count = count_rows(self.profile.denominator, targets, is_transcript=self.kind == "ctc")
         return replace(targets, label_count=max(count, EMPTY_COUNT))
+
+    def counts_input_frames(self, signature: inspect.Signature) -> bool:
+        """Return whether the loss or the metric that has `signature` gets the lengths of the features."""
+        return self.profile.has_source_targets and "lengths" in signature.parameters
 
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
         """Return the loss times its denominator, so that the gradients of a step's batches can be added."""
@@ -172,6 +177,8 @@ class Loss:
         if "lengths" in signature.parameters:
             if self.profile.is_time_last and labels.ndim == outputs.ndim == 3 and self._axes == (0, 2):
                 labels = labels.transpose(1, 2).contiguous()  # a `Batch` has time-major targets
+            if self.counts_input_frames(signature) and targets.lengths is not None:
+                row_lengths = targets.lengths
             return Arguments(outputs, labels, named | {"lengths": row_lengths.to(outputs.device)}, (), clip_axis)
         if frames.shape[1] != labels.shape[1]:
             raise ConfigError(
@@ -196,9 +203,12 @@ class FrameHeadLoss(Loss):
         return super().compute_sum([activation(frames).movedim((0, 1), self._axes), lengths], targets)
 
 
-def convert_to_clips(targets: Targets) -> Targets:
-    """Treat padded examples with one label each as clips. Their lengths are among the extra inputs."""
-    labels = targets.labels[:, None].expand(-1, targets.input_time, *targets.labels.shape[1:])
+def convert_to_clips(targets: Targets, *, has_frame_values: bool = False) -> Targets:
+    """Treat padded examples with one label each, or one float a frame, as clips. Their lengths are an extra input."""
+    labels = targets.labels
+    labels = (
+        labels[..., None] if has_frame_values else labels[:, None].expand(-1, targets.input_time, *labels.shape[1:])
+    )
     return replace(targets, labels=labels, lengths=targets.extras["lengths"].long())
 
 

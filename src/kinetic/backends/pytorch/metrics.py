@@ -87,7 +87,10 @@ class MetricTotals:
                     move_module(function, outputs[0].device)
                 arguments = loss.create_arguments(get_signature(function), outputs, targets)
                 result = arguments.apply_function(function, is_flat=name in loss.profile.flat_target_names)
-                total, count = result if isinstance(result, tuple) else (float(result) * label_count, label_count)
+                count: float = label_count
+                if loss.counts_input_frames(get_signature(function)):
+                    count = count_rows("input_frames", targets, is_transcript=False)
+                total, count = result if isinstance(result, tuple) else (float(result) * count, count)
                 results[name] = float(total), float(count)
         if loss.profile.uses_ctc:
             lengths = loss.create_arguments(loss.signature, outputs, targets).lengths

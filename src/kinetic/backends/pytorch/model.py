@@ -64,6 +64,7 @@ from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.state_checks import StateChecker
 from kinetic.backends.pytorch.target_axis import select_target_shape
+from kinetic.backends.pytorch.target_layouts import resolve_target_layout
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.backends.signature import decode_signatures, describe_model_changes, encode_signatures
 from kinetic.errors import ConfigError
@@ -388,7 +389,7 @@ class PytorchModel:
     def _check_loss(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
         device, is_accumulated = self._devices[-1], self._training.microbatches_per_step > 1
-        chain, runs = checks.create_chain_profile(pipeline, runs)
+        chain, runs = resolve_target_layout(pipeline, list(batches.values()), runs, self._devices)
         samples = {
             ids: ([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets)
             for ids, run in zip(batches, runs, strict=True)

@@ -45,6 +45,8 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
     is_time_last: bool = False  # whether the features are channel-first
+    has_source_targets: bool = False  # whether waveforms have targets of shape (clips, sources, time)
+    has_frame_values: bool = False  # whether the target vector of an example holds one float for each frame
     head_activation: str = "identity"  # a key of `HEAD_ACTIVATIONS`
     detached_outputs: list[list[int]] = []  # of each stage: indices in `get_differentiable` that get no true gradient
     recomputed_stages: list[int] = []  # whose backward passes may read state that a later forward pass overwrites
