@@ -11,6 +11,7 @@ import soxr
 from kinetic.data.decoding import read_samples
 from kinetic.data.manifests.formats import read_manifest
 from kinetic.data.manifests.parsing import ReadOptions
+from kinetic.data.manifests.rows import parse_split
 from kinetic.data.splits import split_clips
 from kinetic.errors import DataError
 from tests.audio_support import create_sweep, create_tone
@@ -268,3 +269,7 @@ def test_manifests_that_lhotse_wrote_give_their_clips(corpus):
     assert "a supervision extends beyond the cut" in read_files(corpus, {}, "windows.jsonl").invalid_rows[0]
     with pytest.raises(DataError, match="pass the supervisions or the cuts"):
         read_files(corpus, {}, "set_recordings_train.jsonl.gz")
+
+
+def test_a_name_with_valid_and_test_marks_test_rows():
+    assert list(map(parse_split, ["cv-valid-dev", "cv-valid-test", "test-dev"])) == ["validation", "test", "test"]

@@ -534,3 +534,30 @@ def test_connection_that_the_caller_has_opened_is_read_from_any_thread(open_corp
     dataset = open_corpus(Corpus([0], [0], collate=lambda items: (connection.execute("select 0.5").fetchall(), items)))
     with ThreadPoolExecutor(1) as executor:
         assert executor.submit(read_all, dataset).result()[0].features == 0.5
+
+
+class ByteLevelTokenizer(list):
+    def encode(self, text):
+        return [1, 2]
+
+
+def build_byte_level_corpus():
+    examples = [(np.ones((8, 2)), "a b")]
+    return Corpus(examples, examples, tokenizer=ByteLevelTokenizer(["<blank>", "a", "\u0120b", "##-"]))
+
+
+def build_activity_corpus():
+    examples = [(np.ones((time, 2)), np.ones(time) / 2) for time in (20, 21, 40)]
+    return Corpus(examples, examples, collate=lambda items: collate_clips(items)[:2])
+
+
+def test_run_of_0_3_0_keeps_the_fingerprint_of_its_byte_level_tokens(open_corpus):
+    dataset = open_corpus(build_byte_level_corpus, mapping_version=1)
+    assert dataset.fingerprint == "b620d96c22427847"  # from release 0.3.0
+    assert dataset.tokens == ["<blank>", "a", " b", "##-"]
+
+
+@pytest.mark.parametrize(("mapping_version", "expected_shape"), [(1, (2, 21)), (2, (2, 21, 1))])
+def test_run_of_0_3_0_keeps_the_shape_of_frame_targets_without_lengths(open_corpus, mapping_version, expected_shape):
+    dataset = open_corpus(build_activity_corpus, mapping_version=mapping_version, microbatch_frames=81)
+    assert read_all(dataset)[0].labels.shape == expected_shape

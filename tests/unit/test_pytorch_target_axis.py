@@ -115,3 +115,15 @@ def test_a_metric_does_not_broadcast_if_a_training_microbatch_has_one_row():
     chain = Chain(build_pipeline, "regression", transform=lambda _: Batch(features[:1], features[:1, :1]))
     metrics = chain.model.evaluate(chain.get_parameters(), [Batch(features, features[:, :1])])
     assert metrics["error"] == pytest.approx(metrics["loss"], rel=1e-5)
+
+
+@pytest.mark.parametrize("output_type", [ScalarOutput, nn.Linear])
+def test_a_loss_that_truncates_its_last_axis_gets_flat_targets(output_type):
+    def compute_loss(outputs, labels):
+        outputs = outputs.flatten()
+        count = min(outputs.shape[-1], labels.shape[-1])
+        return functional.mse_loss(outputs[..., :count], labels[..., :count])
+
+    expected = train_model("clips", nn.Linear, compute_error, count_labels=lambda *_: 1)
+    actual = train_model("clips", output_type, compute_loss, count_labels=lambda *_: 1)
+    assert_same_arrays(actual.get_parameters(), expected.get_parameters(), 1e-5)

@@ -30,6 +30,7 @@ from kinetic.backends.pytorch.cached_modules import list_stateful_layers, move_i
 from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
 from kinetic.backends.pytorch.constant_loss import measure_constant_loss
 from kinetic.backends.pytorch.definition import StageDefinition, create_signature
+from kinetic.backends.pytorch.denominators import prepare_measurement
 from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import (
@@ -63,7 +64,7 @@ from kinetic.backends.pytorch.seeding import CPU, derive_seed, lock_generators, 
 from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.state_checks import StateChecker
-from kinetic.backends.pytorch.target_axis import select_target_shape
+from kinetic.backends.pytorch.target_axis import prefers_flat_targets, select_target_shape
 from kinetic.backends.pytorch.target_layouts import resolve_target_layout
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.backends.signature import decode_signatures, describe_model_changes, encode_signatures
@@ -401,6 +402,15 @@ class PytorchModel:
 
         chain = select_target_shape(check_with_targets, runs[0].targets, needs_gradient=True)
         if runs[0].targets.labels.is_floating_point():
+            if callable(pipeline.loss) and not chain.flat_target_names:
+                loss = Loss(pipeline, chain)
+                arguments = loss.create_arguments(loss.signature, *samples[range(1)])
+                with prepare_measurement(loss.module):
+                    prefers_flat = prefers_flat_targets(pipeline.loss, arguments, default=False)
+                if prefers_flat:
+                    chain = select_target_shape(
+                        check_with_targets, runs[0].targets, prefers_flat=True, needs_gradient=True
+                    )
             names = list_flat_target_names(pipeline, Loss(pipeline, chain), *samples[range(1)])
             chain = replace(chain, flat_target_names=names)
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]

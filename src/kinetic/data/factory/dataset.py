@@ -46,7 +46,7 @@ from kinetic.data.factory.measurement import (
 from kinetic.data.factory.reader import SplitReader, report_errors
 from kinetic.data.factory.seeding import seed_generators
 from kinetic.data.factory.threads import CorpusThread, is_thread_bound, is_thread_error, iterate_connection_packages
-from kinetic.data.factory.tokenizers import Tokenizer
+from kinetic.data.factory.tokenizers import Tokenizer, has_continuation_mark
 from kinetic.data.schedules import (
     BucketedSchedule,
     Schedule,
@@ -287,7 +287,8 @@ class FactoryDataset:
         probes = self._probes
         times = [batch.features.shape[batch.time_axis] for batch in probes]
         is_aligned = all(batch.labels.shape[1:] == (time,) for batch, time in zip(probes, times, strict=True))
-        return "frame_values" if is_aligned and (probes[0].lengths is not None or len(set(times)) > 1) else "targets"
+        has_variable_time = len(set(times)) > 1 and self._settings.mapping_version > 1
+        return "frame_values" if is_aligned and (probes[0].lengths is not None or has_variable_time) else "targets"
 
     @cached_property
     def _converted_probes(self) -> list[Batch]:
@@ -430,14 +431,17 @@ class FactoryDataset:
 
     @cached_property
     def _token_names(self) -> list[str] | None:
+        """The texts that the fingerprints cover."""
+        if self._tokenizer and self._settings.mapping_version == 1:
+            return self._tokenizer.list_tokens(has_continuation_mark)
         return self._tokenizer.list_tokens() if self._tokenizer else None
 
     @cached_property
     def tokens(self) -> list[str] | None:
-        if self._tokenizer is None or self._token_names is None:
+        if self._tokenizer is None or (names := self._tokenizer.list_tokens()) is None:
             return None
         space_id = self._tokenizer.find_space_id()
-        return [" " if token_id == space_id else name for token_id, name in enumerate(self._token_names)]
+        return [" " if token_id == space_id else name for token_id, name in enumerate(names)]
 
     def encode_text(self, text: str) -> list[int]:
         """Return no ids for a text outside the vocabulary, for which the user's tokenizer may raise anything."""

@@ -1,6 +1,7 @@
 """One interface for the tokenizers of SentencePiece, `tokenizers` and `transformers`."""
 
 import inspect
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -14,6 +15,11 @@ def _is_word_piece(tokens: list[str]) -> bool:
         # Byte-level BPE writes white space and control characters as U+0100 to U+0120.
         pieces = [piece for piece in pieces if piece.isalnum() and not "\u0100" <= piece[0] <= "\u0120"]
     return len(pieces) > separator_count
+
+
+def has_continuation_mark(tokens: list[str]) -> bool:
+    """Release 0.3.0 took this for WordPiece, and the fingerprints of its runs cover the resulting texts."""
+    return any(token.startswith("##") and token.strip("#") for token in tokens)
 
 
 class Tokenizer:
@@ -33,12 +39,12 @@ class Tokenizer:
             raise DataError(f"the tokenizer gives id 0 for a part of {text!r}, but id 0 is reserved for the CTC blank")
         return token_ids
 
-    def list_tokens(self) -> list[str] | None:
+    def list_tokens(self, is_word_piece: Callable[[list[str]], bool] = _is_word_piece) -> list[str] | None:
         """Return the text of each id, in which a space or U+2581 separates words, if the tokenizer has it."""
         for name in ("id_to_piece", "id_to_token", "convert_ids_to_tokens", "__getitem__"):
             if get_token := getattr(self._tokenizer, name, None):
                 tokens = [str(get_token(token_id)) for token_id in range(self.token_count)]
-                if _is_word_piece(tokens):
+                if is_word_piece(tokens):
                     return [token[2:] if token.startswith("##") else f" {token}" for token in tokens]
                 return [token.replace("\u0120", " ").replace("</w>", " ") for token in tokens]  # byte-level, and BPE
         return None

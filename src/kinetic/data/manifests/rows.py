@@ -85,7 +85,9 @@ def parse_split(value: object) -> str | None:
             splits += [] if is_negated else [split]
         elif word not in ("and", "or"):
             is_negated = word in _NEGATIONS or (word in ("no", "wo") and bool(splits))  # or else a language code
-    return _MIXED_SPLIT if "train" in splits and len(set(splits)) > 1 else next(iter(splits), None)
+    if "train" in splits and len(set(splits)) > 1:
+        return _MIXED_SPLIT
+    return "test" if "test" in splits else next(iter(splits), None)  # cv-valid-test is a test split
 
 
 def _resolve_mixed_splits(clips: list[Clip], rows: Sequence[Row], column: str) -> list[Clip]:
