@@ -6,7 +6,10 @@
 - **Fix:** 16 examples are checked in up to 128 later epochs. A new job also checks those epochs' microbatches for up to 5 s,
   and then compares a short first epoch again. Workers' periodic comparisons (bug 59) stop a job whose stored examples have
   changed.
-- **Still open:** A larger job is only sampled. Only running an epoch shows what its code does. An exact check needs four
-  reads and two calls of `set_epoch` for each microbatch; those calls alone slowed a job 40 times (bug 256).
+- **Still open:** A larger job is only sampled. Only running an epoch shows what its code does.
+- **Failed attempt:** After each training read, a worker returned to epoch 0 and compared those examples with their digests.
+  With one example of 400 masked in place from epoch 3, that raised in epoch 3, before the batch was used, also for a mask that
+  the epoch seeds. It needs a second read of each example and two calls of `set_epoch` for each microbatch. A correct job with a
+  `set_epoch` of 20 ms, which takes 19 s, had reached 65% after 100 s (see bug 59), so it was not kept.
 - **Test:** `tests/unit/test_data_digest.py`
 - **Cost:** With `set_epoch`, a start reads 64 examples for each checked epoch, and a new job takes 5 s and one short epoch longer.
