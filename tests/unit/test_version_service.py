@@ -2,8 +2,10 @@
 
 import asyncio
 import errno
+import gc
 import os
 import threading
+import time
 import tracemalloc
 
 import ml_dtypes
@@ -265,3 +267,34 @@ def test_each_record_block_is_fetched_from_one_disk_that_delivers_it(cluster, mo
     replies = [cluster.loopback.run(fetcher.fetch_segment(cluster.networks[0], peer, "")) for peer in cluster.addresses]
     assert [list(split_segment(segment)) for _, segment in replies] == [[], [b"block1"], [b"block2"]]
     assert fetcher.failed_addresses == {cluster.addresses[0]}
+
+
+@pytest.mark.parametrize("byte_count", [CHUNK_BYTES // 2, 2 * CHUNK_BYTES])
+@pytest.mark.parametrize("index", [0, 1])
+def test_refused_versions_are_freed_without_a_garbage_collection(cluster, monkeypatch, byte_count, index):
+    intercept_writes(monkeypatch, cluster.directory / str(index), raise_disk_full)
+    monkeypatch.setattr(versions.logger, "disabled", True)  # pytest keeps the errors of logged records
+    gc.disable()
+    tracemalloc.start()
+    try:
+        for _ in range(24):
+            assert "No space" in cluster.copy_version(index, cluster.publish_version(byte_count)).error
+        assert tracemalloc.get_traced_memory()[0] < 8 * CHUNK_BYTES
+    finally:
+        tracemalloc.stop()
+        gc.enable()
+
+
+def test_snapshot_bypasses_a_disk_that_has_delayed_a_step(cluster, monkeypatch):
+    delays, write_times = [2 * cluster.networks[0].failure_timeout_seconds], []
+
+    def delay_write():
+        write_times.append(time.monotonic())
+        time.sleep(delays.pop() if delays else 0)
+
+    intercept_writes(monkeypatch, cluster.directory / "0", delay_write)
+    cluster.publish_version(LARGE_BYTES)
+    write_times.clear()
+    cluster.assert_copy_succeeds(1, request := cluster.publish_version(LARGE_BYTES))
+    assert not write_times
+    cluster.assert_copy_succeeds(0, request)

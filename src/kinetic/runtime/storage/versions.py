@@ -27,7 +27,8 @@ from kinetic.runtime.storage.transfer import CHUNK_BYTES, Channel, TransferError
 _DISK_TIMEOUT_FACTOR = 8
 _TIMEOUT_SLICE_COUNT = 64  # so that a pass that holds the interpreter lock uses up one slice, however long it is
 _DISK_THREADS_MAX = 256  # started on demand; hung operations must leave threads for a snapshot in memory
-_SNAPSHOT_BYTES_PER_TIMEOUT = 256 << 20
+_SNAPSHOT_BYTES_PER_TIMEOUT = 64 << 20
+_SLOW_DISK_IDLE_RATIO = 50  # steps wait for a snapshot on a slow disk for at most 2% of the time
 _SCRUB_TIMEOUTS = 400  # a file whose metadata is unchanged is hashed again after this many failure timeouts
 _INLINE_CHECKSUM_BYTES_MAX = 256 << 10  # hashing this much takes less time than passing it to another thread
 
@@ -53,6 +54,7 @@ class VersionService:
         self._timeout_seconds = _DISK_TIMEOUT_FACTOR * network.failure_timeout_seconds
         self._overdue: set[Future[Any]] = set()  # disk operations that have timed out and are still running
         self._snapshot: Snapshot | None = None
+        self._slow_until = float("-inf")
         self._cached_path: Path | None = None  # the version file that was the previous snapshot
         self._idle_channels: dict[str, Channel] = {}  # by address, so that a commit needs no handshake
         self._tasks: set[asyncio.Task[None]] = set()
@@ -67,7 +69,7 @@ class VersionService:
             network.services[request_type] = self._accept_link
 
     def create_snapshot(self, stage: int, commit_id: CommitId, state: StageState, tensors: Tensors) -> Snapshot:
-        """Copy `tensors` once. A large version goes to the page cache, or to memory if this worker's disk fails."""
+        """Copy `tensors` once. A large version goes to the page cache, or to memory if the disk is slow or fails."""
         byte_count = sum(tensor.nbytes for tensor in tensors.values())
         if byte_count <= CHUNK_BYTES:
             data = encode_version(state, tensors)
@@ -82,16 +84,18 @@ class VersionService:
                     cached_file = stack.enter_context(FileIO(self._cached_path)) if self._cached_path else None
                 return SourceFile.create(path, iterate_version_parts(state, tensors), cached_file)
 
-        try:
-            self._require_responsive_disk()
+        if time.monotonic() >= self._slow_until and not self._overdue:
             future = self._threads.submit(create_file)
-            seconds = self._timeout_seconds * (1 + byte_count / _SNAPSHOT_BYTES_PER_TIMEOUT)
-            if not any(wait([future], seconds / _TIMEOUT_SLICE_COUNT).done for _ in range(_TIMEOUT_SLICE_COUNT)):
-                future.add_done_callback(lambda _: None if future.exception() else future.result().close())
-                raise self._mark_overdue(future)
-            return Snapshot(stage, commit_id, future.result())
-        except OSError as error:
-            logger.warning("cannot write a snapshot to the data directory, so it stays in memory: %s", error)
+            seconds = self._timeout_seconds / _DISK_TIMEOUT_FACTOR * (1 + byte_count / _SNAPSHOT_BYTES_PER_TIMEOUT)
+            try:
+                if any(wait([future], seconds / _TIMEOUT_SLICE_COUNT).done for _ in range(_TIMEOUT_SLICE_COUNT)):
+                    return Snapshot(stage, commit_id, future.result())
+                future.add_done_callback(lambda done: None if done.exception() else done.result().close())
+                self._slow_until = time.monotonic() + _SLOW_DISK_IDLE_RATIO * seconds
+                raise TimeoutError(f"the write takes over {seconds:.3g} s")
+            except OSError as error:
+                error.__traceback__ = None  # With `future`, it would form a cycle that holds `tensors`.
+                logger.warning("cannot write a snapshot to the data directory, so it stays in memory: %s", error)
         return Snapshot(stage, commit_id, SourceFile.create(None, iterate_version_parts(state, tensors)))
 
     async def publish_snapshot(self, snapshot: Snapshot) -> str:
@@ -339,9 +343,10 @@ class VersionService:
                 if result.done():
                     with resolve_error_paths():
                         return result.result()
+            raise self._mark_overdue(future)
         finally:
             result.cancel()
-        raise self._mark_overdue(future)
+            del future, result  # With an error's traceback, they would form a cycle that holds the payload.
 
     def _require_responsive_disk(self) -> None:
         """While an operation is overdue, refuse further ones, so that neither threads nor payloads accumulate."""
