@@ -70,6 +70,8 @@ class JobQueue:
 
 
 class Process:
+    is_exiting = False  # like `get_running_job`, for a `Watchdog`
+
     def __init__(self, cluster, machine):
         self._cluster, self.scheduler, self.machine = cluster, cluster.scheduler, machine
         self._scenario = scenario = cluster.scenario
