@@ -194,6 +194,9 @@ class StageOptimizer(Protocol):
     def get_notice(self) -> str | None:
         """Return a message for the user about training examples that could not be used, if there were any."""
 
+    def is_awaiting_pass(self) -> bool:
+        """Return whether `apply_update` is blocked by a pass of this process. Any thread may call it."""
+
 
 class ModelProfile(Struct, frozen=True):
     """What validating a model has measured. The job record keeps it, so that workers and resumed runs agree."""

@@ -271,6 +271,9 @@ class FakeOptimizer:
     def get_metrics(self):
         return {"trust": self._cluster.scenario.trust}
 
+    def is_awaiting_pass(self):
+        return False
+
     def get_notice(self):
         return None
 

@@ -253,6 +253,9 @@ class FlatOptimizer:
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
         return metrics | (self._detector.get_metrics() if self._detector else {})
 
+    def is_awaiting_pass(self) -> bool:
+        return False
+
     def get_notice(self) -> str | None:
         return None
 

@@ -92,6 +92,7 @@ class Sync(_Message):
     upstream_contention: float  # the previous stage's `ReplicaReport.usual_contention`; infinite if unknown
     downstream: list[str]  # the addresses of the next stage's replicas
     is_downstream_reachable: bool  # from any replica
+    is_downstream_stalled: bool  # the next stage's heartbeat is overdue, as when a pass holds the interpreter lock
     is_store_silent: bool  # the leader's heartbeats do not reach the store
     parent: str  # the address to which the receiver subscribes: the leader, or a relay
     children: list[Index]  # of that relay, as indices into `routing`

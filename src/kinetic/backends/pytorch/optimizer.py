@@ -118,6 +118,9 @@ class PytorchOptimizer(FlatOptimizer):
             metrics["trust"] = 1.0  # A stage under `no_grad` has nothing to learn from a true gradient.
         return metrics | ({"unalignable_clips": self._skipped.count} if self._skipped.count else {})
 
+    def is_awaiting_pass(self) -> bool:
+        return isinstance(self._updater, TorchUpdater) and self._updater.is_awaiting_generators
+
     def get_notice(self) -> str | None:
         return self._skipped.describe_clips()
 

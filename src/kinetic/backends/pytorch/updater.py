@@ -78,6 +78,7 @@ class TorchUpdater:
         self._seed = derive_seed(training.seed, zlib.crc32(" ".join(parameters).encode()))
         # Whether a step draws random numbers; None until the first one has shown it.
         self._is_random: bool | None = None if any(map(has_user_code, self.optimizers)) else False
+        self.is_awaiting_generators = False
 
     def _build_optimizers(self) -> None:
         parameters, create_scheduler = self.parameters, self._create_scheduler
@@ -120,7 +121,9 @@ class TorchUpdater:
         if self._is_random is False:
             self._step_optimizers(rate)
         else:  # This excludes concurrent passes, which have seeded the same generators.
+            self.is_awaiting_generators = True
             with seed_generators(derive_seed(self._seed, rate.step), CPU):
+                self.is_awaiting_generators = False
                 states = read_generator_states()
                 self._step_optimizers(rate)
                 self._is_random = self._is_random or states != read_generator_states()

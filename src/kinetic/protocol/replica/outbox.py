@@ -66,6 +66,8 @@ class Outbox:
         self._accepted_step = 0  # the newest of any batch that has left a receiver's inbox
         self._disconnected_at: float | None = context.host.now
         self._is_window_open = self.has_lag_downstream = True
+        self._silent_ticks = 0  # since the last message of any receiver
+        self._is_stalled = False
 
     def __len__(self) -> int:
         return len(self._queue)
@@ -100,7 +102,13 @@ class Outbox:
         self._failed_at = {address: time for address, time in self._failed_at.items() if address in known}
         self._open_links()
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, *, is_heartbeat_overdue: bool) -> None:
+        """A receiver whose pass holds the interpreter lock keeps its links open, but cannot announce its lag."""
+        self._silent_ticks += 1
+        is_silent = self._silent_ticks * self._plan.tick_seconds > self._plan.failure_timeout_seconds
+        if self._is_stalled != (is_heartbeat_overdue and is_silent):
+            self._is_stalled = not self._is_stalled
+            self._update_lag()
         self._close_deposed_links()
         self._open_links()
         now = self._context.host.now
@@ -156,6 +164,7 @@ class Outbox:
         return self._receivers.get(address)
 
     def _handle_message(self, receiver: _Receiver, message: Backward | Acknowledge | Route) -> None:
+        self._silent_ticks = 0
         match message:
             case Backward():
                 receiver.gradient_bytes += len(message.gradient)
@@ -225,7 +234,7 @@ class Outbox:
         routes = [receiver.route for receiver in self._receivers.values() if receiver.route]
         if routes or self.is_connected:
             self._disconnected_at = None if routes else self._context.host.now
-        self._is_window_open = not routes or any(route.is_lagging for route in routes)
+        self._is_window_open = self._is_stalled or not routes or any(route.is_lagging for route in routes)
         self.has_lag_downstream = self._is_window_open or any(route.has_lag_downstream for route in routes)
         self._on_lag_change()
 

@@ -18,6 +18,7 @@ from kinetic.protocol.ledger import decode_ids, encode_ids, find_missing_id
 from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
 from kinetic.protocol.records import (
     CONTROL_KEY,
+    LAG_SLOWDOWN,
     Commit,
     CommitId,
     CommitRecord,
@@ -76,6 +77,8 @@ class Leader:
         )
         self._leaderless_repairers: dict[int, LeaderlessRepairer] = {}  # by stage
         self._scan_offset = 0
+        self._downstream_heartbeat = 0, math.inf  # the revision of the next stage's record, and when it was first read
+        self._is_downstream_stalled = False
         self._low_disk_stages: list[int] = []  # the others whose commit records had `has_low_disk` at the last poll
         self._failed_disk_ids: frozenset[str] = frozenset()  # as other stages list them
         self._tested_disk_ids = self._failed_disk_ids  # those that were already listed at the newest commit
@@ -123,7 +126,9 @@ class Leader:
     @property
     def is_lagging(self) -> bool:
         """Whether the stage is slow, or cannot step for a reason of its own."""
-        return self._router.is_lagging or not self._stepper or self._is_paused(self._stepper)
+        if self._router.is_lagging or not self._stepper or self._is_paused(self._stepper):
+            return True
+        return self._is_stall(self._stepper.running_seconds, self._router.step_seconds)
 
     @property
     def routing(self) -> Routing:
@@ -224,6 +229,8 @@ class Leader:
         now = self._host.now
         if self._loader:
             self._loader.handle_tick()
+        if self._stepper:
+            self._stepper.handle_tick()
         if self._is_space_low():
             self._release_unrequested_pins()
         self._writer.handle_tick()
@@ -344,6 +351,18 @@ class Leader:
 
     def _is_paused(self, stepper: Stepper) -> bool:
         return stepper.step - max(0, self.saved_step) >= self._plan.max_unsaved_steps
+
+    def _is_stall(self, seconds: float, step_seconds: float) -> bool:
+        """Return whether a delay of `seconds` is lag for a stage that usually takes `step_seconds` (0 if unknown)."""
+        return step_seconds > 0 and seconds > self._plan.failure_timeout_seconds + LAG_SLOWDOWN * step_seconds
+
+    def _detect_downstream_stall(self, records: Records) -> None:
+        stage = self._context.stage + 1
+        _, revision = records.get(get_commit_record_key(stage), (None, 0))
+        if revision != self._downstream_heartbeat[0]:
+            self._downstream_heartbeat = revision, self._host.now
+        step_seconds = self._commit_records[stage].step_seconds if revision else 0.0
+        self._is_downstream_stalled = self._is_stall(self._polled_at - self._downstream_heartbeat[1], step_seconds)
 
     def _can_save(self) -> bool:
         is_store_silent = self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds
@@ -490,6 +509,7 @@ class Leader:
             upstream_contention=self._upstream_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
+            is_downstream_stalled=self._is_downstream_stalled,
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
             children=[],
@@ -585,6 +605,7 @@ class Leader:
     def _handle_records(self, stages: Iterable[int], pinned_cut: int, records: Records | None) -> None:
         self._is_polling = False
         if records is None or self.is_fenced:
+            self._detect_downstream_stall({})  # An outage of the store stops every heartbeat.
             return
         self._polled_cut = pinned_cut
         if CONTROL_KEY in records:
@@ -595,6 +616,7 @@ class Leader:
             if (record := records.get(get_commit_record_key(stage)))
         }
         self._commit_records |= polled_records
+        self._detect_downstream_stall(records)
         if record := records.get(get_commit_record_key(0)):
             self._first_record = polled_records[0] = msgspec.msgpack.decode(record[0], type=CommitRecord)
             self._require_complete_batches(self._first_record, records)

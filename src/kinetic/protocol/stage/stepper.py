@@ -69,6 +69,7 @@ class Stepper:
         self._open_batches: list[int] = []
         self._open_step = self._buffer_bytes = 0
         self._queued_at: deque[float] = deque()  # for each step that is not published yet
+        self._awaited_pass_at = -math.inf  # when the optimizer last waited for a pass, which is no hang of the step
         self._longest_step_seconds: float | None = None
         self._step_seconds = deque[float](maxlen=_TIMED_STEP_COUNT)
         self._advance_open_step()
@@ -112,7 +113,16 @@ class Stepper:
     def is_hung(self) -> bool:
         longest_seconds = math.inf if self._longest_step_seconds is None else self._longest_step_seconds
         timeout = _HANG_RATIO * max(self._plan.failure_timeout_seconds, longest_seconds)
-        return bool(self._queued_at) and self._host.now - self._queued_at[0] > timeout
+        return bool(self._queued_at) and self._host.now - max(self._queued_at[0], self._awaited_pass_at) > timeout
+
+    @property
+    def running_seconds(self) -> float:
+        """The age of the oldest step that is not published. It is 0 until a step has ended and can be compared."""
+        return self._host.now - self._queued_at[0] if self._queued_at and self._step_seconds else 0.0
+
+    def handle_tick(self) -> None:
+        if self.optimizer.is_awaiting_pass():
+            self._awaited_pass_at = self._host.now
 
     def add_cut(self, cut: int) -> None:
         if self._open_step * self._plan.batches_per_step < cut < self._plan.batch_count:
