@@ -84,6 +84,7 @@ class PytorchModel:
     """Holds the whole model only until a stage is requested, and again during `evaluate`."""
 
     @limit_threads()
+    @torch.inference_mode(False)  # It also enables gradients, which a caller of the Python API may have disabled.
     def __init__(
         self,
         model: ModelSettings,
@@ -177,6 +178,7 @@ class PytorchModel:
         return False
 
     @convert_memory_errors()
+    @torch.inference_mode(False)
     def create_stage(self, stage: int) -> PytorchStage:
         pipeline = self._take_pipeline({stage})
         self._definitions[stage] = self._create_definition(pipeline, stage)
@@ -216,6 +218,7 @@ class PytorchModel:
         )
 
     @convert_memory_errors()
+    @torch.inference_mode(False)
     def evaluate(
         self, parameters: Mapping[str, Array], batches: Iterable[Batch], predictions: PredictionSummary | None = None
     ) -> dict[str, float]:

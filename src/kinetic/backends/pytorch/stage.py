@@ -156,6 +156,7 @@ class PytorchStage:
         return self._sums.take_interim(is_remote=is_remote)
 
     @convert_memory_errors()
+    @torch.inference_mode(False)  # The test for a collapse calls it on the thread of the API's caller.
     def forward(
         self,
         weights: Weights,
