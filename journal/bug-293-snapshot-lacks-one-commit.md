@@ -6,10 +6,23 @@
 - **Fix.** For 10 failure timeouts after a machine's start, a stage without a leader waits for every nearby disk.
 - **Test.** `test_starting_machine_waits_for_any_silent_disk`. The case passes.
 - **Cost.** A start without one of the nearby machines takes up to 15 s longer. Failovers and waiting spares are not delayed.
-- **Still open.** A machine that is later than that still loses those steps. To the running workers, such a restore looks exactly
-  like a failure of the late machines, after which the job must continue from one copy. So an unlimited wait would break that
-  promise. `test_machine_waits_without_limit_for_disks_that_may_hold_later_commits` shows it.
-- **Also open: a paused leader.** If the snapshot holds its own last record, its swaps succeed and it commits without asking the disks.
-  One of the two histories is then discarded. The followers' wait does not help, since it takes the leader's own heartbeats as a
-  confirmation. Suspending the leader instead was rejected: a pass that holds the interpreter lock looks like a pause, so a stage
-  with such passes and one silent disk would never save. `test_leader_that_was_paused_across_a_restore_waits_for_the_later_disks` shows it.
+
+## Later machines, and a paused leader
+
+- **Symptom.** A stage continued from the snapshot if its informed machines were over 15 s late, or if its leader was paused from
+  before the snapshot. The branch with the lower commit id was then deleted without a message.
+- **Cause.** Records and files were ordered by commit id alone, and both branches reuse the same terms.
+- **Fix.** A commit record lists its last 64 terms, each with its last commit and a digest. Leaders and disks keep that history. If
+  neither of two histories is a prefix of the other, nothing is overwritten or deleted, and the job fails with the cause. After a
+  resume, the branch with more saved steps continues, and the other is kept in `forks/`. The check uses no timeout.
+- **Tests.** `tests/cluster/test_forks.py` and `tests/unit/test_commit_history.py`. `tests/simulation/test_commit_histories.py` checks
+  that no other fault gives a fork.
+- **Failed attempt.** A digest of the leader's id and the term's first version missed bug 353: a rolled-back leader repeated that
+  version bit for bit. The digest now includes the time, as a nonce.
+- **Cost.** Up to 128 entries of about 10 bytes in a commit record, and one synced file on each disk in each term.
+- **Still open: the fork itself.** To the running workers, such a restore looks exactly like a failure of the late machines, after
+  which the job must continue from one copy. So an unlimited wait would break that promise. Suspending a paused leader was rejected
+  too: a pass that holds the interpreter lock looks like a pause, so a stage with such passes and one silent disk would never save.
+  Two branches cannot be merged, so the shorter one's steps leave the model. See
+  `test_machine_waits_without_limit_for_disks_that_may_hold_later_commits` and `tests/known_bugs/test_paused_leader_restore.py`.
+- **Also open.** A machine that returns after 64 further terms with commits is not compared (`test_fork_is_detected_after_any_number_of_terms`).

@@ -6,6 +6,13 @@
 - **Fix.** A leader fails the job if, for 10 failure timeouts, it lacks batches that the first stage has recorded as complete, and still holds its term.
 - **Test.** `tests/cluster/test_partial_rollback.py`.
 - **Cost.** One comparison of ledgers in each poll of the store.
-- **Still open.** With a newer later stage, the earlier ones replay against its newer weights, as after a crash. Each batch is applied once.
-  A bound on the distance between saved steps was considered and not built: a resume may lower `max_unsaved_steps`, and commit records
-  do not hold the earlier value, so it could refuse a healthy job. See `tests/known_bugs/test_undetected_partial_rollback.py`.
+
+## A newer later stage
+
+- **Cause.** The earlier stages replayed against its newer weights, as after a crash, so no ledger showed the rollback.
+- **Fix.** Each commit record keeps the previous stage's history (bug 293), as its leader has read it. Once that stage commits on
+  another branch, the leader fails the job, and the audit reports it. A resume accepts the mixed stages, as the message says.
+- **Rejected.** A bound on the distance between saved steps misses a rollback of less than `max_unsaved_steps`, and would refuse a
+  healthy job whose resume has lowered that limit.
+- **Test.** `test_job_fails_once_if_only_the_last_stage_is_newer_than_the_backup`.
+- **Cost.** The older stage commits until the later one's next poll, a third of a failure timeout at most.

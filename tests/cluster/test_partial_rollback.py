@@ -2,6 +2,7 @@
 
 import shutil
 
+from kinetic import api
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import wait_until
 
@@ -44,3 +45,13 @@ def test_job_fails_if_only_the_first_stage_is_newer_than_the_backup(create_job):
     command = resume_with_one_newer_directory(create_job(SETTINGS), 0)
     assert command.process.poll() == 1
     assert "lacks batches that the first stage has recorded as complete" in command.read_output()
+
+
+def test_job_fails_once_if_only_the_last_stage_is_newer_than_the_backup(create_job):
+    command = resume_with_one_newer_directory(job := create_job(SETTINGS), 1)
+    assert command.wait_for_exit() == 1
+    assert "stage 0: it has continued from a restored store or backup" in command.read_output()
+    job.start_training()
+    job.wait_for_progress()
+    assert not job.run.read_control().failure
+    assert any("forked" in finding.message for finding in api.audit_run(job.location).violations)

@@ -103,7 +103,7 @@ def test_claimed_term_confirms_a_restore_even_if_no_commit_follows(is_waiting):
     assert not is_waiting(replace(restored_record, term=restored_record.term + 1), "abc")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 322: a silent slot holder and a former spare count as 2 failure domains")
+@pytest.mark.xfail(strict=True, reason="bug 322: a restarted worker counts a silent slot holder and a former spare")
 def test_former_spare_and_dead_follower_do_not_block_a_restored_stage_with_two_copies(is_waiting, monkeypatch):
     monkeypatch.setitem(globals(), "PLAN", replace(PLAN, durable_copies=2))
     assert not is_waiting(RESTORED_RECORD, "ds", spares="s")

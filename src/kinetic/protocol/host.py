@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, CommitRecord, ProcessLoad, StageState
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, History, ProcessLoad, StageState
 
 Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
 T = TypeVar("T")
@@ -44,6 +44,7 @@ class CopyRequest(Struct, frozen=True, array_like=True):
     block: bytes  # the commit's step records; empty for a further copy of an earlier commit
     confirmed: CommitId | None  # with `pins`, the files that the disk must keep; see `select_obsolete_files`
     pins: tuple[CommitId, ...]
+    history: History = ()  # up to `confirmed`; a disk that knows another branch refuses the request
 
 
 class CopyResult(Struct, frozen=True, array_like=True):

@@ -57,6 +57,7 @@ class Control(Struct, frozen=True):
     resume_count: int = 0
     resumed_terms: dict[int, int] = {}  # by stage; the leaders up to these terms ended before the last resume
     rejected_cut: int = 0  # the newest cut that an exporter has excluded; requests are served by later ones
+    forked_terms: frozenset[tuple[int, int, int]] = frozenset()  # (stage, term, digest) in the reported forks
     fences_earlier_releases: bool = False  # whether the record is stored with `EARLIER_RELEASE_FAILURE`
 
     def __post_init__(self) -> None:
@@ -84,6 +85,15 @@ class StageState(Struct, frozen=True, omit_defaults=True):
 class CommitId(NamedTuple):
     term: int
     number: int
+
+
+class TermEntry(NamedTuple):
+    term: int
+    number: int  # of the term's last acknowledged commit
+    digest: int  # of its leader and the time of its first commit, since a restored store grants the same term again
+
+
+History = tuple[TermEntry, ...]  # the newest terms that have led to a commit, oldest first
 
 
 class Commit(Struct, frozen=True):
@@ -144,6 +154,9 @@ class CommitRecord(Struct, frozen=True):
     pins: tuple[Commit, ...] = ()  # the versions at checkpoint cuts, oldest first
     requested_cuts: tuple[tuple[int, int], ...] | None = None  # first stage only; see `list_requested_cuts`
     restored_term: int = 0  # a restored store had lost the terms up to this one, and may lack their settings
+    is_commit_unconfirmed: bool = False  # whether the commit that was written back may never have been acknowledged
+    history: History = ()  # up to `commit`; see `commit_history`
+    upstream_history: History = ()  # the previous stage's, as the leader of `commit` has read it
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     step: int = 0

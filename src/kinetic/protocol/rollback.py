@@ -28,10 +28,12 @@ def get_position(commit_record: CommitRecord | None) -> tuple[CommitId, int]:
     return commit_record.commit.id if commit_record.commit else NO_COMMIT_ID, commit_record.term
 
 
-def create_restored_record(stored: CommitRecord | None, known: CommitRecord) -> CommitRecord:
+def create_restored_record(
+    stored: CommitRecord | None, known: CommitRecord, *, is_commit_unconfirmed: bool = False
+) -> CommitRecord:
     """Return `known` with a new term, which fences any leader that has continued from the older `stored`."""
     term = max(known.term, stored.term if stored else 0)
-    return replace(known, term=term + 1, restored_term=term)
+    return replace(known, term=term + 1, restored_term=term, is_commit_unconfirmed=is_commit_unconfirmed)
 
 
 def get_restore_id(commit_record: CommitRecord | None) -> RestoreId | None:

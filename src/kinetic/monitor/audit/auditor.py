@@ -54,6 +54,7 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             writer.write_block if writer else None,
             earlier_limits=run.job.earlier_limits,
             acknowledged_ids=acknowledged_ids,
+            forked_stages=sorted({stage for stage, _, _ in run.read_control().forked_terms}),
             read_commit_records=run.read_commit_records,
             is_restored=bool(run.job.checkpoint_path),
         )
@@ -70,6 +71,7 @@ def audit_records(
     *,
     earlier_limits: Sequence[EarlierLimit] = (),
     acknowledged_ids: Sequence[tuple[int, CommitId]] = (),
+    forked_stages: Sequence[int] = (),
     read_commit_records: Callable[[], Mapping[int, CommitRecord]] | None = None,
     is_restored: bool = False,
 ) -> AuditReport:
@@ -79,6 +81,8 @@ def audit_records(
     `read_commit_records`, because its `segments` may be newer than `commit_records`.
     """
     findings = Findings()
+    for stage in forked_stages:
+        findings.add_violation("P1", stage, "its saved steps have forked after a restore, and one branch is discarded")
     commits = {stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit}
     with tempfile.TemporaryDirectory() as directory:
         index = BlockIndex(Path(directory, "blocks"), segments)

@@ -3,7 +3,8 @@
 One swap is in flight at a time, and only this leader writes commit records of its term. After a failed or timed-out
 swap it reads the commit record: another term or leader means that it is fenced; otherwise it swaps again at the
 revision that it read. The earlier swap can land only before the later one, which names the same commit or a newer one.
-If the store has gone back to before this term, the leader first writes its newest commit there.
+If the store has gone back to before this term, the leader first writes its newest commit there, unless that
+would discard a commit that another leader has made since.
 """
 
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from functools import partial
 
 import msgspec
 
+from kinetic.protocol.commit_history import get_history, has_forked
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
@@ -82,9 +84,13 @@ class CommitRecordWriter:
         value, revision = records.get(self._key, (None, 0))
         stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
         is_own = stored is not None and (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
+        if has_forked(get_history(stored), get_history(self.confirmed)):
+            self.is_fenced = True
+            return
         if get_position(stored) < get_position(self.confirmed):
             self._host.log_event("the store has lost this term's commit record, which is written again", "warning")
-            self._is_busy, restored = True, create_restored_record(stored, self.proposed)
+            self._is_busy, is_unconfirmed = True, get_position(self.proposed) != get_position(self.confirmed)
+            restored = create_restored_record(stored, self.proposed, is_commit_unconfirmed=is_unconfirmed)
             self._host.swap_record(self._key, revision, msgspec.msgpack.encode(restored), self._handle_restore)
             return
         self._revision, self.is_fenced = revision, not is_own or get_position(stored) > get_position(self.proposed)

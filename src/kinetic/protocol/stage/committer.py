@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinetic.interfaces import Tensors
+from kinetic.protocol.commit_history import extend_history, get_history
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import (
@@ -56,6 +57,7 @@ class Committer:
         self._disk_error: str | None = None
         self.stall = Stall()
         self.has_lost_snapshot = False
+        self.upstream_history = writer.confirmed.upstream_history  # for the next commit
         self.superseded_id: CommitId | None = None  # the parent commit, once a disk has reported a later one
 
     @property
@@ -125,7 +127,9 @@ class Committer:
         self._started_at = self._host.now
 
         def handle_snapshot(sha256: str) -> None:
-            replication.request = CopyRequest(stage, commit_id, sha256, (), block, parent, ())
+            replication.request = CopyRequest(
+                stage, commit_id, sha256, (), block, parent, (), get_history(commit_record)
+            )
             self.request_copies()
 
         self._host.create_snapshot(commit_id, state, dump_state, handle_snapshot)
@@ -182,8 +186,9 @@ class Committer:
             self._durations.append(now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
         self._host.release_snapshot()
-        commit_record, state = self._writer.proposed, replication.state
-        commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), state)
+        history = extend_history(self._writer.proposed, request.id, now)
+        commit_record = replace(self._writer.proposed, history=history, upstream_history=self.upstream_history)
+        commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), replication.state)
         self._writer.propose_commit_record(
             add_commit(self._context.stage, commit_record, commit, self._get_first_record())
         )

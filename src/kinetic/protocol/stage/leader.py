@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from kinetic.errors import KineticError
 from kinetic.interfaces import StageOptimizer, Tensors
+from kinetic.protocol.commit_history import ForkError, get_history, has_forked, is_fork_accepted, is_prefix
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids, find_missing_id
@@ -459,6 +460,14 @@ class Leader:
             is_stopped=self.control.is_stopped,
         )
 
+    def _update_upstream_history(self, upstream: CommitRecord) -> None:
+        """Raise if the previous stage has left the branch on which this one has trained."""
+        stage, known, stored = self._context.stage - 1, self._committer.upstream_history, get_history(upstream)
+        if is_prefix(known, stored) or is_fork_accepted(self.control, stage, known):
+            self._committer.upstream_history = stored
+        elif has_forked(known, stored):
+            raise ForkError(stage, known, stored)
+
     def _update_upstream_contention(self, upstream: CommitRecord) -> None:
         """Short passes are rarely preempted, so they do not show the contention among the job's own workers."""
         if values := [report.usual_contention for report in upstream.replicas]:
@@ -625,6 +634,7 @@ class Leader:
         ]
         if record := records.get(get_commit_record_key(self._context.stage - 1)):
             upstream = msgspec.msgpack.decode(record[0], type=CommitRecord)
+            self._update_upstream_history(upstream)
             self._update_upstream_contention(upstream)
             self._router.upstream_step_seconds = upstream.step_seconds or self._router.upstream_step_seconds
         self._update_disks()

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.protocol.commit_history import get_history
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Records
 from kinetic.protocol.records import WORKER_PREFIX, Commit, CommitId, CommitRecord, Member, WorkerRecord
@@ -135,9 +136,9 @@ class Repairer:
         for version in self._versions:
             if target := next((disk for disk in targets if self._can_repair(version, disk)), None):
                 sources = tuple(disk.address for disk in self._list_holders(version))
-                pins = tuple(pin.id for pin in commit_record.pins)
+                pins, history = tuple(pin.id for pin in commit_record.pins), get_history(commit_record)
                 request = CopyRequest(
-                    self._stage, version.id, version.sha256, sources, b"", commit_record.commit.id, pins
+                    self._stage, version.id, version.sha256, sources, b"", commit_record.commit.id, pins, history
                 )
                 self._host.copy_version(target.address, request, partial(self._handle_copy, version, target, targets))
                 return

@@ -27,6 +27,7 @@ from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.fork_check import reconcile_store
 from kinetic.runtime.storage.pruning import prune_periodically
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
@@ -58,7 +59,10 @@ class Driver:
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
         self._store_threads = ThreadPoolExecutor(3, "store")
-        self._tasks = {self._loop.create_task(prune_periodically(disk, store, job.plan.failure_timeout_seconds))}
+        disk.get_leader_history = commit_records.get_history
+        self.reconcile_store = partial(reconcile_store, disk, commit_records, store)
+        pruning = prune_periodically(disk, store, job.plan.failure_timeout_seconds, self.reconcile_store)
+        self._tasks = {self._loop.create_task(pruning)}
         self._space = disk.space
         self._tasks.add(self._loop.create_task(disk.space.measure_periodically(job.plan.heartbeat_seconds)))
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.

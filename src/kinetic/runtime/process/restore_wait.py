@@ -36,15 +36,24 @@ logger = logging.getLogger(__name__)
 
 
 async def wait_for_disk_quorum(
-    plan: Plan, stage: int, store: Store, network: Network, started_at: float, *, is_new_disk: bool
+    plan: Plan,
+    stage: int,
+    store: Store,
+    network: Network,
+    started_at: float,
+    *,
+    is_new_disk: bool,
+    running_term: int = 0,
 ) -> RestoreId | None:
     """Wait until no disk knows a later commit than the store, and return the restore that this confirms, if any.
 
     A machine that was `started_at` recently waits for every silent disk, unless the stage has a leader. A
     record that is known to be restored also needs fewer than `durable_copies` silent failure domains, at any time.
+    Only slot holders count if this worker has led `running_term`, without a pause, until it restored the record.
     """
     timeout_seconds = ROLLBACK_TIMEOUTS * plan.failure_timeout_seconds
     refused_at: dict[CommitId, float] = {}
+    refusals: dict[CommitId, dict[str, bool]] = {}  # each disk's newest reply, since it may archive a forked branch
     locations: dict[int, object] = {}  # by revision
     previous_names = ""
     while True:
@@ -58,11 +67,15 @@ async def wait_for_disk_quorum(
             commit, commit_id = record.commit if record else None, get_position(record)[0]
             replies = await asyncio.gather(*(_has_later_commit(network, disk, stage, commit_id) for disk in disks))
             silent_disks = [disk for disk, reply in zip(disks, replies, strict=True) if reply is None]
+            newest_replies = refusals.setdefault(commit_id, {})
+            newest_replies |= {
+                disk.worker_id: reply for disk, reply in zip(disks, replies, strict=True) if reply is not None
+            }
             # Spares may have left and slots stayed free long ago, so each counts only beside a silent slot holder.
-            silent_count = min(
-                len({disk.host for disk in silent_disks}) + free_slot_count,
-                2 * len({disk.host for disk in silent_disks if disk in holders}),
-            )
+            holder_count = len({disk.host for disk in silent_disks if disk in holders})
+            silent_count = min(len({disk.host for disk in silent_disks}) + free_slot_count, 2 * holder_count)
+            if record and 0 < record.restored_term == running_term and record.leader.address == network.address:
+                silent_count = holder_count
             newest_record, newest_revision = await asyncio.to_thread(_read_commit_record, store, stage)
             locations |= {revision: _list_locations(record), newest_revision: _list_locations(newest_record)}
             # Another stage's repair also rewrites the record, but it changes the locations and adds no commit.
@@ -74,7 +87,7 @@ async def wait_for_disk_quorum(
             if get_position(newest_record)[0] != commit_id:
                 if has_leader:
                     return None
-            elif any(replies) or commit_id in refused_at:
+            elif any(newest_replies.values()):
                 if now - refused_at.setdefault(commit_id, now) > timeout_seconds:
                     raise create_rollback_error(commit.state.step if commit else -1)
             elif not is_restored or silent_count < plan.durable_copies:

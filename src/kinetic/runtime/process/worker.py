@@ -29,12 +29,13 @@ from kinetic.errors import (
     StoreUnavailableError,
 )
 from kinetic.interfaces import Dataset
+from kinetic.protocol.commit_history import ForkError
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, WorkerRecord
 from kinetic.protocol.replica.buffer import Spill
-from kinetic.protocol.rollback import RestoreId
-from kinetic.runtime.access import Access, read_control, update_control
+from kinetic.protocol.rollback import ROLLBACK_TIMEOUTS, RestoreId
+from kinetic.runtime.access import Access, read_control, report_fork, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
@@ -57,6 +58,7 @@ from kinetic.runtime.storage.transfer import fetch_worker_id
 from kinetic.text import escape_text
 
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
+_PAUSED_WAITS_MAX = 2  # consecutive waits for silent disks that pauses may outdate, so that a failover ends
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -120,6 +122,7 @@ class Worker:
         self._confirmed_restore: RestoreId | None = None
         self._needs_confirmation, self._confirmed_at = False, 0.0
         self._ticked_at, self._resumed_at = time.monotonic(), 0.0  # `_resumed_at` is the end of the last pause
+        self._paused_wait_count = 0
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
@@ -202,7 +205,7 @@ class Worker:
 
     async def _serve_slot(self, driver: Driver) -> ExitCode:
         await self._register_worker(driver)
-        await self._call_store(partial(self._commit_records.repair_store, self._store))
+        await self._call_store(driver.reconcile_store)
         is_spare = False
         while not self._slot:
             if self._spec.can_train and not self._access.run_directory:
@@ -264,15 +267,30 @@ class Worker:
         self._needs_confirmation |= restore_id not in (None, self._confirmed_restore)
         return not self._needs_confirmation
 
-    async def _confirm_commit_record(self, driver: Driver, stage: int, started_at: float) -> None:
+    async def _confirm_commit_record(self, driver: Driver, stage: int, started_at: float, term: int = 0) -> None:
+        """`term` is the newest that this process has followed or led."""
         if not self._access.run_directory:  # A local launcher repairs the store from every disk.
             self._detect_pause()
             resumed_at, started_at = self._resumed_at, max(started_at, self._resumed_at)
+            timeout_seconds = ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds
+            if self._paused_wait_count >= _PAUSED_WAITS_MAX:
+                started_at -= timeout_seconds
+            running_term = term if resumed_at <= self._confirmed_at else 0
             self._confirmed_restore = await wait_for_disk_quorum(
-                self._plan, stage, self._store, driver.network, started_at, is_new_disk=not self._identity.port
+                self._plan,
+                stage,
+                self._store,
+                driver.network,
+                started_at,
+                is_new_disk=not self._identity.port,
+                running_term=running_term,
             )
             self._detect_pause()  # A pause outdates the replies, and uses up the timeout for silent disks.
-            self._needs_confirmation, self._confirmed_at = self._resumed_at != resumed_at, time.monotonic()
+            self._needs_confirmation = self._resumed_at != resumed_at
+            if self._needs_confirmation:
+                self._paused_wait_count += time.monotonic() - started_at > timeout_seconds
+            else:
+                self._paused_wait_count, self._confirmed_at = 0, time.monotonic()
 
     @cached_property
     def _dataset(self) -> Dataset:
@@ -325,7 +343,7 @@ class Worker:
             if self._needs_confirmation:
                 logger.info("asking the disks for later commits of stage %d", slot.stage)
                 try:
-                    await self._confirm_commit_record(driver, slot.stage, time.monotonic())
+                    await self._confirm_commit_record(driver, slot.stage, time.monotonic(), node.replica.term)
                 except (KineticError, JobEndedError) as error:
                     return await self._report_failure([slot.stage], error)
             # A spare can have taken the slot only if it has asked to join, the leader was silent or the term changed.
@@ -350,7 +368,7 @@ class Worker:
             await self._register_worker(driver)
         elif record and record.member.address != driver.network.address:  # it could not reach this worker
             raise await self._yield_identity(driver, record)
-        await self._call_store(partial(self._commit_records.repair_store, self._store))
+        await self._call_store(driver.reconcile_store)
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
@@ -361,6 +379,10 @@ class Worker:
         if isinstance(error, FencedError):  # the job in the store is no longer this worker's
             logger.error("%s", error)
             raise error
+        if isinstance(error, ForkError):
+            logger.error("%s", error)
+            await self._call_store(partial(report_fork, self._store, error))
+            return ExitCode.FAILED
         detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
         failure = f"stage {' or '.join(map(str, stages))}: {escape_text(detail)}"
         logger.error("%s", failure)

@@ -12,8 +12,10 @@ from pathlib import Path
 
 import msgspec
 
-from kinetic.protocol.records import CommitId, CommitRecord, get_commit_record_key
-from kinetic.protocol.rollback import create_restored_record, get_position
+from kinetic.protocol.commit_history import ForkError, get_history, has_forked, is_fork_accepted
+from kinetic.protocol.records import CommitId, CommitRecord, History, get_commit_record_key
+from kinetic.protocol.rollback import create_restored_record, get_position, get_restore_id
+from kinetic.runtime.access import read_control, report_fork
 from kinetic.runtime.storage.files import create_directory, resolve_error_paths, write_file
 from kinetic.runtime.storage.store import Store
 
@@ -36,23 +38,45 @@ class CommitRecordFiles:
         return all(write.done() for write in self._writes.values())
 
     def list_commit_ids(self) -> list[tuple[int, CommitId]]:
-        return [(stage, record.commit.id) for stage, record in self._commit_records.items() if record.commit]
+        return [(stage, record.commit.id) for stage, record in self._commit_records.copy().items() if record.commit]
+
+    def get_history(self, stage: int) -> History:
+        return get_history(self._commit_records.get(stage))
+
+    def has_longer_branch(self, stage: int, stored: CommitRecord) -> bool:
+        known = self._commit_records.get(stage)
+        return has_forked(get_history(known), get_history(stored)) and _get_progress(known) > _get_progress(stored)
 
     def save_commit_record(self, stage: int, commit_record: CommitRecord) -> None:
         """Start writing `commit_record`, which the store has acknowledged. It does not block."""
+        if has_forked(self.get_history(stage), get_history(commit_record)):
+            return
         if get_position(commit_record) >= get_position(self._commit_records.get(stage)):
             self._commit_records[stage] = commit_record
             if stage in self._writes:
                 self._writes[stage].cancel()
             self._writes[stage] = self._thread.submit(self._write_file, stage)
 
+    def archive_commit_record(self, stage: int, stored: History, directory: Path) -> None:
+        """Move the record of `stage` to `directory` if it has forked from `stored`."""
+        if has_forked(self.get_history(stage), stored):
+            with suppress(FileNotFoundError):
+                self._thread.submit((self._directory / f"{stage:04d}").replace, directory / "commit-record").result()
+            self._commit_records.pop(stage, None)
+
     def repair_store(self, store: Store) -> None:
-        """Write each commit record to `store` if that holds an older one."""
+        """Write each commit record to `store` if that holds an older one, or the shorter branch of an accepted fork."""
         for stage, known in self._commit_records.copy().items():
             key = get_commit_record_key(stage)
             while True:
                 value, revision = store.get_records([key]).get(key, (None, 0))
                 stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
+                if stored and has_forked(get_history(stored), get_history(known)):
+                    if not self.has_longer_branch(stage, stored) or _switch_branch(
+                        store, stage, stored, revision, known
+                    ):
+                        break
+                    continue
                 if get_position(stored) >= get_position(known):
                     break
                 if store.swap_record(key, revision, msgspec.msgpack.encode(create_restored_record(stored, known))):
@@ -68,3 +92,24 @@ class CommitRecordFiles:
                 write_file(self._directory / f"{stage:04d}", data)
         except OSError as error:
             logger.warning("cannot keep a copy of the commit record: %s", error)
+
+
+def _switch_branch(store: Store, stage: int, stored: CommitRecord, revision: int, known: CommitRecord) -> bool:
+    """Replace `stored` with `known` if their fork is accepted. Return False if `revision` is outdated."""
+    control, history = read_control(store)[0], get_history(known)
+    if not is_fork_accepted(control, stage, history):
+        return True
+    value = msgspec.msgpack.encode(create_restored_record(stored, known))
+    if not store.swap_record(get_commit_record_key(stage), revision, value):
+        return False
+    logger.warning(
+        "Stage %d continues from its longer branch, which has saved step %d.", stage, _get_progress(known)[0]
+    )
+    if stored.term > control.resumed_terms.get(stage, 0) and not get_restore_id(stored):
+        # Running replicas already hold batches and weights of the other branch.
+        report_fork(store, ForkError(stage, history, get_history(stored)))
+    return True
+
+
+def _get_progress(record: CommitRecord | None) -> tuple[int, int]:
+    return (record.commit.state.step, record.commit.state.sequence) if record and record.commit else (-1, 0)

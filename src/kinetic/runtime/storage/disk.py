@@ -4,6 +4,8 @@ identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
 commit-records/STAGE             see `commit_record_files`
+histories/STAGE                  the stage's `History` when this disk first saw its newest term
+forks/STAGE-TERM-NUMBER-DIGEST/  the files of a branch from which the stage did not continue; never deleted
 records/SEGMENT.log              a header, then blocks, each preceded by its length
 """
 
@@ -16,7 +18,8 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Iterable, Iterator
+import zlib
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -25,11 +28,19 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.errors import ConfigError, DeviceError
+from kinetic.protocol.commit_history import has_forked, is_prefix
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord
+from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord, History
 from kinetic.protocol.rollback import NO_COMMIT_ID, ROLLBACK_REASON, find_acknowledged_id
 from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files, select_unlisted_files
-from kinetic.runtime.storage.files import PARTIAL_SUFFIX, create_directory, create_partial_path, write_all, write_file
+from kinetic.runtime.storage.files import (
+    PARTIAL_SUFFIX,
+    create_directory,
+    create_partial_path,
+    link_file,
+    write_all,
+    write_file,
+)
 from kinetic.runtime.storage.space import SpaceMonitor
 
 IDENTITY_NAME = "identity.json"
@@ -152,12 +163,21 @@ class Disk(DiskReader):
         self._files_lock = threading.Lock()
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
-        for pattern in ("*", "commit-records/*", "records/*", "versions/*", "versions/*/*"):
+        for pattern in ("*", "commit-records/*", "histories/*", "records/*", "versions/*", "versions/*/*"):
             for path in directory.glob(pattern + PARTIAL_SUFFIX):
                 path.unlink()
         for stage, commit_id in self.list_version_ids():
             self._files.setdefault(stage, set()).add(commit_id)
         self._acknowledged_ids = {stage: find_acknowledged_id(files) for stage, files in self._files.items()}
+        self.get_leader_history: Callable[[int], History] = lambda _: ()  # of this worker's last term in a stage
+        self._history_lock = threading.Lock()
+        self._histories: dict[int, History] = {}  # by stage
+        for path in directory.glob("histories/[0-9][0-9][0-9][0-9]"):
+            with suppress(OSError, zlib.error):
+                *entries, last = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=History)
+                term, number = self.get_acknowledged_id(int(path.name))
+                number = max(number, last.number) if term == last.term else last.number
+                self._histories[int(path.name)] = (*entries, last._replace(number=number))
 
     def save_identity(self, identity: Identity) -> None:
         """Write `identity`, and write it again before a version file if it has been deleted."""
@@ -175,6 +195,28 @@ class Disk(DiskReader):
                 f"the later commit {newest_id.term}-{newest_id.number} of stage {stage} was acknowledged, so the "
                 f"leader was replaced or {ROLLBACK_REASON}"
             )
+
+    def list_history_stages(self) -> list[int]:
+        return list(self._histories)
+
+    def find_forked_history(self, stage: int, history: History) -> History | None:
+        """Return a history of `stage` that this worker knows, if it has forked from `history`."""
+        known = self.get_leader_history(stage), self._histories.get(stage, ())
+        return next((item for item in known if has_forked(item, history)), None)
+
+    def archive_branch(self, stage: int, history: History, stored_id: CommitId) -> Path:
+        """Link the files of `stage` into the returned directory, and accept commits that follow `stored_id`."""
+        directory = self._directory / "forks/{:04d}-{}-{}-{:08x}".format(stage, *history[-1])
+        with self._history_lock:
+            create_directory(directory)
+            commit_ids = [commit_id for file_stage, commit_id in self.list_version_ids() if file_stage == stage]
+            for path in (self.get_version_path(stage, commit_id) for commit_id in commit_ids):
+                link_file(path, directory / path.name)
+            self._delete_files(stage, [commit_id for commit_id in commit_ids if commit_id > stored_id])
+            self._get_history_path(stage).unlink(missing_ok=True)
+            self._histories.pop(stage, None)
+            self._acknowledged_ids.pop(stage, None)
+        return directory
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
         """Return an unused path in an existing directory. A file that is left there is deleted at the next start."""
@@ -198,6 +240,7 @@ class Disk(DiskReader):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if hashlib.file_digest(file, "sha256").hexdigest() != request.sha256:
                     raise FileExistsError(errno.EEXIST, "Another version has this commit id", str(path))
+        self._adopt_history(request.stage, request.history)
         with self._files_lock:
             self._acknowledged_ids[request.stage] = max(confirmed_id, self.get_acknowledged_id(request.stage))
             files = self._files.setdefault(request.stage, set())
@@ -235,6 +278,21 @@ class Disk(DiskReader):
         if commit_record.commit and self.worker_id in commit_record.commit.locations:
             commit_ids = self._exclude_recent_small_files(stage, commit_ids)
         self._delete_files(stage, commit_ids)
+
+    def _get_history_path(self, stage: int) -> Path:
+        return self._directory / f"histories/{stage:04d}"
+
+    def _adopt_history(self, stage: int, history: History) -> None:
+        """Refuse a forked `history`. It is written once in a term, since file names prove the later commits."""
+        with self._history_lock:
+            if self.find_forked_history(stage, history):
+                raise OSError(f"this disk knows acknowledged commits of stage {stage} that the leader's history lacks")
+            if is_prefix(history, known := self._histories.get(stage, ())) or not history[-1].term:
+                return
+            if not known or known[-1].term != history[-1].term:
+                create_directory((path := self._get_history_path(stage)).parent)
+                write_file(path, zlib.compress(msgspec.msgpack.encode(history)))
+            self._histories[stage] = history
 
     def _exclude_recent_small_files(self, stage: int, obsolete_ids: list[CommitId]) -> list[CommitId]:
         """Small files may be superseded faster than a client can fetch one."""

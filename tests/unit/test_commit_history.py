@@ -1,0 +1,92 @@
+"""Which histories have forked, and what a disk does about it."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from kinetic.protocol.commit_history import HISTORY_TERMS_MAX, extend_history, get_history, has_forked
+from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, Member, StageState, get_commit_record_key
+from kinetic.protocol.rollback import create_restored_record, get_position
+from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.runtime.storage.pruning import prune_versions
+
+EMPTY_RECORD = CommitRecord(1, Member("a", "a", "a", 0))
+
+
+def add_commits(record, term, leader_id, count):
+    record, (last_term, number) = (
+        replace(record, term=term, leader=Member(leader_id, "", "", 0)),
+        get_position(record)[0],
+    )
+    for offset in range(1, count + 1):
+        commit_id = CommitId(term, offset + number * (last_term == term))
+        history = extend_history(record, commit_id, 0.0)
+        record = replace(record, commit=Commit(commit_id, "", (), StageState()), history=history)
+    return record
+
+
+SNAPSHOT = add_commits(EMPTY_RECORD, 1, "a", 5)
+LEGACY_SNAPSHOT = replace(SNAPSHOT, history=())
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "expected"),
+    [
+        (None, SNAPSHOT, False),
+        (SNAPSHOT, add_commits(SNAPSHOT, 1, "a", 1), False),
+        (SNAPSHOT, add_commits(SNAPSHOT, 4, "b", 1), False),
+        (LEGACY_SNAPSHOT, add_commits(LEGACY_SNAPSHOT, 2, "b", 1), False),
+        (SNAPSHOT, add_commits(LEGACY_SNAPSHOT, 2, "b", 1), False),
+        (add_commits(SNAPSHOT, 1, "a", 1), add_commits(SNAPSHOT, 2, "b", 1), True),
+        (add_commits(SNAPSHOT, 2, "c", 1), add_commits(SNAPSHOT, 2, "b", 9), True),
+        (add_commits(LEGACY_SNAPSHOT, 3, "b", 1), add_commits(LEGACY_SNAPSHOT, 2, "b", 9), True),
+        (SNAPSHOT, add_commits(EMPTY_RECORD, 2, "b", 1), True),
+    ],
+)
+def test_histories_fork_only_if_each_lacks_a_commit_of_the_other(first, second, expected):
+    assert has_forked(get_history(first), get_history(second)) == expected
+    assert has_forked(get_history(second), get_history(first)) == expected
+
+
+@pytest.mark.parametrize("term", [1, 2])
+def test_unconfirmed_commit_of_a_fenced_leader_is_no_fork_until_it_is_claimed(term):
+    restored = create_restored_record(None, add_commits(SNAPSHOT, term, "a", 1), is_commit_unconfirmed=True)
+    history = add_commits(SNAPSHOT, 3, "b", 2).history
+    assert not has_forked(get_history(restored), history)
+    assert has_forked(get_history(replace(restored, term=restored.term + 1)), history)
+
+
+def test_history_is_bounded_and_accepts_older_ones():
+    record = SNAPSHOT
+    for term in range(2, 3 * HISTORY_TERMS_MAX):
+        record = add_commits(record, term, "b", 1)
+        assert not has_forked(SNAPSHOT.history, record.history)
+    assert len(record.history) == HISTORY_TERMS_MAX
+
+
+@pytest.mark.xfail(strict=True, reason="bug 293: a history has only the newest HISTORY_TERMS_MAX terms")
+def test_fork_is_detected_after_any_number_of_terms():
+    record = SNAPSHOT
+    for term in range(2, 2 + HISTORY_TERMS_MAX):
+        record = add_commits(record, term, "b", 1)
+    assert has_forked(add_commits(SNAPSHOT, 1, "a", 1).history, record.history)
+
+
+def write_next_version(disk, record):
+    term, number = record.commit.id
+    request = CopyRequest(0, CommitId(term, number + 1), "", (), b"", record.commit.id, (), record.history)
+    disk.write_version(request, b"data")
+
+
+def test_restarted_disk_deletes_no_file_for_another_branch_of_the_same_term(tmp_path):
+    write_next_version(Disk(tmp_path, "worker", "host", 1 << 20), add_commits(SNAPSHOT, 2, "b", 3))
+    disk, store = Disk(tmp_path, "worker", "host", 1 << 20), open_embedded_store(tmp_path / "store")
+    other_record, calls = add_commits(SNAPSHOT, 2, "c", 9), []
+    with pytest.raises(OSError, match="the leader's history lacks"):
+        write_next_version(disk, other_record)
+    store.swap_record(get_commit_record_key(0), 0, msgspec.msgpack.encode(other_record))
+    prune_versions(disk, store, 0, lambda: calls.append(None))
+    assert calls
+    assert disk.list_version_ids() == [(0, CommitId(2, 4))]
