@@ -10,10 +10,13 @@ from msgspec.structs import replace
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.records import (
     WORKER_PREFIX,
+    Commit,
+    CommitId,
     CommitRecord,
     Member,
     ProcessLoad,
     ReplicaReport,
+    StageState,
     WorkerRecord,
     get_commit_record_key,
 )
@@ -225,3 +228,33 @@ def test_replacement_that_chose_among_silent_stages_leaves_only_for_one_that_sta
         assert SlotFinder(table.store, PLAN, members[Slot(1 - slot.stage, 0)].worker_id, None).announce_start()
     assert table.poll_slots(1) == slot
     assert table.spare.release_surplus_slot(slot) != has_other_stage_returned
+
+
+def create_three_stage_table(table, directory):
+    """Stages 0 and 1 have both slots held, and stage 2 has a free one. Return the commit records by stage."""
+    table.store, records = open_embedded_store(directory), {}
+    table.spare = SlotFinder(table.store, replace(PLAN, stage_count=3), "spare", None)
+    for index in range(5):
+        slot = Slot(*divmod(index, 2))
+        member = Member(f"worker{index}", f"address{index}", f"host{index}", slot.number)
+        table.write_record(slot.key, member.worker_id.encode())
+        commit = Commit(CommitId(1, 1), "", (member.worker_id,), StageState(step=5))
+        record = records.setdefault(slot.stage, CommitRecord(1, member, commit, step=5))
+        table.write_record(get_commit_record_key(slot.stage), msgspec.msgpack.encode(record))
+    return records
+
+
+@pytest.mark.parametrize(("live_stages", "repair_index"), [([2], None), ([1, 2], 1), ([1, 2], 6), ([2], 6)], ids=str)
+def test_replacement_takes_a_dead_stage_despite_another_dead_stage_or_a_repair(
+    table, tmp_path, live_stages, repair_index
+):
+    records, slot = create_three_stage_table(table, tmp_path / "partial"), None
+    for index in range(12):
+        table.now += PLAN.failure_timeout_seconds
+        for stage in live_stages:
+            table.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(records[stage]))
+        if index == repair_index:
+            repaired = records[0].replace_version(replace(records[0].commit, locations=("worker4",)))
+            table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(repaired))
+        slot = slot or table.spare.claim_slot("spare")
+    assert slot == Slot(0, 0)

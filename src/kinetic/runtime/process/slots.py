@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import reduce
 from itertools import compress, starmap
 from typing import NamedTuple
 
@@ -30,7 +31,7 @@ from kinetic.runtime.storage.store import Record, Store
 SLOT_PREFIX = "slots/"
 # A spare takes a slot whose holder has been absent for this many failure timeouts, which outlasts a restart.
 _REPLACEMENT_TIMEOUTS = 7
-_FREE_SLOT_TIMEOUTS = 2 * _REPLACEMENT_TIMEOUTS  # the longest that a worker leaves a slot free for a silent stage's
+_FREE_SLOT_TIMEOUTS = 3 * _REPLACEMENT_TIMEOUTS  # the longest that a worker leaves a slot free for a silent stage's
 _RENEWAL_TIMEOUTS = 2  # the period with which a starting worker renews its slot
 # With the job's resume id, it follows the holder's id from its machine's start until its worker claims the slot.
 _STARTING_SUFFIX = b" starting"
@@ -53,9 +54,9 @@ class SlotFinder:
         self._slots = [Slot(stage, number) for number in range(plan.replica_count) for stage in stages]
         self._prefix = SLOT_PREFIX if stage is None else f"{SLOT_PREFIX}{stage:04d}/"
         self._absent_since: dict[tuple[Slot, int], float] = {}  # by slot and the revision of its record
-        self._commit_record_revisions: dict[str, int] = {}
+        self._polled_records: dict[str, Record] = {}  # the commit records at the previous poll for dead slots
         self._commit_ids: dict[str, CommitId] = {}  # by commit record key, at the previous poll
-        self._initial_revisions: dict[str, int] = {}  # of the slots and commit records, at `_observed_at`
+        self._initial_records: dict[str, Record] = {}  # the slots and commit records, at `_observed_at`
         self._observed_at = 0.0
         self._silent_positions: dict[int, tuple[int, int]] = {}  # the term and step of each stage that is still silent
         self._checked_at = -math.inf
@@ -88,7 +89,7 @@ class SlotFinder:
             return self._claim_slot(host)
         except StoreUnavailableError:
             self._absent_since.clear()  # an outage of the store does not count against the holders
-            self._initial_revisions = {}
+            self._initial_records = {}
             raise
 
     @property
@@ -107,7 +108,7 @@ class SlotFinder:
         live_stages = {
             other.stage
             for other in self._slots
-            if other.key in holders and holders[other.key].revision != self._initial_revisions.get(other.key)
+            if other.key in holders and holders[other.key] != self._initial_records.get(other.key)
         }
         # The repair of a silent stage's copies changes the revision of its commit record, but not these fields.
         self._silent_positions = {
@@ -138,6 +139,7 @@ class SlotFinder:
                 break
             if free_slots[0].number and self._prefix == SLOT_PREFIX:
                 if (silent_stages := self._find_silent_stages(records)) is None:
+                    self._find_dead_slots(records, host)  # The holders' timeouts run during the wait.
                     return None
                 if (
                     not (preferred_slots := [slot for slot in free_slots if slot.stage in silent_stages])
@@ -168,13 +170,13 @@ class SlotFinder:
         commit_records = _decode_commit_records(records)
         if not any(record.step for record in commit_records.values()):
             return set()
-        revisions = {key: record.revision for key, record in (holders | records).items()}
-        if not self._initial_revisions:
-            self._initial_revisions, self._observed_at = revisions, time.monotonic()
+        if not self._initial_records:
+            self._initial_records, self._observed_at = holders | records, time.monotonic()
             return None
         if time.monotonic() - self._observed_at > _FREE_SLOT_TIMEOUTS * timeout_seconds:
             return set()
-        changed_keys = {key for key, _ in revisions.items() - self._initial_revisions.items()}
+        changed_keys = {key for key, holder in holders.items() if holder != self._initial_records.get(key)}
+        changed_keys |= _find_heartbeat_keys(self._initial_records, records)
         live_stages = {
             slot.stage for slot in self._slots if {slot.key, get_commit_record_key(slot.stage)} & changed_keys
         }
@@ -201,10 +203,7 @@ class SlotFinder:
         commit_records = {
             key: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()
         }
-        live_keys = {
-            key for key, record in records.items() if record.revision != self._commit_record_revisions.get(key)
-        }
-        self._commit_record_revisions = {key: record.revision for key, record in records.items()}
+        live_keys, self._polled_records = _find_heartbeat_keys(self._polled_records, records), records
         live_keys -= self._find_isolated_stages(commit_records)
         members = {
             (self._get_home_slot(key, member), member.worker_id.encode()): (key, member)
@@ -313,6 +312,20 @@ def _decode_commit_records(records: dict[str, Record]) -> dict[int, CommitRecord
     return {
         int(key.removeprefix(COMMIT_RECORD_PREFIX)): msgspec.msgpack.decode(record.value, type=CommitRecord)
         for key, record in records.items()
+    }
+
+
+def _find_heartbeat_keys(previous_records: dict[str, Record], records: dict[str, Record]) -> set[str]:
+    """Return the keys of the commit records that their own stage's leader has written since `previous_records`."""
+
+    def is_repair(*pair: Record) -> bool:
+        old, new = (msgspec.msgpack.decode(record.value, type=CommitRecord) for record in pair)
+        return old != new and reduce(CommitRecord.replace_version, new.list_versions(), old) == new
+
+    return {
+        key
+        for key, record in records.items()
+        if not (previous := previous_records.get(key)) or (record != previous and not is_repair(previous, record))
     }
 
 
