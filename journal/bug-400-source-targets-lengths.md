@@ -7,5 +7,8 @@
 - **Fix:** If the features are waveforms and the targets' last axis is as long as they are, a loss or a metric with a `lengths`
   parameter gets the waveforms' lengths, and so does that loss's `count_labels`. Transposing the targets in the data was
   rejected: it would change the digests of earlier runs, and the rows that a loss without `lengths` gets.
+  Crops of shape (channels, time) without lengths had the same result, and their time axis is ambiguous. The start now refuses
+  them, and names `data.time_axis`, if the loss's gradient shows that `lengths` masks the last axis. Waveforms of different
+  lengths with such sources are still refused unless the mixture has the shape (1, time).
 - **Test:** `tests/unit/test_pytorch_layouts.py`
-- **Cost:** None.
+- **Cost:** Up to two more calls of such a loss at the start.

@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 from kinetic.backends.pytorch.model import PytorchModel
+from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.pytorch import Pipeline
@@ -108,3 +109,20 @@ def test_as_many_float_targets_as_frames_follow_the_models_output(output_kind, l
     zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
     labels = batch.labels[np.arange(9) < lengths[:, None]] if output_kind in ("flat", "frames") else batch.labels
     assert chain.model.evaluate(zeros, [batch])["loss"] == pytest.approx(np.square(labels).mean())
+
+
+@pytest.mark.parametrize("channel_count", [1, 2])
+def test_a_loss_that_masks_another_axis_than_time_is_refused(channel_count):
+    waveforms = np.random.default_rng(0).standard_normal((4, channel_count, 20), "f")
+
+    def create_chain(loss, batch):
+        def build_pipeline():
+            return Pipeline([nn.Conv1d(channel_count, channel_count, 1)], loss=loss, pass_lengths=False)
+
+        return Chain(build_pipeline, transform=lambda _: batch)
+
+    batch = Batch(waveforms, waveforms, np.full(4, channel_count))
+    create_chain(compute_clip_loss, batch)
+    create_chain(compute_masked_error, Batch(waveforms, waveforms.swapaxes(1, 2), np.full(4, 20), time_axis=2))
+    with pytest.raises(ConfigError, match=r"set data\.time_axis"):
+        create_chain(compute_masked_error, batch)

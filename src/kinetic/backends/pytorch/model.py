@@ -65,7 +65,7 @@ from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.state_checks import StateChecker
 from kinetic.backends.pytorch.target_axis import prefers_flat_targets, select_target_shape
-from kinetic.backends.pytorch.target_layouts import resolve_target_layout
+from kinetic.backends.pytorch.target_layouts import reject_mask_of_last_axis, resolve_target_layout
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.backends.signature import decode_signatures, describe_model_changes, encode_signatures
 from kinetic.errors import ConfigError
@@ -414,6 +414,7 @@ class PytorchModel:
                     chain = select_target_shape(
                         check_with_targets, runs[0].targets, prefers_flat=True, needs_gradient=True
                     )
+            reject_mask_of_last_axis(Loss(pipeline, chain), samples[range(1)])
             names = list_flat_target_names(pipeline, Loss(pipeline, chain), *samples[range(1)])
             chain = replace(chain, flat_target_names=names)
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]

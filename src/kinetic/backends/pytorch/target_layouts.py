@@ -1,6 +1,7 @@
 """Recognizes the float targets whose time axis a `Batch` does not identify."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 
 import torch
@@ -8,10 +9,12 @@ from msgspec import structs
 
 from kinetic.backends.pytorch.boundary import get_input_time
 from kinetic.backends.pytorch.checks import DryRun, create_chain_profile, run_chain
-from kinetic.backends.pytorch.losses import convert_to_clips
+from kinetic.backends.pytorch.denominators import draw_values, prepare_measurement
+from kinetic.backends.pytorch.frames import Sample
+from kinetic.backends.pytorch.losses import Loss, convert_to_clips
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.profile import ChainProfile
-from kinetic.errors import KineticError
+from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Batch
 
 
@@ -31,6 +34,33 @@ def resolve_target_layout(
     # Each example has one output vector and one target vector. Without lengths, it is not converted to a clip.
     vector_runs = [run._replace(targets=replace(run.targets, extras={})) for run in runs]
     return create_chain_profile(pipeline, vector_runs)[0], runs
+
+
+def reject_mask_of_last_axis(loss: Loss, sample: Sample) -> None:
+    """Refuse a loss that applies `lengths` to the targets' last axis, if they count another one."""
+    if "lengths" not in loss.signature.parameters:
+        return
+    arguments = loss.create_arguments(loss.signature, *sample)
+    labels, lengths = arguments.labels, arguments.named.get("lengths")
+    if lengths is None or arguments.clip_axis is None or labels.ndim != 3 or loss.profile.is_time_last:
+        return
+    if loss.profile.has_source_targets or (count := labels.shape[1]) >= labels.shape[2]:
+        return
+
+    def ignores_tail(values: torch.Tensor) -> bool:
+        outputs = draw_values(arguments.outputs.shape, labels.device).requires_grad_()
+        named = arguments.named | {"lengths": values.clone()}
+        mean = loss.call_function(replace(arguments, outputs=outputs.clone(), labels=labels.clone(), named=named))
+        return not torch.autograd.grad(mean, outputs, retain_graph=True)[0][..., count:].any()
+
+    is_masked = False
+    with suppress(Exception), prepare_measurement(loss.module):  # A time-major loss may reject such lengths.
+        is_masked = ignores_tail(lengths) and not ignores_tail(torch.full_like(lengths, labels.shape[2]))
+    if is_masked:
+        raise ConfigError(
+            f"the loss masks the last axis of targets of shape {tuple(labels.shape)} by `lengths`, but those count "
+            "axis 1; set data.time_axis to -1 if time is the last axis of the features"
+        )
 
 
 def _has_source_targets(batch: Batch) -> bool:
