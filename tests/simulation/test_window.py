@@ -142,6 +142,29 @@ def test_failed_spill_pushes_back():
     fill_buffers_after_failed_spills(0)
 
 
+def test_spilling_continues_once_the_disk_has_recovered():
+    limits = {"spill_threshold_bytes": 20 * Scenario().batch_bytes, **ENDLESS}
+    cluster = start_training(create_cluster(stage_count=4, replica_count=1, **limits))
+    (host,) = cluster.get_hosts(0)
+    host.process.disk.is_full = True
+    Faults(cluster).inject_stage_cutoff(30, stage=3)
+    cluster.scheduler.run_for(5)
+    host.process.disk.is_full = False
+    cluster.scheduler.run_for(20)
+    assert host.model.usage["stashes"] > 40
+
+
+@pytest.mark.parametrize("rule", ["synthetic", "backprop"])
+def test_replica_behind_a_slow_stage_holds_few_sums_of_a_large_step(rule):
+    cluster = create_cluster(stage_count=3, replica_count=2, batches_per_step=64, rule=rule, **ENDLESS)
+    set_slowdown(cluster, 0, 60)
+    counts = []
+    for _ in range(400):
+        cluster.scheduler.run_for(0.5)
+        counts += [len(host.node.replica._contributor._pending) for i in (1, 2) for host in cluster.get_hosts(i)]
+    assert cluster.commit_records[2].step >= 1 and 0 < max(counts) <= 6
+
+
 @pytest.mark.parametrize("stage", [2, 3])
 def test_stage_that_is_slowed_while_it_runs_only_replays_lags(stage, monkeypatch):
     cluster = start_training(create_cluster(stage_count=4, replica_count=1, **ENDLESS))

@@ -36,8 +36,17 @@ class ClampedLinear(nn.Linear):
 def test_write_that_keeps_the_initial_weights_stops_the_job(monkeypatch, layer_type, name):
     chain = Chain(lambda: [layer_type(), nn.Linear(8, CLASS_COUNT)])
     monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
-    with pytest.raises(ConfigError, match=f"forward modified parameter '{name}'"):
+    with pytest.raises(ConfigError, match=f"forward modified parameter '{name}'.* to a copy"):
         chain.train_steps(range(5))
+
+
+def test_write_to_a_frozen_parameter_between_two_comparisons_stops_the_job(monkeypatch):
+    chain = Chain(lambda: [nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT).requires_grad_(False)])
+    chain.train_steps(range(2))
+    next(chain.stages[1]._module.parameters()).data.add_(1)
+    monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
+    with pytest.raises(ConfigError, match="forward modified parameter 'weight'"):
+        chain.train_steps(range(2, 4))
 
 
 def build_observed_stages(*, is_calibrated):

@@ -1,6 +1,7 @@
 """Follows a job until it completes, fails or stops early, and returns the checkpoint that is its result."""
 
 import logging
+import math
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +21,7 @@ from kinetic.training.service import MonitorService
 FINAL_CHECKPOINT_PATH = Path(CHECKPOINTS_NAME, FINAL_NAME)
 _POLL_SECONDS = 0.1
 _FINAL_EXPORT_TIMEOUT_SECONDS = 60.0
+_STORE_OUTAGE_SECONDS_MAX = 60.0  # of a run directory, as on a network file system
 
 logger = logging.getLogger(__name__)
 
@@ -31,21 +33,41 @@ def follow_local_run(
     check_health: Callable[[], None],
     on_poll: Callable[[Run], None],
 ) -> Path:
-    while not is_job_complete(run):
-        if service.should_stop_early():
-            return service.conclude_early()
+    outage_deadline = math.inf
+    while True:
         try:
-            check_health()
-        except KineticError:
-            if failure := run.read_control().failure:
-                raise service.conclude_failure(failure) from None
-            raise
-        service.poll_run()
-        on_poll(run)
+            if is_job_complete(run):
+                break
+            if service.should_stop_early():
+                return service.conclude_early()
+            _check_local_run(run, service, check_health)
+            service.poll_run()
+            on_poll(run)
+            outage_deadline = math.inf
+        except StoreUnavailableError as error:
+            if time.monotonic() > outage_deadline or not _is_transient(error):
+                raise
+            if outage_deadline == math.inf:
+                logger.warning("%s", error)
+                outage_deadline = time.monotonic() + _STORE_OUTAGE_SECONDS_MAX
         time.sleep(_POLL_SECONDS)
     service.poll_run(is_final=True)
     on_poll(run)
     return _finish_run(run, service, run_directory, _FINAL_EXPORT_TIMEOUT_SECONDS)
+
+
+def _check_local_run(run: Run, service: MonitorService, check_health: Callable[[], None]) -> None:
+    try:
+        check_health()
+    except KineticError:
+        if failure := run.read_control().failure:
+            raise service.conclude_failure(failure) from None
+        raise
+
+
+def _is_transient(error: StoreUnavailableError) -> bool:
+    """A store that was deleted or moved does not return."""
+    return isinstance(error.__cause__, OSError) and not isinstance(error.__cause__, FileNotFoundError)
 
 
 def follow_cluster_job(run: Run, service: MonitorService, output_directory: Path) -> Path:

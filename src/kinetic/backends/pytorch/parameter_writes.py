@@ -17,20 +17,23 @@ _IDLE_RATIO = 99  # the checks take at most 1% of the time
 def create_modification_error(name: str) -> ConfigError:
     return ConfigError(
         f"forward modified parameter {name!r}, which only the optimizer may do: "
-        "use torch.nn.utils.parametrize for a constraint, or a buffer for statistics"
+        "apply a constraint to a copy, as in weight.clamp(max=1), and keep statistics in a buffer of the same name"
     )
 
 
 class ParameterWriteChecker:
     def __init__(self, module: nn.Module) -> None:
         self._module, self._due_at = module, -math.inf
+        self._frozen_names = {name for name, parameter in module.named_parameters() if not parameter.requires_grad}
+        self._frozen_checksums: dict[str, int] = {}  # before the first pass
 
     @contextmanager
     def check_pass(self) -> Iterator[None]:
         if time.monotonic() < self._due_at:
             yield
             return
-        expected = self._compute_checksums()
+        expected = self._compute_checksums() | self._frozen_checksums
+        self._frozen_checksums = {name: checksum for name, checksum in expected.items() if name in self._frozen_names}
         yield
         for name, checksum in self._compute_checksums().items():
             if checksum != expected.get(name):

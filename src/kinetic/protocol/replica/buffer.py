@@ -6,13 +6,16 @@ above it. The oldest incomplete step always gets through: a full buffer either h
 gradient will free some space, or gives up attempts of later steps.
 """
 
+import math
 from bisect import bisect_right
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from pyroaring import BitMap
 
+from kinetic.protocol.host import Host
 from kinetic.protocol.invariants import require_equal
 from kinetic.protocol.messages import Weights
 from kinetic.protocol.plan import Plan
@@ -20,6 +23,7 @@ from kinetic.protocol.replica.attempt import Attempt, Version
 
 _ATTEMPT_OVERHEAD_BYTES = 1024
 _RECENT_ATTEMPT_COUNT = 64
+_SPILL_RETRY_TIMEOUTS = 4
 _OUTLIER_RATIO = 4  # no space is reserved for an attempt of more than this many times the median size
 
 
@@ -49,6 +53,7 @@ class Buffer:
         self._plan = plan
         self._spill = spill
         self._limit_bytes = plan.buffer_bytes  # lower while the disk cannot take spilled batches
+        self._failed_spill_bytes, self._retry_at = 0, -math.inf
         self.attempts: dict[Attempt, None] = {}  # in order of admission
         self._step_counts: Counter[int] = Counter()
         self._steps = BitMap()
@@ -122,7 +127,21 @@ class Buffer:
         spilled = self._spill.spill_bytes(data)
         if spilled is None:
             self._limit_bytes = min(self._limit_bytes, max(1, self.byte_count))
+            self._failed_spill_bytes = len(data)
         return spilled or data
+
+    def retry_spill(self, host: Host) -> None:
+        """Restore the limit once the disk takes as many bytes as it has refused."""
+        if not (self._spill and self._limit_bytes < self._plan.buffer_bytes and host.now >= self._retry_at):
+            return
+
+        def handle_result(spilled: bytes | None) -> None:
+            self._retry_at = host.now + _SPILL_RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
+            if spilled is not None:
+                self._limit_bytes = self._plan.buffer_bytes
+
+        self._retry_at = math.inf
+        host.run_pass(partial(self._spill.spill_bytes, bytes(self._failed_spill_bytes)), handle_result)
 
     def add_attempt(self, attempt: Attempt, version: Version | None) -> None:
         """Hold an attempt after its forward pass. `version` is None if no backward pass needs the weights."""

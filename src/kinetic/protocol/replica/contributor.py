@@ -24,6 +24,8 @@ from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.subscription import Subscription, count_bytes
 
 _LATE_PERIOD_STEPS_MAX = 4
+_PROMPT_UPDATES_MAX = 3  # pending updates, from which an incomplete share waits longer
+_GAP_TIMEOUTS_MAX = 16  # bounds that wait, in failure timeouts
 
 
 @dataclass(slots=True, eq=False)
@@ -57,6 +59,8 @@ class Contributor:
         self._closed_at = self._received_at = float("-inf")  # the latter, of a sync or weights
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
+        self._claimed_at = self._host.now  # the start of the newest pass that can add to the update
+        self._gap_seconds = 0.0  # between such passes; the longest one while updates accumulate
         self._share = 1  # of the newest attempt's step
 
     @property
@@ -89,6 +93,7 @@ class Contributor:
         attempt.kinds.append(kind)
         if kind == Kind.UPDATE:
             self._count_pass(attempt)
+            self._measure_gap()
         if not self.needs_batch(kind, attempt.batch):
             return False
         self._claimed[kind].add(attempt.batch)
@@ -126,6 +131,7 @@ class Contributor:
 
     def send_update(self, buffer_bytes: int, *, is_final: bool) -> None:
         """Send the open update if it completes this replica's share of a step, or if `is_final`."""
+        is_final = is_final and self._is_partial_update_due()
         self._is_update_due = (self._is_update_due or is_final) and self.has_open_update
         if self._is_update_due:
             self._send_sums(Kind.UPDATE, buffer_bytes)
@@ -146,6 +152,20 @@ class Contributor:
             self._send_sums(Kind.INTERIM, buffer_bytes)
         elif is_feedback_due:
             self._send_sums(Kind.FEEDBACK, buffer_bytes)
+
+    def _count_pending_updates(self) -> int:
+        return sum(item.message.kind == Kind.UPDATE for item in self._pending)
+
+    def _is_partial_update_due(self) -> bool:
+        """Each pending update has the size of the weights, so a further part waits out the gap between batches."""
+        if self._count_pending_updates() < _PROMPT_UPDATES_MAX:
+            return True
+        timeout_seconds = min(2 * self._gap_seconds, _GAP_TIMEOUTS_MAX * self._plan.failure_timeout_seconds)
+        return self._host.now - self._claimed_at >= timeout_seconds
+
+    def _measure_gap(self) -> None:
+        longest_seconds = self._gap_seconds if self._count_pending_updates() >= _PROMPT_UPDATES_MAX else 0.0
+        self._gap_seconds, self._claimed_at = max(longest_seconds, self._host.now - self._claimed_at), self._host.now
 
     def _count_pass(self, attempt: Attempt) -> None:
         counts, self._share, self._has_new_update = self._pass_counts, attempt.share, True

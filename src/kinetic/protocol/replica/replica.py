@@ -152,6 +152,7 @@ class Replica:
         upstream_contention = self._sync.upstream_contention if self._sync else math.inf
         self._meter.take_sample(version.message.step if version else None, upstream_contention)
         self._is_leader_silent, self._lag_change_quota = is_leader_silent, 2  # one change each way
+        self._buffer.retry_spill(self._host)
         self._outbox.handle_tick(is_heartbeat_overdue=self._sync is not None and self._sync.is_downstream_stalled)
         self._announce_route()
         if isinstance(self.inbox, HopInbox):
