@@ -561,3 +561,16 @@ def test_run_of_0_3_0_keeps_the_fingerprint_of_its_byte_level_tokens(open_corpus
 def test_run_of_0_3_0_keeps_the_shape_of_frame_targets_without_lengths(open_corpus, mapping_version, expected_shape):
     dataset = open_corpus(build_activity_corpus, mapping_version=mapping_version, microbatch_frames=81)
     assert read_all(dataset)[0].labels.shape == expected_shape
+
+
+@pytest.mark.parametrize(("part_count", "is_called"), [(20, True), (300, False)])
+def test_run_of_0_3_0_keeps_its_calls_of_set_epoch(open_corpus, part_count, is_called):
+    parts = torch.utils.data.ConcatDataset([EpochExamples(1) for _ in range(part_count)])
+    dataset = open_corpus(Corpus(parts, EpochExamples(1)), microbatch_frames=part_count, mapping_version=1)
+    assert set(dataset.read_microbatches(range(2, 3)).features[:, 1] == 2) == {is_called}
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="bug 400: the sources' axis counts as time")
+def test_waveforms_of_different_lengths_may_have_channel_first_sources(open_corpus):
+    examples = [(np.ones(time), np.ones((2, time)) / 2) for time in (1600, 1610)]
+    assert read_all(open_corpus(Corpus(examples, examples)))

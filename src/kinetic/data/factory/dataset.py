@@ -195,11 +195,12 @@ class FactoryDataset:
         """Return None unless every thread can read the corpus."""
         corpus, thread, epochs_by_id = result.corpus, result.thread, result.epochs_by_id
         tokenizer = None if corpus.tokenizer is None else Tokenizer(corpus.tokenizer)
-        train = SplitReader("train", corpus.train, corpus.collate, tokenizer, epochs_by_id, thread)
-        if self._settings.mapping_version > 1 and isinstance(train.source, LhotseSource):
+        version = self._settings.mapping_version
+        train = SplitReader("train", corpus.train, corpus.collate, tokenizer, epochs_by_id, thread, version)
+        if version > 1 and isinstance(train.source, LhotseSource):
             train.source.list_required_indices = self._list_first_indices
         collate = corpus.collate if corpus.validation_collate is None else corpus.validation_collate
-        validation = SplitReader("validation", corpus.validation, collate, tokenizer, epochs_by_id, thread)
+        validation = SplitReader("validation", corpus.validation, collate, tokenizer, epochs_by_id, thread, version)
         readers = (
             partial(reader.read_batch, [index], "measure", index)
             for reader in (train, validation)

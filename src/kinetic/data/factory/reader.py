@@ -46,14 +46,17 @@ def _create_source(examples: Any, name: str) -> Source:
     return Source(examples, name)
 
 
-def _find_epoch_receivers(roots: dict[str, Any]) -> list[Any]:
-    """Each search is bounded, so each part of a `ConcatDataset` or a similar wrapper has its own."""
+def _find_epoch_receivers(roots: dict[str, Any], mapping_version: int) -> list[Any]:
+    """Each search is bounded, so each part of a `ConcatDataset` or a similar wrapper has its own.
+
+    Mapping version 1 has only one search, and its digests cover the examples that result.
+    """
     receivers, searched_ids, searches = {}, set(), [roots]
     for search_roots in searches:
         for _, value in iterate_objects(search_roots):
             if hasattr(type(value), "set_epoch"):
                 receivers[id(value)] = value
-            if _is_dataset(value) and id(value) not in searched_ids:
+            if mapping_version > 1 and _is_dataset(value) and id(value) not in searched_ids:
                 searched_ids.add(id(value))
                 for parts in vars(value).values():
                     if isinstance(parts, list | tuple) and parts and _is_dataset(parts[0]):
@@ -75,6 +78,7 @@ class SplitReader:
         tokenizer: Tokenizer | None,
         epochs_by_id: dict[int, int],
         thread: CorpusThread,
+        mapping_version: int,
     ) -> None:
         """`epochs_by_id` holds the last argument of each object's `set_epoch`. The splits may share such objects."""
         self._tokenizer, self._epochs_by_id, self._thread = tokenizer, epochs_by_id, thread
@@ -82,7 +86,7 @@ class SplitReader:
         # Lhotse's data sets are indexed by cuts.
         self._collate = collate if collate is None or callable(collate) else collate.__getitem__
         self._roots = {"collate": self._collate, "examples": self.source.examples}
-        self.epoch_receivers = _find_epoch_receivers(self._roots)
+        self.epoch_receivers = _find_epoch_receivers(self._roots, mapping_version)
         self.has_collate, self.is_time_last = collate is not None, False
         self.target_kind: TargetKind = None
         self.dropped_keys: set[str] = set()
