@@ -11,3 +11,7 @@
 **Test.** `tests/cluster/test_random_optimizer.py`.
 
 **Cost.** The stage now waits for the whole pass, or until the watchdog kills that worker, where it changed its leader after 12 s. It lags meanwhile (bug 397).
+
+**Open,** with the `xfail` test `test_an_optimizer_that_draws_noise_steps_during_a_long_pass`: the wait itself. Two attempts were undone.
+Stepping without the lock after a timeout changed the generator of the running pass, which is bug 139. Giving the step's PyTorch calls a
+private generator passed that test, but a hook that sets its own seed then drew three different values instead of one.

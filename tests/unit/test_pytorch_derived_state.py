@@ -2,8 +2,10 @@
 
 import csv
 import datetime
+import io
 import json
 import os
+import tarfile
 import time
 from collections import OrderedDict, deque
 from operator import methodcaller
@@ -257,6 +259,22 @@ def load_with_safe_open(path):
         return {"gain": file.get_tensor("gain")}
 
 
+def load_with_file_io(path):
+    with io.FileIO(path) as file:
+        return torch.load(file)
+
+
+def save_archive(tensors, path):
+    torch.save(tensors, member_path := path.with_name("member"))
+    with tarfile.open(path, "w:bz2") as archive:
+        archive.add(member_path, "member")
+
+
+def load_archive(path):
+    with tarfile.open(path) as archive:
+        return torch.load(archive.extractfile("member"))
+
+
 NO_SNAPSHOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 345: the file has no snapshot")
 
 
@@ -264,7 +282,12 @@ NO_SNAPSHOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 
     ("save_tensors", "load_tensors", "value_count"),
     [
         (torch.save, torch.load, 1),
+        (torch.save, lambda path: torch.load(path, mmap=True), 1),
+        (lambda tensors, path: np.savetxt(path, tensors["gain"]), lambda path: {"gain": np.loadtxt(path)}, 1),
+        (lambda tensors, path: np.savetxt(path, tensors["gain"]), lambda path: {"gain": np.genfromtxt(path)}, 1),
+        (save_archive, load_archive, 1),
         (save_file, load_file, 1),
+        pytest.param(torch.save, load_with_file_io, 1, marks=NO_SNAPSHOT),
         (save_file, safetensors.numpy.load_file, 1),
         (lambda tensors, path: np.savez(path, **tensors), np.load, 1),
         pytest.param(torch.save, torch.load, 1 << 20, marks=NO_SNAPSHOT),
@@ -298,6 +321,18 @@ def test_new_process_warns_only_of_a_changed_file_without_a_snapshot(tmp_path, c
             path.write_bytes(value * byte_count)
         reopen_model(model, model.profile, is_validated=True)
         assert "small.bin" not in caplog.text and ("large.bin" in caplog.text) == (value == b"5")
+
+
+@pytest.mark.parametrize(
+    ("save_tensors", "load_tensors"),
+    [(torch.save, load_with_file_io), (torch.save, torch.load), (save_file, load_file)],
+)
+def test_new_process_warns_of_a_reader_that_bypasses_the_snapshot(tmp_path, caplog, save_tensors, load_tensors):
+    save_tensors({"gain": torch.ones(1)}, path := tmp_path / "gain.bin")
+    model = create_model(lambda: load_tensors(path) and [nn.Linear(FEATURE_COUNT, CLASS_COUNT)])
+    save_tensors({"gain": torch.zeros(1)}, path)
+    reopen_model(model, model.profile, is_validated=True)
+    assert ("gain.bin" in caplog.text) == (load_tensors is load_with_file_io)
 
 
 def test_a_factory_reads_back_what_it_has_saved(tmp_path):

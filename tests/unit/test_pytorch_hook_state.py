@@ -502,6 +502,33 @@ def test_a_replay_starts_from_an_edited_initial_value(open_file, uses_weights):
     assert rates[-1] == pytest.approx(0.01)
 
 
+@pytest.mark.parametrize("read_clock", [time.time, time.perf_counter, time.time_ns])
+def test_a_changing_timestamp_causes_no_replay(read_clock, capsys):
+    def create_hook(optimizer, rate, _):
+        state = SimpleNamespace(step=0, logged_at=read_clock())
+
+        def set_rate(*_):
+            state.step, state.logged_at = state.step + 1, read_clock()
+            optimizer.param_groups[0]["lr"] = rate / state.step
+            print("replay" if optimizer.state is None else "step")
+
+        return set_rate
+
+    actual, expected = measure_rates(create_hook, {})
+    assert actual == pytest.approx(expected[-3:]) and "replay" not in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 298: the initial value may be a timestamp")
+def test_a_replay_starts_from_an_edited_divisor():
+    def create_hook(optimizer, rate, _):
+        divisors, counts = itertools.count(1000 if 8 in trained_steps else 100), itertools.count(1)
+        optimizer.register_step_post_hook(lambda *_: trained_steps.append(next(counts)))
+        return lambda *_: optimizer.param_groups[0].update(lr=1 / next(divisors))
+
+    trained_steps = []
+    assert measure_rates(create_hook, {})[0][0] == pytest.approx(1 / 1008)
+
+
 def test_a_new_process_replays_from_the_edited_value_of_a_global(monkeypatch):
     chain = create_chain_with_global_step()
     (state,) = chain.train_steps(range(8)).dump_states()
@@ -581,6 +608,7 @@ def require_continuous_schedule(workers):
     "step_source",
     [
         "self.step",
+        "state.__setitem__(0, state.get(0, 0) + 1) or state[0]",
         "phases.__setitem__('step', Step(phases['step'] + 1)) or phases['step']",
         "min(pending) + pending.pop(min(pending))",
         "count.add_(1)[0].item()",

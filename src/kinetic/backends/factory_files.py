@@ -4,8 +4,9 @@ Every evaluation and every restarted worker calls the factory again, and the use
 """
 
 import hashlib
-import importlib
+import logging
 import os
+import pkgutil
 import sys
 import sysconfig
 import tempfile
@@ -17,10 +18,18 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from safetensors import safe_open
 
 from kinetic.backends.patching import limit_to_thread, redirect_files, replace_attribute
 
+logger = logging.getLogger(__name__)
+
+_NATIVE_READERS = ("safetensors.numpy.safe_open", "safetensors.torch.safe_open")  # They raise no audit event.
+_CAPTURED_READERS = (  # They do not call the `open` that `redirect_files` replaces.
+    "numpy.lib._datasource.open",
+    "tarfile.bltn_open",
+    "bz2._builtin_open",
+    "torch.UntypedStorage.from_file",
+)
 _SUFFIXES = (".json", ".jsonnet", ".yaml", ".yml", ".toml", ".ini", ".cfg", ".conf", ".gin", ".xml", ".txt")
 _LIBRARY_PATH_PARTS = ("-packages/", f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[1]}/")
 _SNAPSHOT_BYTES_MAX = 4 << 20  # of the text files, and again of the binary ones
@@ -93,39 +102,54 @@ def freeze_files(snapshot: Snapshot, *, is_recording: bool, read_paths: list[str
     It also adds the last files of any kind to `read_paths`.
     """
     copies: dict[str, Path] = {}
+    changed = list_outdated_paths(snapshot)
     with ExitStack() as stack:
-        _redirect_safetensors(copies, stack)
+        opened = stack.enter_context(_trace_opened_paths()) if is_recording or changed else {}
+        for name in (*_NATIVE_READERS, *(_CAPTURED_READERS if changed else ())):
+            _redirect_reader(name, copies, stack)
         if is_recording:
-            stack.enter_context(_record_files(snapshot, [] if read_paths is None else read_paths))
-        if changed := list_outdated_paths(snapshot):
+            stack.enter_context(_record_files(snapshot, [] if read_paths is None else read_paths, opened))
+        if changed:
             directory = stack.enter_context(tempfile.TemporaryDirectory())
-            copies |= {path: Path(directory, str(index)) for index, path in enumerate(changed)}
+            copies |= {path: Path(directory, f"{index}{Path(path).suffix}") for index, path in enumerate(changed)}
             for path, copy in copies.items():
                 copy.write_bytes(snapshot[path])
             stack.enter_context(redirect_files(lambda path, _: copies.get(str(path), path)))
         yield
+    for path in changed:
+        if path in opened and not path.endswith(".py"):  # The code of a source file's copy has the original path.
+            logger.warning("model.factory loads %s, which has changed, in a way that bypasses its snapshot", path)
 
 
-def _redirect_safetensors(copies: Mapping[str, Path], stack: ExitStack) -> None:
-    """`load_file` opens its file in native code, which neither calls `open` nor raises an audit event."""
+def _redirect_reader(name: str, copies: Mapping[str, Path], stack: ExitStack) -> None:
+    owner_name, _, attribute = name.rpartition(".")
+    function = getattr(owner := pkgutil.resolve_name(owner_name), attribute)
 
-    def open_tensors(filename: str | Path, *args: Any, **kwargs: Any) -> Any:
-        _record_open("open", (filename, "r", os.O_RDONLY))
-        return safe_open(copies.get(str(Path(filename).absolute()), filename), *args, **kwargs)
+    def call_reader(*args: Any, **kwargs: Any) -> Any:
+        if args and isinstance(args[0], str | Path):
+            if copy := copies.get(str(Path(args[0]).absolute())):
+                args = str(copy), *args[1:]
+            if name in _NATIVE_READERS:
+                _record_open("open", (args[0], "r", os.O_RDONLY))
+        return function(*args, **kwargs)
 
-    for module in map(importlib.import_module, ("safetensors.numpy", "safetensors.torch")):  # PyTorch is optional
-        replace_attribute(module, "safe_open", limit_to_thread(module.safe_open, open_tensors, stack), stack)
+    replace_attribute(owner, attribute, limit_to_thread(function, call_reader, stack), stack)
 
 
 @contextmanager
-def _record_files(snapshot: Snapshot, read_paths: list[str]) -> Iterator[None]:
+def _trace_opened_paths() -> Iterator[dict[str, bool]]:
     _install_audit_hook()
-    earlier_states = read_file_states(path for path in read_paths if not is_text_file(path))
     token = _opened_paths.set(opened := dict[str, bool]())
     try:
-        yield
+        yield opened
     finally:
         _opened_paths.reset(token)
+
+
+@contextmanager
+def _record_files(snapshot: Snapshot, read_paths: list[str], opened: Mapping[str, bool]) -> Iterator[None]:
+    earlier_states = read_file_states(path for path in read_paths if not is_text_file(path))
+    yield
     paths = [path for path, is_written in opened.items() if not is_written and path not in snapshot]
     user_paths = [path for path in paths if _is_user_file(path)]
     read_paths[:] = list(dict.fromkeys(read_paths + user_paths))[-_PATH_COUNT_MAX:]

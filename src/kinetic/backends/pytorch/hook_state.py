@@ -4,6 +4,7 @@ Their variables are restored all together, and only under the settings that they
 are replayed from their initial state, as schedulers are. No variable is interpreted or converted.
 """
 
+import ast
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -137,9 +138,11 @@ class HookState:
         }
 
     def _has_same_settings(self, saved: _HookRecord) -> bool:
+        """In a job of the same length, a changing variable's initial value counts only if it may be a rate."""
         initial, added_names = self._initial, self._variables.list_added_names()
         ignored = saved.changed_names if saved.microbatch_count == initial.microbatch_count else []
         names = (saved.numbers.keys() & initial.numbers.keys()) - added_names
+        names -= {name for name in names.intersection(ignored) if not _may_be_rate(initial.numbers[name])}
         has_same_numbers = all(saved.numbers[name] == initial.numbers[name] for name in names)
         other_names = (saved.numbers.keys() ^ initial.numbers.keys()).difference(ignored, added_names)
         has_same_numbers &= not any(type(key) is not str for _, key in other_names)  # such as milestones
@@ -197,6 +200,14 @@ def _is_numeric(value: Any) -> bool:
     """Return whether `value` is a number, or a short collection of them, such as milestones."""
     items = value if type(value) in (list, tuple, set) else [value]
     return len(items) <= _NUMBER_COUNT_MAX and all(isinstance(item, int | float) for item in items)
+
+
+def _may_be_rate(text: str) -> bool:
+    """Return whether `text` is the `repr` of floats in (0, 1]. Other numbers may be timestamps or process ids."""
+    with suppress(ValueError, SyntaxError):  # no literal, as for inf or an enumeration
+        items = tree_leaves(ast.literal_eval(text))
+        return bool(items) and all(type(item) is float and 0 < item <= 1 for item in items)
+    return False
 
 
 def _replace_contents(namespaces: list[dict[str, Any]], contents: list[dict[str, Any]]) -> list[dict[str, Any]]:

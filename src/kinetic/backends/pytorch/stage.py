@@ -27,6 +27,7 @@ from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY
 from kinetic.backends.pytorch.device_sums import DeviceOperations
 from kinetic.backends.pytorch.frames import arrange_frames, find_lengths
+from kinetic.backends.pytorch.garbage import garbage_collector
 from kinetic.backends.pytorch.graph_memory import count_graph_bytes, record_saved_tensors
 from kinetic.backends.pytorch.heads import Head
 from kinetic.backends.pytorch.loss_scale import LossScaler
@@ -249,6 +250,7 @@ class PytorchStage:
 
     def _run_module(self, ids: range, payload: bytes, saved: list[Tensor] | None) -> ForwardPass:
         """Run the forward pass. If `saved` is given, append each tensor that its graph holds."""
+        garbage_collector.collect_cycles()
         inputs: list[Tensor] = []
         if self._index:
             tensors, targets = boundary.decode_payload(payload, self._device)

@@ -1,6 +1,7 @@
 """Builds a worker's stage from the weights with which its run started, or else from the stage's saved version."""
 
 import asyncio
+import gc
 import logging
 import time
 from contextlib import suppress
@@ -49,6 +50,7 @@ class StageBuilder:
 
     def __init__(self, job: Job, stage: int, store: Store, network: Network, loop: asyncio.AbstractEventLoop) -> None:
         self._job, self._stage, self._store, self._network, self._loop = job, stage, store, network, loop
+        self._has_earlier_optimizer = False
 
     def build_stage(self, dataset: Dataset) -> tuple[Model, StageModel]:
         job = self._job
@@ -71,6 +73,9 @@ class StageBuilder:
         return result
 
     def create_optimizer(self, model: Model, state: Tensors | None) -> StageOptimizer:
+        if self._has_earlier_optimizer and self._job.config.model.factory:
+            gc.collect()  # A PyTorch optimizer has reference cycles, and full collections are otherwise rare.
+        self._has_earlier_optimizer = True
         optimizer = model.create_optimizer(self._stage, start_recovery(state, self._job.recovery_count))
         if state is None and self._job.config.model.initial_weights and not self._job.has_initial_weights():
             raise self._create_missing_error()

@@ -1,0 +1,66 @@
+"""Reference cycles in user code and in optimizers must not accumulate in a worker, which rarely collects by itself."""
+
+import gc
+from collections import deque
+from types import SimpleNamespace
+from weakref import WeakSet
+
+import pytest
+import torch
+from torch import nn
+
+from kinetic.backends.pytorch import garbage
+from kinetic.pytorch import Pipeline
+from kinetic.runtime.process.stage_builder import StageBuilder
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
+from tests.unit.test_pytorch_backward import Layer
+
+
+@pytest.fixture(autouse=True)
+def disable_automatic_collection():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+class Cycle:
+    def __init__(self):
+        self.reference = self
+
+
+@pytest.mark.parametrize(("lifetime_passes", "growth_bytes"), [(0, 0), (3, 1 << 30)])
+def test_the_cycles_of_forward_passes_are_freed(lifetime_passes, growth_bytes, monkeypatch):
+    cycles, recent_cycles = WeakSet(), deque(maxlen=lifetime_passes)
+
+    def create_cycle(layer, values):
+        cycles.add(cycle := Cycle())
+        recent_cycles.append(cycle)
+        return layer.linear(values)
+
+    monkeypatch.setattr(garbage, "_INTERVAL_SECONDS_MIN", 0)
+    monkeypatch.setattr(garbage, "_INTERVAL_RATIO", 0)
+    monkeypatch.setattr("kinetic.backends.pytorch.stage.garbage_collector", garbage.GarbageCollector())
+    monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: 0)
+    chain = Chain(lambda: [Layer(create_cycle)])
+    cycles.clear()  # those of the dry run
+    chain.train_steps(range(10))
+    monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: growth_bytes)
+    chain.train_steps(range(10, 20))
+    assert len(cycles) <= lifetime_passes + 1
+
+
+def test_a_new_term_frees_the_optimizer_of_the_previous_one():
+    optimizers = WeakSet()
+
+    def create_optimizer(parameters, learning_rate):
+        optimizers.add(optimizer := torch.optim.AdamW(parameters.values(), learning_rate))
+        return [optimizer, torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)]
+
+    chain = Chain(lambda: Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer))
+    (state,) = chain.train_steps(range(2)).dump_states()
+    job = SimpleNamespace(recovery_count=0, config=SimpleNamespace(model=SimpleNamespace(factory="recipe:build")))
+    builder = StageBuilder(job, 0, None, None, None)
+    optimizers.clear()
+    for _ in range(4):
+        builder.create_optimizer(chain.model, state)
+    assert len(optimizers) <= 1
