@@ -26,3 +26,12 @@
   Two branches cannot be merged, so the shorter one's steps leave the model. See
   `test_machine_waits_without_limit_for_disks_that_may_hold_later_commits` and `tests/known_bugs/test_paused_leader_restore.py`.
 - **Also open.** A machine that returns after 64 further terms with commits is not compared (`test_fork_is_detected_after_any_number_of_terms`).
+
+## Two more ways to skip the wait
+
+- **Found by** reading, in an independent, model-run check of the restore guard; both were then reproduced by tests.
+- **Cause.** A waiting worker took a restored revision for a heartbeat, and a running spare counted its wait from its own start.
+- **Fix.** A revision that falls, or an outage of the store, restarts the wait.
+- **Tests.** `test_restore_between_two_reads_is_no_heartbeat_and_restarts_the_wait` and
+  `test_running_spare_waits_for_silent_disks_after_an_outage_of_the_store`.
+- **Cost.** While a nearby disk is silent, a spare leads no earlier than 10 failure timeouts after an outage of the store.

@@ -266,3 +266,21 @@ def test_restarted_worker_waits_for_silent_disks_as_a_started_machine_does(creat
     os.kill(follower.pid, signal.SIGKILL)
     wait_until(lambda: job.run.read_commit_records()[0].term > term, job.describe_state)
     assert time.monotonic() - restarted_at > timeout_seconds
+
+
+def test_running_spare_waits_for_silent_disks_after_an_outage_of_the_store(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        access = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_job(THROTTLED | access | {"model.stages": 1, "cluster.replicas": 1})
+        leader = job.start_worker("leader")
+        term, spare = job.wait_for_replicas()[0].term, job.start_worker("spare")
+        wait_until(lambda: "waiting as a spare" in spare.read_output())
+        timeout_seconds = job.run.plan.failure_timeout_seconds
+        etcd.stop_member(0)
+        leader.kill_group()
+        time.sleep(ROLLBACK_TIMEOUTS * timeout_seconds)  # the duration of the fault, in which the store may be restored
+        restarted_at = time.monotonic()
+        etcd.start_member(0)
+        job.wait_for_commit_records(lambda records: records[0].leader.host == "spare" and records[0].term > term)
+        assert time.monotonic() - restarted_at > ROLLBACK_TIMEOUTS * timeout_seconds

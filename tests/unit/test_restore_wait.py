@@ -114,3 +114,10 @@ def test_heartbeat_ends_the_wait_but_a_repair_by_another_stage_does_not(is_waiti
     reads = iter([(RECORD, 1), (replace(RECORD, commit=replace(COMMIT, locations=locations)), 2)])
     monkeypatch.setattr(restore_wait, "_read_commit_record", lambda *_: next(reads))
     assert is_waiting(RECORD, "a", is_starting=True) == expected
+
+
+@pytest.mark.parametrize("commit_number", [4, 5])
+def test_restore_between_two_reads_is_no_heartbeat_and_restarts_the_wait(is_waiting, monkeypatch, commit_number):
+    reads = iter([(RECORD, 9), (replace(RECORD, commit=replace(COMMIT, id=CommitId(1, commit_number))), 2)])
+    monkeypatch.setattr(restore_wait, "_read_commit_record", lambda *_: next(reads))
+    assert is_waiting(RECORD, "a")

@@ -24,15 +24,16 @@ def get_history(record: CommitRecord | None) -> History:
     return (*entries, last._replace(number=last.number - 1)) if last.number > 1 else tuple(entries)
 
 
-def extend_history(record: CommitRecord, commit_id: CommitId, now: float) -> History:
+def extend_history(record: CommitRecord, commit_id: CommitId, now: float | None) -> History:
     """Return the history of `record` followed by `commit_id`.
 
     `now` is only a nonce: after a rollback of its disk, a leader can repeat a term's first commit bit for bit.
+    It is None for a commit that is recovered from its file.
     """
     *entries, last = get_history(record)
     if last.term == commit_id.term:
         return (*entries, last._replace(number=commit_id.number))
-    digest = zlib.crc32(f"{record.leader.worker_id} {now}".encode())
+    digest = _UNKNOWN_DIGEST if now is None else zlib.crc32(f"{record.leader.worker_id} {now}".encode())
     return (*entries, last, TermEntry(*commit_id, digest))[-HISTORY_TERMS_MAX:]
 
 

@@ -77,6 +77,7 @@ async def wait_for_disk_quorum(
             if record and 0 < record.restored_term == running_term and record.leader.address == network.address:
                 silent_count = holder_count
             newest_record, newest_revision = await asyncio.to_thread(_read_commit_record, store, stage)
+            is_rolled_back = max([revision, *locations]) > min(revision, newest_revision)
             locations |= {revision: _list_locations(record), newest_revision: _list_locations(newest_record)}
             # Another stage's repair also rewrites the record, but it changes the locations and adds no commit.
             has_heartbeat, now = len(locations) > len(set(locations.values())), time.monotonic()
@@ -84,7 +85,9 @@ async def wait_for_disk_quorum(
                 newest_record, control.resumed_terms.get(stage, 0)
             )
             has_silent_disk = silent_disks or (free_slot_count and (commit or not is_new_disk))
-            if get_position(newest_record)[0] != commit_id:
+            if is_rolled_back:
+                started_at, locations = now, {}
+            elif get_position(newest_record)[0] != commit_id:
                 if has_leader:
                     return None
             elif any(newest_replies.values()):
@@ -103,7 +106,7 @@ async def wait_for_disk_quorum(
             if control.is_stopped or control.failure:
                 raise JobEndedError(control)
         except StoreUnavailableError:
-            started_at = time.monotonic()
+            started_at, locations = time.monotonic(), {}
         await asyncio.sleep(plan.failure_timeout_seconds / 2)
 
 

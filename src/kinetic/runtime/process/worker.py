@@ -123,6 +123,7 @@ class Worker:
         self._needs_confirmation, self._confirmed_at = False, 0.0
         self._ticked_at, self._resumed_at = time.monotonic(), 0.0  # `_resumed_at` is the end of the last pause
         self._paused_wait_count = 0
+        self._outage_ended_at = 0.0  # of the store, which may have been restored meanwhile
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
@@ -166,6 +167,7 @@ class Worker:
             except StoreUnavailableError as error:
                 logger.warning("%s", error)
                 await asyncio.sleep(self._plan.heartbeat_seconds)
+                self._outage_ended_at = time.monotonic()
 
     def _read_worker_record(self) -> tuple[WorkerRecord | None, int]:
         """Return the record of this worker's id, and its revision."""
@@ -271,7 +273,7 @@ class Worker:
         """`term` is the newest that this process has followed or led."""
         if not self._access.run_directory:  # A local launcher repairs the store from every disk.
             self._detect_pause()
-            resumed_at, started_at = self._resumed_at, max(started_at, self._resumed_at)
+            resumed_at, started_at = self._resumed_at, max(started_at, self._resumed_at, self._outage_ended_at)
             timeout_seconds = ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds
             if self._paused_wait_count >= _PAUSED_WAITS_MAX:
                 started_at -= timeout_seconds

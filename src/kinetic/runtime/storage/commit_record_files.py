@@ -11,11 +11,16 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
-from kinetic.protocol.commit_history import ForkError, get_history, has_forked, is_fork_accepted
-from kinetic.protocol.records import CommitId, CommitRecord, History, get_commit_record_key
+from kinetic.protocol.commit_history import ForkError, extend_history, get_history, has_forked, is_fork_accepted
+from kinetic.protocol.records import Commit, CommitId, CommitRecord, History, get_commit_record_key
 from kinetic.protocol.rollback import create_restored_record, get_position, get_restore_id
+from kinetic.protocol.stage.pins import add_commit
+from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import read_control, report_fork
+from kinetic.runtime.storage.disk import DiskReader
 from kinetic.runtime.storage.files import create_directory, resolve_error_paths, write_file
 from kinetic.runtime.storage.store import Store
 
@@ -79,10 +84,26 @@ class CommitRecordFiles:
                     continue
                 if get_position(stored) >= get_position(known):
                     break
-                if store.swap_record(key, revision, msgspec.msgpack.encode(create_restored_record(stored, known))):
+                if store.swap_record(key, revision, msgspec.msgpack.encode(self._restore_record(stage, stored, known))):
                     logger.warning(
                         "The store was older than the disks, so stage %d's commit record was restored.", stage
                     )
+
+    def _restore_record(
+        self, stage: int, stored: CommitRecord | None, known: CommitRecord, *, is_unconfirmed: bool = False
+    ) -> CommitRecord:
+        """Include this leader's later versions, which the store may have acknowledged just before the leader died."""
+        term, number = get_position(known)[0]
+        commit_id = CommitId(known.term, number + 1 if term == known.term else 1)
+        try:
+            data = np.memmap(DiskReader(self._directory.parent).get_version_path(stage, commit_id), mode="c").data
+            sha256, state = compute_checksum(data), decode_version(data)[0]
+        except Exception:  # The file is missing or damaged.
+            return create_restored_record(stored, known, is_commit_unconfirmed=is_unconfirmed)
+        locations = dict.fromkeys([known.leader.worker_id, *(known.commit.locations if known.commit else ())])
+        record = add_commit(stage, known, Commit(commit_id, sha256, tuple(locations), state), None)
+        record = replace(record, history=extend_history(known, commit_id, None))
+        return self._restore_record(stage, stored, record, is_unconfirmed=True)
 
     def _write_file(self, stage: int) -> None:
         data = zlib.compress(msgspec.msgpack.encode(self._commit_records[stage]), 1)
