@@ -12,8 +12,14 @@ An exporter that cannot use it writes `rejected_cut` to the control record.
 
 **Test.** `test_abandoned_requests_do_not_move_the_next_cut_to_the_end_of_the_backlog`.
 
-**Cost and limits.** One new field in the control record. Advance cuts are still at least a quarter of a commit period apart,
-so a backlog that forms faster has larger gaps. That was left, since each cut costs a commit;
-`tests/known_bugs/test_checkpoint_backlog.py` shows it.
-A request after an exporter was killed by SIGKILL still gets the next cut; the same file shows that. Telling a dead lease from
-a live one takes four renewal periods, which the request would then wait even without a backlog, so that was not built.
+**Also fixed.** Advance cuts were at least a quarter of `commit_seconds` apart, so a backlog that formed within one period had few. Now only the
+commits' own duration limits them, to a quarter of the time.
+
+**Cost.** One new field in the control record. While a backlog forms, up to 24 commits can come sooner than `commit_seconds`.
+
+**Still open.** `tests/known_bugs/test_checkpoint_backlog.py` shows both variants.
+
+- Each cut needs a commit, so slow commits leave larger gaps. Closing them would pause the first stage at each cut, although it must train through lag.
+- A request after an exporter was killed by SIGKILL gets the next cut. A prototype waited until every other lease was renewed or had expired. It passed that
+  test, but delayed such a request by four renewal periods even without a backlog. It also delayed every overlapping request, which
+  `test_only_the_cut_of_an_abandoned_request_is_reused` forbids, so it was dropped.

@@ -9,6 +9,7 @@ from safetensors.numpy import load_file
 
 from kinetic import api
 from tests.cluster.support import wait_until
+from tests.known_bugs.support import PromiseError, check_promise
 
 MODEL_SOURCE = """
 import time
@@ -38,8 +39,9 @@ class DelayedLinear(nn.Linear):
         return DelayedBackward.apply(super().forward(inputs))
 
 
-def build_stages(feature_count, class_count):
-    return [DelayedLinear(feature_count, 8), nn.Linear(8, 8), nn.Linear(8, class_count)]
+def build_stages(feature_count, class_count, delayed_stage=0):
+    shapes = (feature_count, 8), (8, 8), (8, class_count)
+    return [(DelayedLinear if stage == delayed_stage else nn.Linear)(*shape) for stage, shape in enumerate(shapes)]
 """
 SETTINGS = {"training.rule": "backprop", "cluster.replicas": 1, "cluster.durable_copies": 2}
 
@@ -50,10 +52,14 @@ def create_delayed_job(create_job, settings, **options):
     return job
 
 
-def stop_in_backward_pass(job, action):
+def start_delay(job):
     job.wait_for_replicas()
     (delay_path := job.directory / "delay").touch()
     wait_until(lambda: not delay_path.exists(), job.describe_state)
+
+
+def stop_in_backward_pass(job, action):
+    start_delay(job)
     if action == "stop":
         api.stop_run(job.location)
     else:
@@ -104,3 +110,19 @@ def test_workers_save_and_exit_if_a_stage_is_dead(create_job, cluster_settings, 
         worker.wait_for_exit()
         record = job.run.read_commit_records()[stage]
         assert record.commit.state.step == record.step >= expected[stage].step, job.describe_state()
+
+
+@pytest.mark.xfail(raises=PromiseError, reason="bug 56: a stage that leaves before a drain has ended misses its step")
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_stages_save_the_same_step_if_one_has_left_before_the_stop(create_job, cluster_settings, signal_number):
+    settings = {"model.arguments.delayed_stage": 1, "training.microbatches_per_step": 1}
+    job = create_delayed_job(create_job, cluster_settings | settings)
+    workers = [job.start_worker(f"machine{stage}", "--stage", stage) for stage in range(3)]
+    start_delay(job)
+    workers[1].process.send_signal(signal_number)
+    workers[1].wait_for_exit()
+    api.stop_run(job.location)
+    for worker in workers:
+        worker.wait_for_exit()
+    saved_steps = {record.commit.state.step for record in job.run.read_commit_records().values()}
+    check_promise(len(saved_steps) == 1, f"the stages have saved steps {saved_steps}")

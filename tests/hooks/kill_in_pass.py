@@ -4,7 +4,10 @@ import os
 import signal
 from pathlib import Path
 
+import psutil
+
 from kinetic.protocol.replica.passes import Passes
+from kinetic.protocol.stage.router import Router
 from tests.hooks import create_hook_environment
 
 _DIRECTORY_VARIABLE = "KINETIC_TEST_KILL_DIRECTORY"
@@ -43,4 +46,12 @@ def install_kill_in_pass() -> None:
 
         run_forward(passes, attempt, *arguments[:-1], handle_result)
 
+    def divide_cycle_with_target(router, followers, capacities, divide_cycle=Router._divide_cycle):
+        """On a loaded machine a worker may get no batches, so shares are equal while one is waiting to be killed."""
+        if any(psutil.pid_exists(int(path.name.removeprefix("kill-"))) for path in directory.glob("kill-*")):
+            equal = [float(item.is_present and not router._plan.is_guest(item.rank)) for item in followers]
+            capacities = equal if any(equal) else capacities
+        return divide_cycle(router, followers, capacities)
+
+    Router._divide_cycle = divide_cycle_with_target
     Passes.__init__, Passes.run_forward = store_stage, run_logged_forward

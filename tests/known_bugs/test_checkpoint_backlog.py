@@ -12,12 +12,13 @@ from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.runs import await_checkpoint
 from tests.simulation.test_checkpoint_latency import count_saved_batches, start_backlog
 
+SLOW_COMMITS = pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 265: each advance cut needs a commit")
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseError, reason="bug 265: a backlog that forms quickly has few advance cuts"
-)
-def test_request_waits_for_a_part_of_a_backlog_that_formed_within_one_commit_period():
-    cluster = start_backlog(1, 6, stage_count=2, max_staleness_steps=400, commit_seconds=10, pass_seconds=0.002)
+
+@pytest.mark.parametrize("fsync_seconds", [0.01, pytest.param(0.5, marks=SLOW_COMMITS)])
+def test_request_waits_for_a_part_of_a_backlog_that_formed_within_one_commit_period(fsync_seconds):
+    costs = {"pass_seconds": 0.002, "fsync_seconds": fsync_seconds}
+    cluster = start_backlog(1, 6, stage_count=2, max_staleness_steps=400, commit_seconds=10, **costs)
     applied_count = cluster.commit_records[1].step * cluster.plan.batches_per_step
     assert count_saved_batches(cluster) and cluster.checkers.window.get_lead_steps() > 300
     cluster.request_checkpoint()

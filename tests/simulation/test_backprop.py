@@ -98,3 +98,8 @@ def test_backprop_is_exact_if_a_sole_replica_saves_a_step_and_crashes_before_sen
     faults.restart_machine(machine, 0.01, is_power_loss=False)
     cluster.network.filters.clear()
     finish_job(cluster, faults)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 56: weights that exceed buffer_bytes are not kept")
+def test_backprop_is_exact_after_a_crash_with_a_small_buffer():
+    inject_faults(start_exact_run(commit_seconds=1.0, buffer_bytes=1), 0, "leader crash")

@@ -105,6 +105,16 @@ def test_stage_keeps_70_percent_of_its_healthy_rate_without_a_failed_relay(fault
     assert count_applied(cluster, 8) > 0.7 * 4 * healthy_count
 
 
+@pytest.mark.parametrize("rule", ["synthetic", "backprop"])
+def test_stage_trains_while_a_pass_of_its_relay_holds_the_interpreter_lock(rule):
+    cluster, leader, sent = start_training(rule=rule)
+    address = list_children(sent, leader)[0]
+    next(machine for machine in cluster.machines if machine.address == address).process.block_for(10)
+    cluster.scheduler.run_for(4)
+    assert count_applied(cluster, 4) > 10 * cluster.plan.batches_per_step
+    finish_job(cluster)
+
+
 def test_checkers_report_a_relay_that_omits_a_contribution(monkeypatch):
     merge_sums = FakeReducer.merge_sums
     monkeypatch.setattr(FakeReducer, "merge_sums", lambda self, sums, **kind: merge_sums(self, sums[:1], **kind))

@@ -53,7 +53,7 @@ class Contributor:
         # Late sums feed filters that are slower than their delay, so they cross the network only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
-        self._retired: list[Subscription] = []  # to former parents, until no sum is pending on them
+        self._retired: dict[Subscription, str] = {}  # with their former parents, until no sum is pending on them
         self._term = 0
         self._leader_address = self._parent_address = ""
         self._closed_at = self._received_at = float("-inf")  # the latter, of a sync or weights
@@ -116,11 +116,13 @@ class Contributor:
             self._claimed = [self._list_held_batches(kind) for kind in Kind]
             self._on_loss()
         if message.parent != self._parent_address:
-            self._retired += [self._subscription] if self._subscription else []
+            self._retired |= {self._subscription: self._parent_address} if self._subscription else {}
             self._subscription = self._failing_since = None
             self._parent_address, self._closed_at = message.parent, float("-inf")
-        for subscription in self._retired.copy():
-            if all(item.subscription is not subscription for item in self._pending):
+        for subscription, address in list(self._retired.items()):
+            # A relay whose pass holds the interpreter lock keeps its links open, but forwards nothing.
+            is_blocked = address in message.routing.overdue and address != leader_address
+            if is_blocked or all(item.subscription is not subscription for item in self._pending):
                 self._close_subscription(subscription)
         self._open_subscription()
         self._send_pending_sums()
@@ -295,7 +297,7 @@ class Contributor:
         if subscription is self._subscription:
             self._subscription = None
         else:
-            self._retired.remove(subscription)
+            del self._retired[subscription]
         for item in self._pending:
             if item.subscription is subscription:
                 item.subscription = None

@@ -156,8 +156,12 @@ class Leader:
         for follower in self.followers.members:
             follower.link.close()
 
-    def list_disk_addresses(self) -> list[str]:
-        return [disk.address for disk in self._committer.get_disks()]
+    @property
+    def is_saving(self) -> bool:
+        """Whether a commit is in flight, and neither its disks nor the store keep failing."""
+        timeout_seconds = STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds
+        is_failing = self._committer.describe_stall() or self._writer.get_silence_seconds() > timeout_seconds
+        return not (self._committer.is_idle or is_failing)
 
     def start_drain(self) -> None:
         """Issue no further step. Call it repeatedly, since a leader that is loading has no allocator yet."""
@@ -251,7 +255,7 @@ class Leader:
         if self._successor:
             self.prepare_exit()
         elif self._allocator and self._can_place_advance_cut():
-            seconds = max(self._committer.period_seconds_min, self._plan.commit_seconds / 4)
+            seconds = self._committer.period_seconds_min
             self._allocator.place_advance_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
 
     def advance(self) -> None:

@@ -8,9 +8,7 @@ import msgspec
 
 from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
-from kinetic.protocol.stage.leader import Leader
 from kinetic.runtime.job import Job
-from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.store import Store
@@ -18,19 +16,12 @@ from kinetic.runtime.storage.transfer import fetch_identity
 
 # After `stop`, the wait in failure timeouts for a silent leader or disk. A spare would replace it after as long.
 STOP_TIMEOUTS = 8
-BUSY_TIMEOUTS_MAX = 40  # the longest that an exiting worker waits for other workers' passes
+BUSY_TIMEOUTS_MAX = 40  # the longest that an exiting worker waits for a drain, or for slow commits
 
 
 def compute_stop_seconds(job: Job) -> float:
     """Return the longest time that a leader takes to save its steps before it exits, without a running step."""
     return STOP_TIMEOUTS * job.plan.failure_timeout_seconds + job.exit_seconds
-
-
-async def has_busy_disk(job: Job, leader: Leader | None) -> bool:
-    """Return whether a disk of `leader` is unavailable because a pass or step holds its worker's interpreter lock."""
-    addresses = leader.list_disk_addresses() if leader else []
-    probes = (probe_process(address, job.plan.heartbeat_seconds) for address in addresses)
-    return "busy" in await asyncio.gather(*probes)
 
 
 async def wait_for_leaders(

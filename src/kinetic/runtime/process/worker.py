@@ -45,7 +45,7 @@ from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.restore_wait import ABSENCE_TIMEOUTS, wait_for_disk_quorum
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.stage_builder import JobEndedError, StageBuilder
-from kinetic.runtime.process.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, has_busy_disk, wait_for_leaders
+from kinetic.runtime.process.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, wait_for_leaders
 from kinetic.runtime.process.watchdog import STEP_QUEUE, Activity
 from kinetic.runtime.registration import require_finished_job
 from kinetic.runtime.storage.clones import transfer_versions
@@ -397,14 +397,14 @@ class Worker:
         return ExitCode.FAILED
 
     async def _save_steps(self, driver: Driver, timeout_seconds: float) -> None:
-        """`timeout_seconds` counts from the end of the optimizer's last call. Only the watchdog limits a long call."""
+        """`timeout_seconds` counts while no optimizer call or healthy commit runs. The watchdog limits a long call."""
         driver.can_start_pass, driver.versions.is_leaving = False, True
         stepped_at, previous_job = time.monotonic(), None
         deadline = stepped_at + compute_stop_seconds(self._job)
         busy_deadline = stepped_at + BUSY_TIMEOUTS_MAX * self._plan.failure_timeout_seconds
         while driver.group and not driver.group.prepare_exit():
-            is_probe_due = stepped_at + self._plan.failure_timeout_seconds / 2 < time.monotonic() < busy_deadline
-            if is_probe_due and await has_busy_disk(self._job, driver.group.leading_node.leader):
+            leader = driver.group.leading_node.leader
+            if leader and leader.is_saving and time.monotonic() < busy_deadline:
                 stepped_at = time.monotonic()
                 deadline = max(deadline, stepped_at + timeout_seconds)
                 self._activity.extend_exit()
