@@ -7,4 +7,4 @@
 - **Fix.** A small file has a snapshot (bug 345). If the factory still fails, the model that the evaluator has kept scores the same
   steps. Skipping the measurement would let a collapsed model exit 0.
 - **Test.** `test_collapse_test_outlasts_a_file_that_the_factory_loads`.
-- **Cost.** Those losses are in evaluation mode, and of the averaged weights if the job has any.
+- **Cost.** Those losses are in evaluation mode, and of weights without the look-ahead.

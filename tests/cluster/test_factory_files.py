@@ -14,7 +14,7 @@ from safetensors.torch import save_file
 from torch import nn
 
 from kinetic import api
-from kinetic.backends.factory_files import freeze_files
+from kinetic.backends.factory_files import compute_file_digests, freeze_files, list_changed_files
 from kinetic.errors import ConfigError
 from kinetic.runtime.evaluation import Evaluator
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
@@ -113,6 +113,30 @@ def test_evaluate_refuses_only_a_configuration_that_changes_the_model(create_job
         api.evaluate_checkpoint(path)
 
 
+def record_and_edit_first_file(directory):
+    """Return a snapshot of 100 files, the paths that were read last, and the first and largest file."""
+    paths, read_paths = [directory / f"{index}.bin" for index in range(100)], []
+    for path in paths:
+        path.write_bytes(b"first" if path == paths[0] else b"1")
+    with freeze_files(snapshot := {}, is_recording=True, read_paths=read_paths):
+        for path in paths:
+            path.read_bytes()
+    paths[0].write_bytes(b"edited")
+    return snapshot, read_paths, paths[0]
+
+
+def test_a_snapshot_has_the_first_of_many_small_files(tmp_path):
+    snapshot, _, path = record_and_edit_first_file(tmp_path)
+    with freeze_files(snapshot, is_recording=False):
+        assert path.read_bytes() == b"first"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 345: the job record has the digests of 64 files")
+def test_evaluate_detects_an_edit_of_one_of_many_small_files(tmp_path):
+    snapshot, read_paths, path = record_and_edit_first_file(tmp_path)
+    assert list_changed_files(compute_file_digests(snapshot, read_paths)) == [str(path)]
+
+
 def load_module(path):
     spec = importlib.util.spec_from_file_location("settings", path)
     spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
@@ -192,8 +216,13 @@ def test_evaluate_refuses_only_a_binary_file_that_changes_the_recorded_loss(crea
         api.evaluate_checkpoint(path)
 
 
-def test_collapse_test_outlasts_a_file_that_the_factory_loads(create_job):
-    job = create_job(SETTINGS, 40)
+@pytest.mark.parametrize("average_decay", [None, 0.999])
+def test_collapse_test_outlasts_a_file_that_the_factory_loads(create_job, average_decay):
+    settings = {"training.learning_rate": 0.01, "training.warmup_steps": 0, "training.rule": "backprop"}
+    job = create_job(SETTINGS | settings, 40)
+    result = f"Pipeline([first, nn.Sequential(*[nn.Linear(16, 16)] * 2, last)], average_decay={average_decay})"
+    source = "from kinetic.pytorch import Pipeline" + SOURCE.replace("[first, last]", result)
+    (job.directory / "model.py").write_text(source)
     write_model(job.directory)
     assert job.run_training().returncode == 0
     record, checkpoint = job.run.job, Checkpoint(job.final_directory)

@@ -2,6 +2,7 @@
 
 import csv
 import datetime
+import gzip
 import io
 import json
 import os
@@ -211,6 +212,15 @@ def test_a_layer_that_reads_one_gain_in_each_pass_is_refused_only_if_the_gains_d
     check_model(last_gain=1)
     with pytest.raises(ConfigError, match="position in the file"):
         check_model(last_gain=2)
+
+
+@pytest.mark.parametrize("open_file", [open, gzip.open])
+def test_the_check_of_a_files_position_does_not_return_to_its_header(tmp_path, open_file):
+    with open_file(tmp_path / "gains", "wt") as file:
+        file.write("gain\n" + "1\n" * 500)
+    with open_file(tmp_path / "gains", "rt") as file:
+        next(file)
+        create_model(create_factory(lambda layer, values: layer.linear(values) * int(next(file))))
 
 
 @pytest.mark.xfail(strict=True, reason="bug 78: a layer that reads a file which another process changes is accepted")

@@ -235,13 +235,13 @@ def create_clamping_hook_with_timer(optimizer, rate, step_count):
     return set_rate
 
 
-def measure_rates(create_hook, changed_settings):
+def measure_rates(create_hook, changed_settings, optimizer_type=torch.optim.AdamW):
     """Return the rates of 3 steps that follow 8 with other settings, and those of a whole job in plain PyTorch."""
     rates, step_counts = [], []
 
     def create_optimizer(parameters, learning_rate, step_count):
         step_counts.append(step_count)
-        optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+        optimizer = optimizer_type(parameters.values(), learning_rate)
         optimizer.register_step_pre_hook(create_hook(optimizer, learning_rate, step_count))
         optimizer.register_step_pre_hook(lambda item, *_: rates.append(float(item.param_groups[0]["lr"])))
         return optimizer
@@ -527,6 +527,42 @@ def test_a_replay_starts_from_an_edited_divisor():
 
     trained_steps = []
     assert measure_rates(create_hook, {})[0][0] == pytest.approx(1 / 1008)
+
+
+class CountingOptimizer(torch.optim.Optimizer):
+    def __init__(self, parameters, learning_rate):
+        super().__init__(parameters, {"lr": learning_rate})
+        self.update_count = 0
+
+    def step(self):
+        (group,) = self.param_groups
+        self.update_count += 1
+        group["step"], group["sample_count"] = group.get("step", 0) + 1, 3 * self.update_count
+
+
+@pytest.mark.parametrize(
+    "read_step",
+    [
+        lambda optimizer: optimizer.param_groups[0].get("step", 0),
+        lambda optimizer: optimizer.update_count,
+        pytest.param(
+            lambda optimizer: optimizer.param_groups[0].get("sample_count", 0),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 432: a replay makes no steps"),
+        ),
+    ],
+)
+def test_a_replay_advances_the_step_counters_of_the_optimizer(read_step):
+    def create_hook(optimizer, rate, _):
+        calls = itertools.count()
+
+        def set_rate(*_):
+            (group,), step, _ = optimizer.param_groups, read_step(optimizer), next(calls)
+            group["lr"] = rate * (step + 1) / 4 if step < 4 else group["lr"] * (1 - 1 / step)
+
+        return set_rate
+
+    actual, expected = measure_rates(create_hook, {"learning_rate": 0.003}, CountingOptimizer)
+    assert actual == pytest.approx(expected[-3:])
 
 
 def test_a_new_process_replays_from_the_edited_value_of_a_global(monkeypatch):

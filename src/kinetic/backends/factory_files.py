@@ -155,7 +155,7 @@ def _record_files(snapshot: Snapshot, read_paths: list[str], opened: Mapping[str
     read_paths[:] = list(dict.fromkeys(read_paths + user_paths))[-_PATH_COUNT_MAX:]
     source_paths = [path for path in user_paths if path.endswith(".py")]
     _add_files(snapshot, [path for path in paths if path.endswith(_SUFFIXES)] + source_paths, is_text=True)
-    states = read_file_states([path for path in user_paths if not is_text_file(path)][-_PATH_COUNT_MAX:])
+    states = read_file_states(path for path in user_paths if not is_text_file(path))
     _add_files(snapshot, sorted(states, key=lambda path: states[path][1]), is_text=False)  # the smallest first
     for path, _ in earlier_states.items() - read_file_states(earlier_states).items():
         snapshot.pop(path, None)  # The block has written it in native code, as `torch.save` does.

@@ -6,7 +6,9 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from kinetic.backends.models import select_evaluation_device
+from kinetic.backends.signature import decode_signatures
 from kinetic.errors import ConfigError, DataError, NonFiniteError
+from kinetic.interfaces import Tensors
 from kinetic.learning.divergence import BLOCK_STEPS, DivergenceDetector, LossHistory, read_detector_state
 from kinetic.learning.sums import view_sums
 from kinetic.protocol.plan import Plan
@@ -31,7 +33,7 @@ def measure_step_losses(job: Job, checkpoint: Checkpoint, evaluator: Evaluator) 
     steps = _list_step_batches(job.plan, read_loss_history(checkpoint).upper_progress)
     with suppress(ConfigError):
         return _measure_stage_losses(job, checkpoint, steps)
-    losses, parameters = [], checkpoint.parameters
+    losses, parameters = [], _read_unaveraged_parameters(job, checkpoint)
     for batches in steps:
         with suppress(DataError):  # The step has no labels.
             result = evaluator.evaluate_parameters(
@@ -39,6 +41,16 @@ def measure_step_losses(job: Job, checkpoint: Checkpoint, evaluator: Evaluator) 
             )
             losses.append(result.metrics["loss"])
     return losses
+
+
+def _read_unaveraged_parameters(job: Job, checkpoint: Checkpoint) -> Tensors:
+    from kinetic.backends.pytorch.averaging import read_trained_weights  # PyTorch is optional
+
+    parameters = dict(checkpoint.parameters)
+    for stage, signature in enumerate(decode_signatures(job.model_profile.signatures)):
+        weights, tensors = read_trained_weights(checkpoint.get_stage(stage)[1]), signature.tensors
+        parameters |= {name: weights[item.first_name] for name, item in tensors.items() if item.first_name in weights}
+    return parameters
 
 
 def _measure_stage_losses(job: Job, checkpoint: Checkpoint, steps: list[list[range]]) -> list[float]:

@@ -6,6 +6,7 @@ the optimizer's state.
 
 import torch
 
+from kinetic.backends.pytorch.state_layout import decode_layouts
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
@@ -22,6 +23,11 @@ def restore_trained_weights(state: Tensors, layout: Layout) -> Tensors:
             f"the saved state has {size:,} trained weights without their names, but the stage trains {layout.size:,}"
         )
     return state | layout.split_buffer(state[_TRAINED_NAME], "model/")
+
+
+def read_trained_weights(state: Tensors) -> Tensors:
+    """Return, by name, the trained weights that `state` has besides their average."""
+    return decode_layouts(state)[0].split_buffer(state[_TRAINED_NAME]) if _TRAINED_NAME in state else {}
 
 
 class WeightAverage:

@@ -98,13 +98,13 @@ def _select_position_functions(file: IO[Any]) -> tuple[Callable[[], int], Callab
         return file.tell, file.seek, Path(file.name).stat().st_size
     if not file.seekable():
         raise io.UnsupportedOperation(f"{file.name} has no position")
-    with Path(file.name).open("rb") as copy:
-        line_count = sum(1 for _ in copy)
 
-    def seek_line(index: int) -> int:
+    def seek_line(index: int | None) -> int:
         file.seek(0)
         return sum(1 for _ in islice(file, index))
 
+    remaining_count, line_count = sum(1 for _ in file), seek_line(None)
+    seek_line(line_count - remaining_count)
     return lambda: seek_line(line_count - sum(1 for _ in file)), seek_line, line_count
 
 

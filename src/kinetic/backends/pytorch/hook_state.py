@@ -21,6 +21,7 @@ from kinetic.backends.pytorch.hook_variables import DELETED, ENCODING_ERRORS, Ho
 from kinetic.backends.pytorch.rate_assignments import has_rate_assignment
 from kinetic.backends.pytorch.schedulers import OWN_RATE_KEY, list_step_hooks
 from kinetic.backends.pytorch.seeding import CPU, seed_generators
+from kinetic.backends.pytorch.step_counters import StepCounters
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Tensors
 
@@ -52,6 +53,9 @@ class HookState:
     ) -> None:
         self.step_count, self._optimizers = 0, optimizers
         self._hooks = [(hook, item) for item in optimizers for hook in list_step_hooks(item)]
+        self._hook_tables = [
+            (item, dict(item._optimizer_step_pre_hooks), dict(item._optimizer_step_post_hooks)) for item in optimizers
+        ]
         self._wrappers = [item.step for item in optimizers if "step" in vars(item) and has_rate_assignment(item.step)]
         self._rate_hooks = [hook for hook, _ in self._hooks if has_rate_assignment(hook)] + self._wrappers
         self._variables = HookVariables(self._rate_hooks, optimizers, parameters)
@@ -102,7 +106,7 @@ class HookState:
         elif is_same_job:
             self._rewind_variables(saved.changed_names)
         if is_replayable and (not data or self._iterator_names or not self._has_same_settings(saved)):
-            if not (error := replay_error or self._replay_hooks(saved.changed_names)):
+            if not (error := replay_error or self._replay_hooks(saved)):
                 return None
             if self._iterator_names and not replay_error:
                 return error
@@ -148,19 +152,19 @@ class HookState:
         has_same_numbers &= not any(type(key) is not str for _, key in other_names)  # such as milestones
         return has_same_numbers and (saved.step_microbatches, saved.rates) == (initial.step_microbatches, initial.rates)
 
-    def _replay_hooks(self, changed_names: list[VariableName]) -> Exception | None:
+    def _replay_hooks(self, saved: _HookRecord) -> Exception | None:
         """Recompute the variables, and what the hooks assign in groups and optimizers. A failure changes neither."""
         variables = self._variables
         initial_values = {name: _copy_array(value) for name, value in variables.read_values().items()}
         # The state of earlier steps is unknown, so a hook that reads it must fail.
         starts = [*self._initial_groups, *(attributes | {"state": None} for attributes in self._initial_attributes)]
         namespaces = [*self._groups, *map(vars, self._optimizers)]
-        guard = _TensorAccessGuard(self._optimizers)
+        guard, counters = _TensorAccessGuard(self._optimizers), StepCounters(self._optimizers, saved.step_count)
         loaded, failure = _replace_contents(namespaces, starts), None
         variables.delete_values(added_names := variables.list_added_names())
         self._loaded_names |= added_names
         try:
-            self._call_hooks(changed_names, guard)
+            self._call_hooks(saved.changed_names, guard, counters)
         except Exception as error:
             failure = error
             names = self._read_changes().keys() | added_names
@@ -179,17 +183,25 @@ class HookState:
         _replace_contents(namespaces, loaded)
         return failure
 
-    def _call_hooks(self, names: list[VariableName], guard: TorchFunctionMode) -> None:
+    def _call_hooks(self, names: list[VariableName], guard: TorchFunctionMode, counters: StepCounters) -> None:
         """Call the hooks for each trained step. One that assigns no rate takes part if it shares one of `names`."""
         if self._wrappers:
             raise ConfigError("it replaces optimizer.step")
         hooks = [
             item for item in self._hooks if item[0] in self._rate_hooks or self._variables.is_shared(item[0], names)
         ]
-        with seed_generators(0, CPU), guard:
-            for _ in range(self.step_count):
-                for hook, optimizer in hooks:
+
+        def call_hooks(optimizer: Optimizer, registered: Mapping[int, Any]) -> None:
+            for hook in registered.values():
+                if (hook, optimizer) in hooks:
                     hook(optimizer, (optimizer,), {})
+
+        with seed_generators(0, CPU), guard:
+            for step in range(1, self.step_count + 1):
+                for optimizer, pre_hooks, post_hooks in self._hook_tables:
+                    call_hooks(optimizer, pre_hooks)
+                    counters.advance_counters(optimizer, step / self.step_count)
+                    call_hooks(optimizer, post_hooks)
 
 
 def _get_job_settings(record: _HookRecord) -> tuple[int, int, list[float]]:

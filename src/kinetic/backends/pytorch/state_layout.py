@@ -23,6 +23,10 @@ def read_layouts(state: Tensors, definition: StageDefinition) -> list[Layout]:
     """Return the layouts of the stage's and the head's saved vectors. Format version 3 did not record them."""
     if _LAYOUT_NAME not in state:
         return [definition.layout, definition.head_layout]
+    return decode_layouts(state)
+
+
+def decode_layouts(state: Tensors) -> list[Layout]:
     layouts = msgspec.msgpack.decode(state[_LAYOUT_NAME].tobytes(), type=list[dict[str, tuple[int, ...]]])
     return list(map(Layout, layouts))
 
