@@ -110,3 +110,10 @@ def test_imports_of_a_dynamically_imported_layer_are_compared(tmp_path, source):
     (package / "constants.py").write_text("GAIN = 2")
     sys.path.append(str(tmp_path))
     assert "speech.constants" in compute_source_digests("speech:build_model", [], [str(package / "layers.py")])
+
+
+def test_placeholder_class_that_raises_on_any_attribute_is_no_layer(tmp_path):
+    source = "class Meta(type):\n    def __getattr__(cls, name): raise ImportError(name)\n"
+    (tmp_path / "speech.py").write_text(f"{source}class Placeholder(metaclass=Meta): pass\n{MODULES['network']}")
+    sys.path.append(str(tmp_path))
+    assert "speech" in compute_source_digests("speech:build_model", [], [str(tmp_path / "speech.py")])

@@ -3,6 +3,7 @@
 import copy
 import itertools
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -47,6 +48,16 @@ def test_write_to_a_frozen_parameter_between_two_comparisons_stops_the_job(monke
     monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
     with pytest.raises(ConfigError, match="forward modified parameter 'weight'"):
         chain.train_steps(range(2, 4))
+
+
+def test_frozen_parameter_that_a_new_leader_rounds_differently_is_no_write(monkeypatch):
+    chain = Chain(lambda: [nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT).requires_grad_(False)])
+    state = chain.train_steps(range(2)).dump_states()[1]
+    expected = state["model/1.weight"] = np.nextafter(state["model/1.weight"], 1)
+    chain.leaders[1] = chain.model.create_optimizer(1, state)
+    chain.publish_weights()
+    monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
+    np.testing.assert_equal(chain.train_steps(range(2, 4)).get_parameters()["1.weight"], expected)
 
 
 def build_observed_stages(*, is_calibrated):

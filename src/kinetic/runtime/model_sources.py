@@ -2,6 +2,7 @@
 
 import ast
 import hashlib
+import inspect
 import linecache
 import pkgutil
 import re
@@ -100,7 +101,8 @@ def _has_layer(module_name: str, file: Path) -> bool:
 
 def _has_layer_class(module_name: str) -> bool:
     classes = [value for value in vars(sys.modules[module_name]).values() if issubclass(type(value), type)]
-    return any(hasattr(value, "forward") for value in classes)
+    # A placeholder class for a missing dependency raises in `hasattr`.
+    return any(inspect.getattr_static(value, "forward", None) is not None for value in classes)
 
 
 class _PathRemover(ast.NodeTransformer):

@@ -3,7 +3,7 @@
 import math
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 
 import numpy as np
@@ -28,7 +28,10 @@ class ParameterWriteChecker:
         self._frozen_checksums: dict[str, int] = {}  # before the first pass
 
     @contextmanager
-    def check_pass(self) -> Iterator[None]:
+    def check_pass(self, assigned_names: Collection[str]) -> Iterator[None]:
+        """`assigned_names` are the frozen parameters whose values a leader has sent, which ends their comparison."""
+        if assigned_names:
+            self._frozen_names, self._frozen_checksums = set(), {}
         if time.monotonic() < self._due_at:
             yield
             return

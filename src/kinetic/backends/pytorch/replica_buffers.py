@@ -96,7 +96,7 @@ class ReplicaBuffers:
         self._buffers: dict[str, Tensor] = {name: getattr(*owner) for name, owner in state.owners.items()}
         self._write_stamps: dict[str, tuple[int, int]] = {}  # before the newest pass
         self._values = state.initial
-        self._changed_frozen: set[str] = set()
+        self.changed_frozen: set[str] = set()
         self._current: Tensors = {}  # the results of the only replica's counted and pending passes
         self._pending: dict[int, BufferEffect] = {}  # by microbatch; they are counted with their backward passes
         self._replay_results: dict[int, Tensors] = {}  # by the microbatch that follows the replay, oldest first
@@ -124,8 +124,8 @@ class ReplicaBuffers:
             name: np.frombuffer(values, initial[name].dtype).reshape(initial[name].shape)
             for name, values in changed.items()
         }
-        previous, self._changed_frozen = self._changed_frozen, changed.keys() & self._state.frozen.keys()
-        for name in previous | self._changed_frozen:
+        previous, self.changed_frozen = self.changed_frozen, changed.keys() & self._state.frozen.keys()
+        for name in previous | self.changed_frozen:
             # Not in place, because `initial` shares the memory of the factory's parameters.
             self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
 

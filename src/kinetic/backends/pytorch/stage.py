@@ -268,7 +268,7 @@ class PytorchStage:
         with (
             seed_generators(seed, self._device, self._generators),
             record_saved_tensors(saved),
-            self._write_checker.check_pass(),
+            self._write_checker.check_pass(self._buffers.changed_frozen),
         ):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
             loss_sum, count_ratio = self._compute_loss(ids, outputs, targets) if self._is_last else (None, 1.0)
