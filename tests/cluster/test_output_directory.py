@@ -172,8 +172,11 @@ def test_same_command_resumes_after_an_export_has_replaced_its_start_checkpoint(
     shutil.rmtree(start_directory)
     shutil.copytree(extension.final_directory, start_directory)
     assert_refusal(extension.run_training("--from", extension.final_directory), "was not started from")
-    result = extension.run_training("--from", start_directory)
-    assert result.returncode == 0, result.stderr
+    assert_refusal(extension.run_training("--from", extension.final_directory.with_name("best")), "was not started")
+    (link := extension.directory / "latest").symlink_to(shutil.copytree(start_directory, first.directory / "export"))
+    for path in (start_directory, link):
+        result = extension.run_training("--from", path)
+        assert result.returncode == 0, result.stderr
 
 
 def test_monitor_directory_serves_an_early_stop_twice_and_then_another_job(create_cluster_job, tmp_path):

@@ -154,6 +154,17 @@ def test_spilling_continues_once_the_disk_has_recovered():
     assert host.model.usage["stashes"] > 40
 
 
+def test_outage_does_not_count_as_the_gap_between_batches():
+    cluster = create_cluster(stage_count=3, replica_count=2, batches_per_step=64, **ENDLESS)
+    set_slowdown(cluster, 0, 20)
+    contributor = start_training(cluster).get_hosts(2)[0].node.replica._contributor
+    run_until(cluster, lambda: len(contributor._pending) >= 3)
+    Faults(cluster).inject_stage_cutoff(12, stage=1)
+    for _ in range(60):
+        cluster.scheduler.run_for(0.5)
+        assert contributor._gap_seconds < 10
+
+
 @pytest.mark.parametrize("rule", ["synthetic", "backprop"])
 def test_replica_behind_a_slow_stage_holds_few_sums_of_a_large_step(rule):
     cluster = create_cluster(stage_count=3, replica_count=2, batches_per_step=64, rule=rule, **ENDLESS)

@@ -14,6 +14,7 @@ from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError, DataError, KineticError
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
 from kinetic.learning.schedule import compute_decay_factor
+from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, WORKER_PREFIX, CommitRecord, Control, WorkerRecord
 from kinetic.runtime.access import read_control, update_control
 from kinetic.runtime.evaluation import create_initial_parameters
@@ -108,10 +109,11 @@ def _find_start_checkpoint(stored: Job, checkpoint: Checkpoint) -> Checkpoint | 
     """Return the checkpoint from which the run started, or None if a link has moved on or the run has replaced it."""
     if checkpoint.digest == stored.checkpoint_digest:
         return checkpoint
-    if (
-        checkpoint.manifest.job.run_id == stored.run_id
-        and str(checkpoint.directory.absolute()) == stored.checkpoint_path
-    ):
+    is_start_path = str(checkpoint.directory.absolute()) == stored.checkpoint_path
+    # With the run's own `best`, the user may expect a rollback.
+    is_export_link = checkpoint.is_link and not checkpoint.directory.with_name(SCORES_NAME).exists()
+    if stored.checkpoint_path and checkpoint.manifest.job.run_id == stored.run_id and (is_start_path or is_export_link):
+        logger.warning("%s is of this run, which continues from its own saved steps.", checkpoint.directory)
         return None
     if checkpoint.is_link and stored.checkpoint_path:
         path = checkpoint.directory.with_name(Path(stored.checkpoint_path).name)

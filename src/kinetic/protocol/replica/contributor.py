@@ -60,7 +60,8 @@ class Contributor:
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
         self._claimed_at = self._host.now  # the start of the newest pass that can add to the update
-        self._gap_seconds = 0.0  # between such passes; the longest one while updates accumulate
+        # The two longest gaps between such passes while updates accumulate. The longest may be an outage.
+        self._gap_seconds = self._longest_gap_seconds = 0.0
         self._share = 1  # of the newest attempt's step
 
     @property
@@ -166,8 +167,10 @@ class Contributor:
         return self._host.now - self._claimed_at >= timeout_seconds
 
     def _measure_gap(self) -> None:
-        longest_seconds = self._gap_seconds if self._count_pending_updates() >= _PROMPT_UPDATES_MAX else 0.0
-        self._gap_seconds, self._claimed_at = max(longest_seconds, self._host.now - self._claimed_at), self._host.now
+        gaps, self._claimed_at = [0.0, self._host.now - self._claimed_at], self._host.now
+        if self._count_pending_updates() >= _PROMPT_UPDATES_MAX:
+            gaps += [self._gap_seconds, self._longest_gap_seconds]
+        self._gap_seconds, self._longest_gap_seconds = sorted(gaps)[-2:]
 
     def _count_pass(self, attempt: Attempt) -> None:
         counts, self._share, self._has_new_update = self._pass_counts, attempt.share, True
