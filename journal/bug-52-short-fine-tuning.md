@@ -19,7 +19,8 @@ The two were not tried separately on wav2vec2.
 
 **Second fix.** A pretrained stage is not normalized, and divides by the step's own rows while it waits. A saved state of an earlier
 version keeps its normalization, because its moments have that scale. On running workers, all three wav2vec2 seeds now end at
-`backprop`'s losses in every digit. The Whisper jobs were not run again. Plain PyTorch still collapses in one seed of
+`backprop`'s losses in every digit. After the fixes of bugs 350, 371 and 396, 61 steps of the example gave identical weights under
+both rules. The Whisper jobs were not run again. Plain PyTorch still collapses in one seed of
 three at the example's rate.
 
 **Tests.** `tests/cluster/test_short_fine_tuning.py`, and `tests/unit/test_fine_tuning_steps.py`, which compares the weights bit for bit.

@@ -1,5 +1,7 @@
 """Which histories have forked, and what a disk does about it."""
 
+import errno
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -74,9 +76,11 @@ def test_fork_is_detected_after_any_number_of_terms():
     assert has_forked(add_commits(SNAPSHOT, 1, "a", 1).history, record.history)
 
 
-def write_next_version(disk, record):
+def write_next_version(disk, record, confirmed_id=None):
     term, number = record.commit.id
-    request = CopyRequest(0, CommitId(term, number + 1), "", (), b"", record.commit.id, (), record.history)
+    request = CopyRequest(
+        0, CommitId(term, number + 1), "", (), b"", confirmed_id or record.commit.id, (), record.history
+    )
     disk.write_version(request, b"data")
 
 
@@ -90,3 +94,17 @@ def test_restarted_disk_deletes_no_file_for_another_branch_of_the_same_term(tmp_
     prune_versions(disk, store, 0, lambda: calls.append(None))
     assert calls
     assert disk.list_version_ids() == [(0, CommitId(2, 4))]
+
+
+def test_full_disk_deletes_an_abandoned_version_to_write_its_history(tmp_path, monkeypatch):
+    disk = Disk(tmp_path, "worker", "host", 1 << 20)
+    write_next_version(disk, SNAPSHOT)
+
+    def write_unless_full(path, data):
+        if disk.list_version_ids():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        path.write_bytes(data)
+
+    monkeypatch.setattr("kinetic.runtime.storage.disk.write_file", write_unless_full)
+    write_next_version(disk, add_commits(SNAPSHOT, 2, "b", 1), confirmed_id=SNAPSHOT.commit.id)
+    assert disk.list_version_ids() == [(0, CommitId(2, 2))]

@@ -240,7 +240,11 @@ class Disk(DiskReader):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if hashlib.file_digest(file, "sha256").hexdigest() != request.sha256:
                     raise FileExistsError(errno.EEXIST, "Another version has this commit id", str(path))
-        self._adopt_history(request.stage, request.history)
+        try:
+            self._adopt_history(request.stage, request.history)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
         with self._files_lock:
             self._acknowledged_ids[request.stage] = max(confirmed_id, self.get_acknowledged_id(request.stage))
             files = self._files.setdefault(request.stage, set())
@@ -249,6 +253,7 @@ class Disk(DiskReader):
             if not request.sources:  # only then has `confirmed_id` been checked against this disk
                 obsolete_ids += select_abandoned_files(files, request.confirmed, request.id.term)
         self._delete_files(request.stage, obsolete_ids)
+        self._adopt_history(request.stage, request.history)  # A full disk may have space only now.
         create_directory(path.parent)
         return path
 
