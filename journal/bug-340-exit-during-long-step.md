@@ -22,3 +22,5 @@ That fix waited for about 10 failure timeouts, so a step of over 15 s still lost
 
 **Cost.** An exit during a hung optimizer step lasts until the watchdog kills that worker: 60 s, or 20 times its longest pass or step. A step that holds the
 interpreter lock for 60 s counts as hung for the other workers. A second Ctrl-C exits at once. The reply to an identity request has a new field.
+
+**Still open.** On a cluster, the disks wait for a leader that holds the interpreter lock only after `stop`. Waiting after SIGTERM too was built, and undone for bug 441.

@@ -1,6 +1,7 @@
 """Under `backprop`, the stages of a job that is interrupted or stopped save the same step, so its resume is exact."""
 
 import signal
+import time
 
 import numpy as np
 import psutil
@@ -12,6 +13,8 @@ from tests.cluster.support import wait_until
 from tests.known_bugs.support import PromiseError, check_promise
 
 MODEL_SOURCE = """
+import ctypes
+import os
 import time
 from pathlib import Path
 
@@ -30,7 +33,8 @@ class DelayedBackward(torch.autograd.Function):
     def backward(context, gradient):
         if DELAY_PATH.exists():
             DELAY_PATH.unlink(missing_ok=True)
-            time.sleep(8)
+            library = ctypes.PyDLL(None) if os.environ.get("HOLDS_LOCK") else time
+            library.sleep(int(os.environ.get("DELAY_SECONDS", 8)))
         return gradient
 
 
@@ -126,3 +130,26 @@ def test_stages_save_the_same_step_if_one_has_left_before_the_stop(create_job, c
         worker.wait_for_exit()
     saved_steps = {record.commit.state.step for record in job.run.read_commit_records().values()}
     check_promise(len(saved_steps) == 1, f"the stages have saved steps {saved_steps}")
+
+
+@pytest.mark.parametrize("delayed_stage", [0, 1])
+def test_drain_waits_for_a_pass_that_holds_the_interpreter_lock(create_job, delayed_stage):
+    settings = {"model.arguments.delayed_stage": delayed_stage, "training.microbatches_per_step": 1}
+    job = create_delayed_job(create_job, settings | {"cluster.durable_copies": 1})
+    job.environment |= {"HOLDS_LOCK": "1", "DELAY_SECONDS": "12"}
+    job.start_training()
+    stop_in_backward_pass(job, "signal")
+    assert_equal_saved_steps(job)
+
+
+@pytest.mark.parametrize(("rule", "holds_lock"), [("backprop", ""), ("synthetic", "1")])
+def test_one_machine_exits_during_a_long_pass_of_another_stage(create_job, cluster_settings, rule, holds_lock):
+    settings = {"training.rule": rule, "model.arguments.delayed_stage": 1, "cluster.durable_copies": 1}
+    job = create_delayed_job(create_job, cluster_settings | settings)
+    job.environment |= {"HOLDS_LOCK": holds_lock, "DELAY_SECONDS": "55"}
+    workers = [job.start_worker(f"machine{stage}", "--stage", stage) for stage in range(3)]
+    start_delay(job)
+    started_at = time.monotonic()
+    workers[0].process.terminate()
+    workers[0].wait_for_exit()
+    assert time.monotonic() - started_at < 45

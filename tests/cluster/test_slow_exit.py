@@ -42,7 +42,8 @@ def stop_in_long_step(create_job, action, step_seconds, changes):
     settings |= {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 2}
     job = create_job(settings | {"cluster.commit_seconds": 600, "limits.max_unsaved_steps": 10**6} | changes)
     (job.directory / "slow_model.py").write_text(MODEL_SOURCE)
-    commands = list(map(job.start_worker, "ab")) if "cluster.store" in changes else [job.start_training()]
+    names = "abcd"[: 2 * job.settings["cluster.replicas"]]
+    commands = list(map(job.start_worker, names)) if "cluster.store" in changes else [job.start_training()]
     expected = job.wait_for_commit_records(
         lambda records: all(record.step > record.commit.state.step for record in records.values())
     )
@@ -90,3 +91,9 @@ def test_other_machines_wait_for_a_leader_in_a_long_step(create_job, cluster_set
 def test_watchdog_ends_the_wait_for_a_hung_step(create_job, cluster_settings, action):
     job, _ = stop_in_long_step(create_job, action, 10**6, cluster_settings)
     assert any("a pass or step has not returned" in command.read_output() for command in job.commands)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 340: a leader without the interpreter lock announces no exit")
+def test_followers_wait_for_a_leader_whose_step_holds_the_interpreter_lock(create_job, cluster_settings):
+    changes = {"model.arguments.holds_lock": True, "cluster.replicas": 2, "cluster.durable_copies": 4}
+    assert_steps_are_saved(*stop_in_long_step(create_job, "interrupt", 30, cluster_settings | changes))

@@ -40,11 +40,15 @@ async def _wait_for_leader(
 ) -> None:
     timeout_seconds, has_answered = STOP_TIMEOUTS * job.plan.failure_timeout_seconds, False
     deadline = time.monotonic() + timeout_seconds
+    is_leaving = False
     with suppress(KineticError):  # Without this run's store, no leader can save.
         while time.monotonic() < deadline and (record := (await asyncio.to_thread(store.get_records, [key])).get(key)):
             commit_record = msgspec.msgpack.decode(record.value, type=CommitRecord)
             request = asyncio.create_task(fetch_identity(network, commit_record.leader.address))
             while not request.done():  # The link has a timeout, which is long if a step holds the interpreter lock.
+                if job.config.cluster.store and not (is_stopped or is_leaving) and time.monotonic() > deadline:
+                    request.cancel()  # This may be the only machine that exits.
+                    return
                 activity.extend_exit()
                 await asyncio.wait([request], timeout=job.plan.heartbeat_seconds)
             reply = request.result()
@@ -57,4 +61,5 @@ async def _wait_for_leader(
                 return
             if reply and (reply.is_leaving or not has_answered):  # An exiting leader has timeouts of its own.
                 has_answered, deadline = True, time.monotonic() + compute_stop_seconds(job)
+                is_leaving = reply.is_leaving
             await asyncio.sleep(job.plan.heartbeat_seconds)

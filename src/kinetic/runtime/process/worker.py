@@ -147,7 +147,7 @@ class Worker:
             with suppress(asyncio.CancelledError):
                 await stopping
         if exit_code == ExitCode.STOPPED:
-            await drain_pipeline(self._plan, self._store, driver, self._activity)
+            await drain_pipeline(self._job, self._store, driver, self._activity)
         await self._leave_job(driver, disk)
         return exit_code
 
@@ -423,7 +423,7 @@ class Worker:
 
     async def _wait_for_late_workers(self, driver: Driver, disk: Disk) -> None:
         """Machines notice `stop` at different times, and a leader needs the disks of others to save its steps."""
-        await drain_pipeline(self._plan, self._store, driver, self._activity)
+        await drain_pipeline(self._job, self._store, driver, self._activity)
         await self._save_steps(driver, compute_stop_seconds(self._job))
         stages = self._list_writing_stages(disk)
         await wait_for_leaders(self._job, self._store, driver.network, self._activity, stages, is_stopped=True)
