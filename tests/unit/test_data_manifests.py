@@ -273,3 +273,8 @@ def test_manifests_that_lhotse_wrote_give_their_clips(corpus):
 
 def test_a_name_with_valid_and_test_marks_test_rows():
     assert list(map(parse_split, ["cv-valid-dev", "cv-valid-test", "test-dev"])) == ["validation", "test", "test"]
+
+
+@pytest.mark.parametrize("name", ["dev_test", "dev-test", "DevTest", "si_dev_test_20", "development test set"])
+def test_a_development_test_set_marks_validation_rows(name):
+    assert (parse_split(name), parse_split("eval-test")) == ("validation", "test")

@@ -574,3 +574,43 @@ def test_run_of_0_3_0_keeps_its_calls_of_set_epoch(open_corpus, part_count, is_c
 def test_waveforms_of_different_lengths_may_have_channel_first_sources(open_corpus):
     examples = [(np.ones(time), np.ones((2, time)) / 2) for time in (1600, 1610)]
     assert read_all(open_corpus(Corpus(examples, examples)))
+
+
+@pytest.mark.parametrize("source_shape", [(), (2,)])
+def test_whole_clips_are_held_out_beside_fixed_crops(open_corpus, source_shape):
+    def create_examples(times):
+        return [(np.ones(time), np.full((*source_shape, time), 0.5)) for time in times]
+
+    dataset = open_corpus(Corpus(create_examples([8] * 20), create_examples([9, 12, 7])), microbatch_frames=100)
+    for batches in (dataset.iterate_validation(), (read_batch() for read_batch in dataset.iterate_held_out_readers())):
+        assert sorted(batch.labels.shape for batch in batches) == [(1, *source_shape, time) for time in (7, 9, 12)]
+
+
+@pytest.mark.parametrize("settings_directory", [".", "library"])
+def test_second_import_keeps_the_configuration_of_a_database_package(tmp_path, request, settings_directory):
+    (library_directory := tmp_path / "library").mkdir()
+    (library_directory / "database.py").write_text(
+        DATABASE_SOURCE.replace('"select 0.5"', "query") + "query = 'select 0.5'"
+    )
+    (tmp_path / settings_directory / "database_settings.py").write_text(
+        "import database\ndatabase.query = 'select 2.5'"
+    )
+    (tmp_path / "database_recipe.py").write_text(
+        "import database_settings\nfrom database import Rows, connection\nfrom kinetic.data import Corpus\n"
+        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
+    )
+    for name in ("database", "database_settings", "database_recipe"):
+        sys.modules.pop(name, None)
+        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
+    with reserve_import_paths([str(tmp_path), str(library_directory)]):
+        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
+        assert read_all(dataset)[0].features.tolist() == [[2.5], [2.5]]
+
+
+@pytest.mark.parametrize("is_closure", [False, True])
+def test_filter_follows_set_epoch_from_epoch_0(open_corpus, cuts_path, is_closure):
+    cuts, collator = pytest.importorskip("lhotse").load_manifest_lazy(cuts_path), CurriculumCollator()
+    collator.epoch = 6
+    selected_cuts = cuts.filter((lambda cut: bool(collator.select_cut(cut))) if is_closure else collator.select_cut)
+    batches = read_all(open_corpus(Corpus(selected_cuts, cuts, collate=collator, class_count=2), epochs=1))
+    assert sorted(row for batch in batches for row in batch.features.tolist()) == [[0, index] for index in range(200)]

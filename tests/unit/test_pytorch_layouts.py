@@ -94,13 +94,13 @@ def test_a_loss_of_a_waveforms_sources_gets_their_lengths_in_samples(source_coun
 
 @pytest.mark.parametrize(
     ("output_kind", "loss"),
-    [("flat", nn.MSELoss()), ("frames", None), ("pooled", None), ("pooled", nn.MSELoss()), ("fixed_time", None)],
+    [("flat", nn.MSELoss()), ("frames", None), ("pooled", None), ("pooled", nn.MSELoss())],
 )
 def test_as_many_float_targets_as_frames_follow_the_models_output(output_kind, loss):
     class Model(nn.Linear):
         def forward(self, features, lengths):
-            if output_kind in ("pooled", "fixed_time"):
-                return super().forward(features[:, 0 if output_kind == "pooled" else 8])
+            if output_kind == "pooled":
+                return super().forward(features[:, 0])
             return super().forward(features)[..., 0 if output_kind == "flat" else slice(1)]
 
     features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])
@@ -126,3 +126,40 @@ def test_a_loss_that_masks_another_axis_than_time_is_refused(channel_count):
     create_chain(compute_masked_error, Batch(waveforms, waveforms.swapaxes(1, 2), np.full(4, 20), time_axis=2))
     with pytest.raises(ConfigError, match=r"set data\.time_axis"):
         create_chain(compute_masked_error, batch)
+
+
+@pytest.mark.parametrize("padding", [0, -100, None])
+def test_a_model_of_one_length_is_not_scored_on_padding(padding):
+    class Model(nn.Linear):
+        def forward(self, features, lengths):
+            return super().forward(features + torch.ones(9, 4))[..., 0]
+
+    features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])
+    labels, is_valid = features[..., 0].copy(), np.arange(9) < lengths[:, None]
+    batch = Batch(features, labels, extras={"lengths": lengths})
+
+    def create_chain():
+        return Chain(lambda: Pipeline([Model(4, 1)], loss=nn.L1Loss()), transform=lambda _: batch)
+
+    if padding is None:
+        with pytest.raises(ConfigError, match="vary after its end"):
+            create_chain()
+        return
+    labels[~is_valid] = padding
+    chain = create_chain().train_steps(range(2))
+    zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
+    assert chain.model.evaluate(zeros, [batch])["loss"] == pytest.approx(np.abs(labels[is_valid]).mean())
+
+
+@pytest.mark.parametrize(("is_metric", "scale"), [(True, 1), (True, 2), (False, 2)])
+def test_a_metric_or_a_scaled_mask_of_another_axis_than_time_is_refused(is_metric, scale):
+    def compute_error(outputs, labels, lengths):
+        return compute_masked_error(outputs, labels, scale * lengths)
+
+    def build_pipeline():
+        options = {"loss": nn.L1Loss(), "metrics": {"error": compute_error}} if is_metric else {"loss": compute_error}
+        return Pipeline([nn.ConvTranspose1d(1, 1, scale, scale)], pass_lengths=False, **options)
+
+    waveforms = np.random.default_rng(0).standard_normal((4, 1, 20), "f")
+    with pytest.raises(ConfigError, match=r"set data\.time_axis"):
+        Chain(build_pipeline, transform=lambda _: Batch(waveforms, waveforms.repeat(scale, 2), np.full(4, 1)))

@@ -127,3 +127,29 @@ def test_a_loss_that_truncates_its_last_axis_gets_flat_targets(output_type):
     expected = train_model("clips", nn.Linear, compute_error, count_labels=lambda *_: 1)
     actual = train_model("clips", output_type, compute_loss, count_labels=lambda *_: 1)
     assert_same_arrays(actual.get_parameters(), expected.get_parameters(), 1e-5)
+
+
+def compute_truncated_error(estimate, target, length):
+    count = min(estimate.shape[-1], target.shape[-1], length)
+    return functional.l1_loss(estimate[..., :count], target[..., :count])
+
+
+def compute_numpy_error(estimate, target, length):
+    return np.abs(estimate.numpy()[:length] - target.numpy()[:length]).mean()
+
+
+@pytest.mark.parametrize("compute_clip_error", [compute_truncated_error, compute_numpy_error])
+def test_a_loop_over_clips_does_not_broadcast_within_a_clip(compute_clip_error):
+    def evaluate_model(convert_target):
+        def compute_mean(outputs, labels, lengths):
+            return sum(map(compute_clip_error, outputs, map(convert_target, labels), lengths.tolist())) / len(lengths)
+
+        loss = compute_mean if compute_clip_error is compute_truncated_error else nn.MSELoss()
+        output_type = ScalarOutput if loss is compute_mean else nn.Linear
+
+        def compute_metric(outputs, labels, lengths):
+            return compute_mean(outputs.flatten(1), labels, lengths)
+
+        return train_model("clips", output_type, loss, compute_metric).evaluate_model()
+
+    assert evaluate_model(lambda target: target) == pytest.approx(evaluate_model(torch.flatten))

@@ -414,9 +414,9 @@ class PytorchModel:
                     chain = select_target_shape(
                         check_with_targets, runs[0].targets, prefers_flat=True, needs_gradient=True
                     )
-            reject_mask_of_last_axis(Loss(pipeline, chain), samples[range(1)])
             names = list_flat_target_names(pipeline, Loss(pipeline, chain), *samples[range(1)])
             chain = replace(chain, flat_target_names=names)
+            reject_mask_of_last_axis(pipeline, Loss(pipeline, chain), samples[range(1)])
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]
         budgets = self._chain.head_budgets if self.profile.chain else []
         if len(budgets) != self.stage_count:

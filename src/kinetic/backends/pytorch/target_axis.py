@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import permutations, product
 from typing import Any, TypeVar
 
@@ -51,10 +52,26 @@ def prefers_flat_targets(metric: Callable[..., Any], arguments: Arguments, *, de
     if not len(arguments.labels) or 1 not in arguments.labels.shape[1:]:
         return default
     rows = arguments.select_rows(torch.arange(_PROBE_ROW_COUNT) % len(arguments.labels))
-    return next((is_flat for is_flat in (default, not default) if _depends_on_pairs(metric, rows, is_flat)), default)
+    rotations: list[Callable[[Tensor], Tensor]] = [lambda labels: labels.roll(1, 0)]
+    if rows.clip_axis is not None and "lengths" in rows.named:  # A loop over the clips can broadcast within each.
+        rotations.insert(0, partial(_rotate_frames, lengths=rows.named["lengths"].tolist()))
+    for rotate_labels, is_flat in product(rotations, (default, not default)):
+        if _depends_on_pairs(metric, rows, is_flat, rotate_labels):
+            return is_flat
+    return default
 
 
-def _depends_on_pairs(metric: Callable[..., Any], rows: Arguments, is_flat: bool) -> bool:
+def _rotate_frames(labels: Tensor, lengths: list[int]) -> Tensor:
+    """Rotate the one value a frame of each clip, without moving its padding."""
+    frames = labels.flatten(1).clone()
+    for clip, length in zip(frames, lengths, strict=True):
+        clip[:length] = clip[:length].roll(1)
+    return frames.view(labels.shape)
+
+
+def _depends_on_pairs(
+    metric: Callable[..., Any], rows: Arguments, is_flat: bool, rotate_labels: Callable[[Tensor], Tensor]
+) -> bool:
     """A metric that broadcasts ignores the order of the targets. Drawn values cross the usual thresholds."""
 
     def compute_metric(outputs: Tensor, labels: Tensor) -> float:
@@ -65,7 +82,7 @@ def _depends_on_pairs(metric: Callable[..., Any], rows: Arguments, is_flat: bool
     labels = draw_values(rows.labels.shape, rows.labels.device)
     for item, targets in product((outputs, 2 * outputs - 1, rows.outputs), (labels.round(), labels, rows.labels)):
         with suppress(Exception), warnings.catch_warnings(action="ignore"):
-            first, second = compute_metric(item, targets), compute_metric(item, targets.roll(1, 0))
+            first, second = compute_metric(item, targets), compute_metric(item, rotate_labels(targets))
             if abs(first - second) > _METRIC_TOLERANCE * max(1, abs(first)):
                 return True
     return False

@@ -10,7 +10,7 @@ import re
 import sys
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, replace
@@ -114,6 +114,20 @@ def _find_difference(
     return None
 
 
+def _read_valid_examples(readers: Iterable[Callable[[], Batch]]) -> dict[int, Batch]:
+    examples = {}
+    for index, read_example in enumerate(readers):
+        with suppress(ConfigError, DataError):
+            examples[index] = deepcopy(read_example())
+    return examples
+
+
+def _require_original_examples(original: dict[int, Batch], examples: dict[int, Batch]) -> None:
+    """A module that is not imported again may have configured the original copy of one that is."""
+    if any(index not in examples or _find_difference([batch], [examples[index]]) for index, batch in original.items()):
+        raise DataError("a second import of its modules gave other examples")
+
+
 def _create_purity_error(examples: str, array_name: str) -> ConfigError:
     return ConfigError(
         f"reading {examples} twice with one seed gave different {array_name}, so a microbatch could not be repeated "
@@ -169,6 +183,8 @@ class FactoryDataset:
         self.has_blank = settings.has_blank
         # Called before each read of a microbatch, with its indices and the seconds of a change from epoch 0 to its own.
         self.check_examples: Callable[[Indices, float], None] | None = None
+        self._original_examples: dict[int, Batch] = {}  # of a thread-bound corpus, from the first import
+        self._is_import_repeated = False
 
     def _open_corpus(self, *, has_own_thread: bool) -> _OpenCorpus | None:
         """Some resources, such as an LMDB environment, cannot be opened while an earlier result holds them."""
@@ -201,19 +217,24 @@ class FactoryDataset:
             train.source.list_required_indices = self._list_first_indices
         collate = corpus.collate if corpus.validation_collate is None else corpus.validation_collate
         validation = SplitReader("validation", corpus.validation, collate, tokenizer, epochs_by_id, thread, version)
-        readers = (
+        readers = [
             partial(reader.read_batch, [index], "measure", index)
             for reader in (train, validation)
             for index in sorted({0, reader.source.example_count // 2, reader.source.example_count - 1})
-        )
+        ]
         if is_thread_bound(readers):
+            if not self._is_import_repeated:
+                self._original_examples = self._original_examples or _read_valid_examples(readers)
             return None
+        if self._is_import_repeated:
+            _require_original_examples(self._original_examples, _read_valid_examples(readers))
         _last_results[self._get_factory_key()] = weakref.ref(result)
         return _OpenCorpus(result, tokenizer, train, validation)
 
     @cached_property
     def _opened(self) -> _OpenCorpus:
         """Kinetic reads a data set in several threads, so one that is bound to a thread is created in its own."""
+        self._is_import_repeated = False
         for has_own_thread in (False, True):
             try:
                 if opened := self._open_corpus(has_own_thread=has_own_thread):
@@ -222,9 +243,10 @@ class FactoryDataset:
                 if not (has_own_thread or is_thread_error(error)):
                     raise
         module_name, cause = (self._settings.factory or "").partition(":")[0], None
-        for packages in chain([list_sibling_packages(module_name)], iterate_connection_packages(module_name)):
+        siblings, self._is_import_repeated = list_sibling_packages(module_name), True
+        for packages in chain([siblings], iterate_connection_packages(module_name)):
             try:
-                with hide_loaded_modules(packages):  # an import has created it
+                with hide_loaded_modules(packages | siblings):  # an import has created it
                     if opened := self._open_corpus(has_own_thread=True):
                         return opened
             except DataError as error:
@@ -615,6 +637,7 @@ class FactoryDataset:
     def iterate_held_out_readers(self) -> Iterator[Callable[[], Batch]]:
         """Yield a function for each batch of consecutive held-out examples. Unlike buckets, they need no lengths."""
         batch_examples = convert_frames(self._settings.microbatch_frames, self.example_count, self._frame_count)
+        batch_examples = 1 if self._has_unstackable_validation else batch_examples
         for indices in batch_validation(np.arange(self._validation.source.example_count), None, batch_examples):
             self._validation.set_epoch(0, self._seed)
             yield partial(self._read_examples, self._validation, indices.tolist(), "validation", int(indices[0]))
@@ -694,6 +717,18 @@ class FactoryDataset:
         return get_label_padding(self._complete_batch(self._padded_probe))
 
     @cached_property
+    def _has_unstackable_validation(self) -> bool:
+        """The last axis of fixed crops' targets is not padded, so whole held-out clips are read one at a time."""
+        probe = self._first_example
+        if self._validation.has_collate or self._target_kind != "targets" or probe.labels.shape[-1] == 1:
+            return False
+        count, sizes = self._validation.source.example_count, set()
+        for index in range(0, count, -(-count // PROBE_EXAMPLES)):
+            with suppress(ConfigError, DataError, NonFiniteError):  # the evaluation that reads it reports it
+                sizes.add(self._read_examples(self._validation, [index], "measure", index).labels.shape[-1])
+        return len(sizes) > 1
+
+    @cached_property
     def _validation_lengths(self) -> Indices | None:
         if not isinstance(self._schedule, BucketedSchedule):
             return None
@@ -707,7 +742,11 @@ class FactoryDataset:
         sample_count = count if frame_limit is None else convert_frames(frame_limit, *train_size)
         sample = select_validation_sample(count, sample_count)
         batch_examples = convert_frames(self._settings.microbatch_frames, *train_size)
-        for indices in batch_validation(sample, self._validation_lengths, batch_examples):
+        if self._has_unstackable_validation:
+            batches = batch_validation(sample, None, 1)
+        else:
+            batches = batch_validation(sample, self._validation_lengths, batch_examples)
+        for indices in batches:
             if self._opened.result.epochs_by_id:  # the splits may share a data set
                 self._validation.set_epoch(0, self._seed)
             yield self._read_examples(self._validation, indices.tolist(), "validation", int(indices[0]))

@@ -69,6 +69,11 @@ def _is_dataset(value: Any) -> bool:
     return is_wrapper and hasattr(value, "__dict__")
 
 
+def _call_set_epoch(receiver: Any, epoch: int, seed: int, generators: dict[str, Any]) -> None:
+    with seed_generators(generators, "epoch", seed, epoch), block_commands():
+        receiver.set_epoch(epoch)
+
+
 class SplitReader:
     def __init__(
         self,
@@ -82,9 +87,11 @@ class SplitReader:
     ) -> None:
         """`epochs_by_id` holds the last argument of each object's `set_epoch`. The splits may share such objects."""
         self._tokenizer, self._epochs_by_id, self._thread = tokenizer, epochs_by_id, thread
-        self.source = thread.call_function(partial(_create_source, examples, name))
         # Lhotse's data sets are indexed by cuts.
         self._collate = collate if collate is None or callable(collate) else collate.__getitem__
+        if mapping_version > 1:
+            thread.call_function(partial(self._initialize_cut_filters, examples, mapping_version))
+        self.source = thread.call_function(partial(_create_source, examples, name))
         self._roots = {"collate": self._collate, "examples": self.source.examples}
         self.epoch_receivers = _find_epoch_receivers(self._roots, mapping_version)
         self.has_collate, self.is_time_last = collate is not None, False
@@ -94,6 +101,16 @@ class SplitReader:
         self._generators: dict[str, Any] = {}
         self.read_batch([0], "first use")  # Lhotse's transforms create their generators on first use
         self._generators = find_generators(self._roots)
+
+    def _initialize_cut_filters(self, cuts: Any, mapping_version: int) -> None:
+        """`LhotseSource` lists epoch 0 at once, and a lazy `CutSet` may read what `collate.set_epoch` assigns."""
+        if not (isinstance(cuts, getattr(sys.modules.get("lhotse"), "CutSet", ())) and cuts.is_lazy):
+            return
+        for receiver in _find_epoch_receivers({"collate": self._collate}, mapping_version):
+            if any(value is receiver for _, value in iterate_objects({"cuts": cuts})):
+                with report_errors(f"{type(receiver).__name__}.set_epoch(0)"):
+                    _call_set_epoch(receiver, 0, 0, find_generators({"collate": self._collate}))
+                self._epochs_by_id.pop(id(receiver), None)  # `set_epoch` repeats the call with the job's seed
 
     def set_epoch(self, epoch: int, seed: int) -> None:
         """Call `set_epoch` of the data set, of those that it wraps, and of the collate function."""
@@ -108,8 +125,7 @@ class SplitReader:
             if self._epochs_by_id.get(id(receiver)) == epoch:
                 continue
             with report_errors(f"{type(receiver).__name__}.set_epoch({epoch})"):
-                with seed_generators(self._generators, "epoch", seed, epoch), block_commands():
-                    receiver.set_epoch(epoch)
+                _call_set_epoch(receiver, epoch, seed, self._generators)
                 if (count := len(self._roots["examples"])) != self.source.example_count:
                     raise DataError(f"the number of examples changed from {self.source.example_count} to {count}")
             self._epochs_by_id[id(receiver)] = epoch

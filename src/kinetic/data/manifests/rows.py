@@ -79,6 +79,7 @@ def parse_split(value: object) -> str | None:
     """
     text = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", str(value)).lower()
     text = re.sub(r"(?<![a-z])(held|hold)[-_. ]out", r"\1out", re.sub(r"^train[-_. ]dev(?![a-z])", "dev", text))
+    text = re.sub(r"(?<![a-z])(dev|devel|development)[-_. ]test(set|ing)?(?![a-z])", "dev", text)  # LDC's dev-test
     splits, is_negated = list[str](), False
     for word in re.findall(r"[a-z]+", text.replace("w/o", "without")):
         if split := SPLIT_VALUES.get(word.removesuffix("set")):
