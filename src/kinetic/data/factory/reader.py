@@ -104,7 +104,7 @@ class SplitReader:
 
     def _initialize_cut_filters(self, cuts: Any, mapping_version: int) -> None:
         """`LhotseSource` lists epoch 0 at once, and a lazy `CutSet` may read what `collate.set_epoch` assigns."""
-        if not (isinstance(cuts, getattr(sys.modules.get("lhotse"), "CutSet", ())) and cuts.is_lazy):
+        if not (isinstance(cuts, getattr(sys.modules.get("lhotse"), "CutSet", ())) and getattr(cuts, "is_lazy", False)):
             return
         for receiver in _find_epoch_receivers({"collate": self._collate}, mapping_version):
             if any(value is receiver for _, value in iterate_objects({"cuts": cuts})):
