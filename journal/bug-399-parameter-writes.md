@@ -8,3 +8,4 @@
 - **Test.** `test_write_that_keeps_the_initial_weights_stops_the_job`.
 - **Cost.** The comparisons are spaced to take at most 1% of the time, so a rare write can escape them. Such a job now stops
   in mid-run, although the mean teacher was right until its first restart.
+- **Still open:** that rare write. `test_write_between_two_comparisons_stops_the_job_after_a_leader_has_sent_new_values` is an expected failure.

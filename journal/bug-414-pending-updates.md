@@ -8,4 +8,5 @@
 - **Failed attempt.** A wait that grew fourfold with each sum, whatever the gap, cost up to 65% of the simulator's steps under a restart.
 - **Test.** `test_replica_behind_a_slow_stage_holds_few_sums_of_a_large_step`.
 - **Cost.** In 30 simulated seconds with one restart and a buffer of 1 to 8 batches, up to 14% of the steps under `delayed`, and 0 to 6% otherwise.
-  Batches that are over 24 s apart still leave one sum each.
+- **Still open.** Batches that are over 24 s apart leave one sum each. `test_replica_holds_few_sums_of_batches_that_are_far_apart` is an
+  expected failure.

@@ -10,6 +10,7 @@ from tests.cluster.support import wait_until
 MODEL_SOURCE = """
 import ctypes
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import torch
@@ -22,7 +23,7 @@ DELAY_PATH = Path(__file__).with_name("delay")
 
 def build_pipeline(feature_count, class_count, step_seconds, holds_lock=False):
     def delay_step(*_):
-        if DELAY_PATH.exists():
+        with suppress(FileNotFoundError):
             DELAY_PATH.unlink()
             (ctypes.PyDLL(None) if holds_lock else time).sleep(step_seconds)
 

@@ -176,6 +176,15 @@ def test_replica_behind_a_slow_stage_holds_few_sums_of_a_large_step(rule):
     assert cluster.commit_records[2].step >= 1 and 0 < max(counts) <= 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 414: a sum waits for at most 16 failure timeouts")
+def test_replica_holds_few_sums_of_batches_that_are_far_apart():
+    cluster = create_cluster(stage_count=2, replica_count=2, batches_per_step=64, **ENDLESS)
+    set_slowdown(cluster, 0, 1000)
+    for _ in range(100):
+        cluster.scheduler.run_for(5)
+        assert all(len(host.node.replica._contributor._pending) <= 6 for host in cluster.get_hosts(1))
+
+
 @pytest.mark.parametrize("stage", [2, 3])
 def test_stage_that_is_slowed_while_it_runs_only_replays_lags(stage, monkeypatch):
     cluster = start_training(create_cluster(stage_count=4, replica_count=1, **ENDLESS))

@@ -50,6 +50,21 @@ def test_write_to_a_frozen_parameter_between_two_comparisons_stops_the_job(monke
         chain.train_steps(range(2, 4))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 399: only single passes are compared")
+@pytest.mark.parametrize("is_trained", [True, False])
+def test_write_between_two_comparisons_stops_the_job_after_a_leader_has_sent_new_values(monkeypatch, is_trained):
+    chain = Chain(lambda: [nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT).requires_grad_(is_trained)])
+    state = chain.train_steps(range(2)).dump_states()[1]
+    state["model/1.weight"] = np.nextafter(state["model/1.weight"], 1)
+    chain.leaders[1] = chain.model.create_optimizer(1, state)
+    chain.publish_weights()
+    monkeypatch.setattr("time.monotonic", itertools.count(10**9, 1000).__next__)
+    chain.train_steps([2])
+    next(chain.stages[1]._module.parameters()).data.add_(1)
+    with pytest.raises(ConfigError, match="forward modified parameter 'weight'"):
+        chain.train_steps(range(3, 5))
+
+
 def test_frozen_parameter_that_a_new_leader_rounds_differently_is_no_write(monkeypatch):
     chain = Chain(lambda: [nn.Linear(FEATURE_COUNT, 8), nn.Linear(8, CLASS_COUNT).requires_grad_(False)])
     state = chain.train_steps(range(2)).dump_states()[1]

@@ -230,6 +230,19 @@ def test_replacement_that_chose_among_silent_stages_leaves_only_for_one_that_sta
     assert table.spare.release_surplus_slot(slot) != has_other_stage_returned
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 373: a restart loses the list of silent stages")
+def test_restarted_replacement_leaves_for_a_stage_that_stays_silent(table, tmp_path):
+    members = dict(table.members)
+    create_partial_table(table, tmp_path / "partial", [Slot(1, 0)])
+    record = CommitRecord(1, table.members.pop(Slot(0, 0)), step=5)
+    table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(record))
+    slot = table.poll_slots(10)
+    table.spare = SlotFinder(table.store, PLAN, "spare", None)
+    table.members[slot] = Member("spare", "address", "d", slot.number)
+    table.members[Slot(slot.stage, 0)] = members[Slot(slot.stage, 0)]
+    assert any(table.poll_slots(1) != slot or table.spare.release_surplus_slot(slot) for _ in range(30))
+
+
 def create_three_stage_table(table, directory):
     """Stages 0 and 1 have both slots held, and stage 2 has a free one. Return the commit records by stage."""
     table.store, records = open_embedded_store(directory), {}
