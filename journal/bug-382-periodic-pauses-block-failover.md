@@ -7,3 +7,5 @@
 - **Test.** `test_follower_that_is_paused_periodically_replaces_a_dead_leader`.
 - **Cost.** Such a failover still takes 20 failure timeouts. If a third pause hides another leader's commits and a restore, the
   stage forks, which now fails the job and keeps both branches (bug 293).
+- **Second fix.** A review restored the test's bound of four pauses, and it failed in one of four runs: a pause right after the
+  confirmation started all waits again. Their count is now kept for one more failure timeout. Six runs on three cores passed.

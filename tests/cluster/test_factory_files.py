@@ -137,6 +137,21 @@ def test_evaluate_detects_an_edit_of_one_of_many_small_files(tmp_path):
     assert list_changed_files(compute_file_digests(snapshot, read_paths)) == [str(path)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 456: a snapshot has no links or listings")
+@pytest.mark.parametrize("find_path", [lambda link: link.resolve(), lambda link: min(link.parent.glob("*.txt"))])
+def test_factory_finds_the_same_file_after_its_directory_has_changed(tmp_path, find_path):
+    for name in "ab":
+        (tmp_path / f"{name}.txt").write_text(name)
+    (link := tmp_path / "current").symlink_to("a.txt")
+    with freeze_files(snapshot := {}, is_recording=True):
+        find_path(link).read_text()
+    link.resolve().unlink()
+    link.unlink()
+    link.symlink_to("b.txt")
+    with freeze_files(snapshot, is_recording=False):
+        assert find_path(link).read_text() == "a"
+
+
 def load_module(path):
     spec = importlib.util.spec_from_file_location("settings", path)
     spec.loader.exec_module(module := importlib.util.module_from_spec(spec))

@@ -24,7 +24,7 @@ def test_follower_that_is_paused_periodically_replaces_a_dead_leader(create_job,
         time.sleep(5 * timeout_seconds)  # the time between faults
         return job.run.read_commit_records()[0].term > record.term
 
-    wait_until(has_claimed_term_after_pause, job.describe_state)
+    assert any(has_claimed_term_after_pause() for _ in range(4)), job.describe_state()
 
 
 def test_former_spare_and_dead_follower_do_not_block_a_running_leader_after_a_restore(create_job, tmp_path):

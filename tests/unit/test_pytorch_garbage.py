@@ -64,3 +64,13 @@ def test_a_new_term_frees_the_optimizer_of_the_previous_one():
     for _ in range(4):
         builder.create_optimizer(chain.model, state)
     assert len(optimizers) <= 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 448: full collections are at least a second apart")
+def test_cycles_that_outlive_a_pass_are_freed_as_soon_as_memory_grows(monkeypatch):
+    collector, cycles = garbage.GarbageCollector(), WeakSet()
+    for index in range(20):
+        monkeypatch.setattr(garbage, "_read_resident_bytes", lambda index=index: index << 30)
+        cycles.add(_newest := Cycle())
+        collector.collect_cycles()
+    assert len(cycles) <= 3

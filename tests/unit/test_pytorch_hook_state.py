@@ -735,3 +735,83 @@ def test_a_logging_hook_repeats_its_setup_after_a_resume(monkeypatch):
     states = Chain(build_pipeline, rule="backprop").train_steps(range(2)).dump_states()
     Chain(build_pipeline, rule="backprop", states=states).train_steps([2])
     assert os.environ["LOGGER_STATE"] == "open"
+
+
+def test_a_view_of_a_weight_is_not_saved_as_a_view_of_an_empty_parameter():
+    def build_pipeline():
+        def create_optimizer(parameters, learning_rate):
+            optimizer, state = torch.optim.AdamW(parameters.values(), learning_rate), {}
+
+            def set_rate(*_):
+                view = state.setdefault("view", parameters["0.weight"].detach())
+                optimizer.param_groups[0]["lr"] = learning_rate * view.equal(parameters["0.weight"])
+
+            optimizer.register_step_pre_hook(set_rate)
+            return optimizer
+
+        layer = torch.nn.Linear(FEATURE_COUNT, CLASS_COUNT)
+        layer.empty = torch.nn.Parameter(torch.empty(0))
+        return Pipeline([layer], create_optimizer=create_optimizer)
+
+    chain = Chain(build_pipeline, rule="backprop").train_steps(range(2))
+    resumed = Chain(build_pipeline, rule="backprop", states=chain.dump_states()).train_steps([2])
+    np.testing.assert_equal(resumed.get_parameters(), chain.train_steps([2]).get_parameters())
+
+
+def test_a_replay_counts_the_steps_before_a_restart_that_saved_no_variable():
+    rates = []
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer, factor = CountingOptimizer(parameters.values(), learning_rate), 1
+
+        def set_rate(*_):
+            nonlocal factor
+            factor *= 0.1 if optimizer.update_count == 5 else 1
+            optimizer.param_groups[0]["lr"] = learning_rate * factor
+
+        optimizer.register_step_pre_hook(set_rate)
+        optimizer.register_step_pre_hook(lambda item, *_: rates.append(float(item.param_groups[0]["lr"])))
+        return optimizer
+
+    states, build_pipeline = None, lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer)
+    for steps, rate in ((range(4), 0.01), (range(4, 8), 0.01), ([8], 0.005)):
+        states = (
+            Chain(build_pipeline, rule="backprop", states=states, learning_rate=rate).train_steps(steps).dump_states()
+        )
+    assert rates[-1] == pytest.approx(0.0005)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 451: the counter is taken for the optimizer's")
+def test_a_replay_leaves_a_post_hooks_own_counter_to_it():
+    class StateCountingOptimizer(CountingOptimizer):
+        def step(self):
+            self.state[self.param_groups[0]["params"][0]]["step"] = 0
+
+    def create_hook(optimizer, rate, _):
+        calls = itertools.count()
+
+        def set_rate(*_):
+            (group,), _ = optimizer.param_groups, next(calls)
+            group["step"] = group.get("step", 0) + 1
+            group["lr"] = rate / group["step"]
+
+        optimizer.register_step_post_hook(set_rate)
+        return lambda *_: None
+
+    actual, expected = measure_rates(create_hook, {"learning_rate": 0.003}, StateCountingOptimizer)
+    assert actual == pytest.approx(expected[-3:])
+
+
+def test_a_replayed_post_hook_reads_the_counter_of_its_own_step():
+    def create_hook(optimizer, rate, _):
+        state = SimpleNamespace(divisor=1)
+
+        def set_rate(*_):
+            state.divisor += optimizer.param_groups[0].get("step", 0)
+            optimizer.param_groups[0]["lr"] = rate / state.divisor
+
+        optimizer.register_step_post_hook(set_rate)
+        return lambda *_: None
+
+    actual, expected = measure_rates(create_hook, {"learning_rate": 0.003}, CountingOptimizer)
+    assert actual == pytest.approx(expected[-3:])

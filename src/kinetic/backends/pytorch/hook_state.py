@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 _PREFIX = "optimizer/hooks/"
 _RECORD_NAME = f"{_PREFIX}record"
+_COUNTS_NAME = f"{_PREFIX}counts"  # of microbatches and of steps; saved even if no variable has changed
 _NUMBER_COUNT_MAX = 64
 
 
@@ -52,6 +53,7 @@ class HookState:
         microbatch_count: int,
     ) -> None:
         self.step_count, self._optimizers = 0, optimizers
+        self._step_offset = 0  # the optimizers' steps minus `step_count`, which follows a change of the step size
         self._hooks = [(hook, item) for item in optimizers for hook in list_step_hooks(item)]
         self._hook_tables = [
             (item, dict(item._optimizer_step_pre_hooks), dict(item._optimizer_step_post_hooks)) for item in optimizers
@@ -74,25 +76,33 @@ class HookState:
 
     def dump_state(self) -> Tensors:
         self._variables.update_references()
+        counts = np.array([self.step_count * self._initial.step_microbatches, self.step_count + self._step_offset])
+        state: Tensors = {_COUNTS_NAME: counts} if self._rate_hooks else {}
         if not (changes := self._read_changes()) and not self._iterator_names:
-            return {}
+            return state
         names = [name for name in self._initial_names if name in changes]
         record = msgspec.structs.replace(self._initial, step_count=self.step_count, changed_names=names)
         arrays: Tensors = {}
         with suppress(*ENCODING_ERRORS):
             record.values, arrays, paths = self._variables.encode_value(changes, _PREFIX)
             record.paths = sorted({*paths, *(path for path, _ in changes)})
-        return arrays | {_RECORD_NAME: np.frombuffer(msgspec.msgpack.encode(record), np.uint8)}
+        return state | arrays | {_RECORD_NAME: np.frombuffer(msgspec.msgpack.encode(record), np.uint8)}
 
     def load_state(self, state: Tensors, replay_error: Exception | None = None) -> Exception | None:
         """Call this after the optimizers have loaded their state.
 
         A failed replay may have closed an iterator. Then return its error, to be the `replay_error` of new hooks.
         """
+        if _COUNTS_NAME in state:
+            microbatch_count, optimizer_step_count = state[_COUNTS_NAME].tolist()
+            self.step_count = microbatch_count // self._initial.step_microbatches
+            self._step_offset = optimizer_step_count - self.step_count
         if _RECORD_NAME not in state or not self._rate_hooks:
             return None
         saved = msgspec.msgpack.decode(state[_RECORD_NAME].tobytes(), type=_HookRecord)
         self.step_count = saved.step_count * saved.step_microbatches // self._initial.step_microbatches
+        if _COUNTS_NAME not in state:
+            self._step_offset = saved.step_count - self.step_count
         self._variables.update_references()
         data = saved.values if self._variables.has_paths(saved.paths) else None
         is_same_job = _get_job_settings(saved) == _get_job_settings(self._initial)
@@ -159,7 +169,8 @@ class HookState:
         # The state of earlier steps is unknown, so a hook that reads it must fail.
         starts = [*self._initial_groups, *(attributes | {"state": None} for attributes in self._initial_attributes)]
         namespaces = [*self._groups, *map(vars, self._optimizers)]
-        guard, counters = _TensorAccessGuard(self._optimizers), StepCounters(self._optimizers, saved.step_count)
+        guard = _TensorAccessGuard(self._optimizers)
+        counters = StepCounters(self._optimizers, self.step_count + self._step_offset)
         loaded, failure = _replace_contents(namespaces, starts), None
         variables.delete_values(added_names := variables.list_added_names())
         self._loaded_names |= added_names

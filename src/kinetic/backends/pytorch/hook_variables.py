@@ -73,7 +73,9 @@ class HookVariables:
         self._owners = {path: item for path, item in self._objects.items() if not path.startswith(prefixes)}
         self._factory_objects = self._objects | named_objects | {"deleted": DELETED}
         self._optimizers, self._parameters = optimizers if hooks else [], parameters
-        self._paths_by_storage = {_identify_storage(item): f"parameters.{name}" for name, item in parameters.items()}
+        self._paths_by_storage = {
+            _identify_storage(item): f"parameters.{name}" for name, item in parameters.items() if item.numel()
+        }
         self.update_references()
         self._reused_records = self._record_first_values() if hooks else {}
 

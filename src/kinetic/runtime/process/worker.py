@@ -1,6 +1,7 @@
 """The life cycle of one worker process: join the run, find a slot, train, and leave."""
 
 import asyncio
+import gc
 import logging
 import os
 import signal
@@ -122,7 +123,7 @@ class Worker:
         self._confirmed_restore: RestoreId | None = None
         self._needs_confirmation, self._confirmed_at = False, 0.0
         self._ticked_at, self._resumed_at = time.monotonic(), 0.0  # `_resumed_at` is the end of the last pause
-        self._paused_wait_count = 0
+        self._paused_wait_count, self._is_heap_frozen = 0, False
         self._outage_ended_at = 0.0  # of the store, which may have been restored meanwhile
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
@@ -256,6 +257,8 @@ class Worker:
 
     def _poll_for_pauses(self) -> None:
         self._detect_pause()
+        if not self._needs_confirmation and self._ticked_at - self._confirmed_at > self._plan.failure_timeout_seconds:
+            self._paused_wait_count = 0  # The election has had time to use the confirmation.
         asyncio.get_running_loop().call_later(self._plan.heartbeat_seconds, self._poll_for_pauses)
 
     def _detect_pause(self) -> None:
@@ -292,7 +295,7 @@ class Worker:
             if self._needs_confirmation:
                 self._paused_wait_count += time.monotonic() - started_at > timeout_seconds
             else:
-                self._paused_wait_count, self._confirmed_at = 0, time.monotonic()
+                self._confirmed_at = time.monotonic()
 
     @cached_property
     def _dataset(self) -> Dataset:
@@ -311,6 +314,10 @@ class Worker:
         if stage == 0 and not self._has_verified_data:
             verify_worker_data(job, self._dataset)
             self._has_verified_data = True
+        if job.config.model.factory and not self._is_heap_frozen:
+            gc.collect()
+            gc.freeze()  # A full collection over a large manifest would stop the stage for many seconds.
+            self._is_heap_frozen = True
         create_optimizer, reducer = partial(builder.create_optimizer, model), create_job_reducer(job.config)
         node = Node(
             job.plan,
