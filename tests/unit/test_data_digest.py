@@ -305,7 +305,6 @@ def build_mapped_corpus(directory):
     return Corpus(MappedExamples(directory), [(np.ones(8), 0)], class_count=3)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 59: an edit can precede its next check")
 @pytest.mark.parametrize("create_config", ["factory"], indirect=True)
 def test_a_running_worker_refuses_an_edit_to_the_file_of_a_factory(create_config, tmp_path, monkeypatch):
     clock = types.SimpleNamespace(monotonic=itertools.count(0, 0.001).__next__)
@@ -394,9 +393,113 @@ def test_an_unrepeatable_augmentation_of_later_epochs_is_refused_at_start(kind, 
         resume_job(load_config(None, [*settings, f"data.arguments.kind={kind}"]))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 181: long later epochs are only sampled")
-def test_a_rare_augmentation_in_place_is_refused_after_the_timeout(monkeypatch):
-    test_an_unrepeatable_augmentation_of_later_epochs_is_refused_at_start("in_place_rare", monkeypatch, -1)
+@pytest.fixture
+def open_worker_dataset(tmp_path, monkeypatch):
+    """The start reads no microbatch of a later epoch, and the worker makes only its first periodic comparison."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr("kinetic.data.verification._LATER_EPOCHS_TIMEOUT_SECONDS", -1)
+    monkeypatch.setattr("kinetic.data.verification._CHECK_INTERVAL_RATIO", math.inf)
+
+    def open_dataset(factory, kind, *overrides):
+        settings = ["model.stages=2", "training.epochs=8", "data.microbatch_frames=8", f"data.arguments.kind={kind}"]
+        job = resume_job(load_config(None, [*settings, f"data.factory={__name__}:{factory.__name__}", *overrides]))
+        verify_worker_data(job, dataset := open_job_dataset(job.config))
+        return dataset
+
+    return open_dataset
+
+
+def list_epoch_ids(dataset, epoch):
+    return range(epoch * dataset.epoch_microbatches, (epoch + 1) * dataset.epoch_microbatches)
+
+
+@pytest.mark.parametrize("kind", ["in_place_rare", "in_place_by_epoch_rare"])
+def test_a_rare_augmentation_in_place_stops_a_worker_in_its_first_epoch(open_worker_dataset, kind):
+    dataset = open_worker_dataset(build_late_augmented_corpus, kind)
+    dataset.read_microbatches(range(3 * dataset.epoch_microbatches))
+    with pytest.raises(ConfigError, match=r"train\[7\]: .*before augmenting it in place"):
+        dataset.read_microbatches(list_epoch_ids(dataset, 3))
+
+
+class EditableExamples:
+    stored_features = np.zeros((0, 4))  # stands for a file that every process reads
+    epoch = 0
+
+    def __init__(self, kind):
+        self.kind = kind
+
+    def __len__(self):
+        return 200
+
+    def __getitem__(self, index):
+        index = (index + 50 * self.epoch) % 200 if self.kind == "moved" else index
+        noise = 0 if self.kind == "plain" else random.random() + self.epoch
+        if self.kind == "noise_file" and self.epoch:
+            noise += self.stored_features[200]
+        return self.stored_features[index] + noise, index % 2
+
+
+class EditableEpochExamples(EditableExamples):
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+
+def build_editable_corpus(kind):
+    output_buffer = np.zeros((8, 4), "f")
+
+    def collate_in_buffer(examples):
+        output_buffer[: len(examples)] = [features for features, _ in examples]
+        return output_buffer[: len(examples)], [label for _, label in examples]
+
+    examples = (EditableExamples if kind in ("plain", "augmented", "buffer") else EditableEpochExamples)(kind)
+    return Corpus(examples, [(np.ones(4), 0)], collate=collate_in_buffer if kind == "buffer" else None, class_count=2)
+
+
+@pytest.fixture
+def stored_features(monkeypatch):
+    monkeypatch.setattr(EditableExamples, "stored_features", np.random.default_rng(0).standard_normal((201, 4), "f"))
+    return EditableExamples.stored_features
+
+
+@pytest.mark.parametrize("has_cache", [True, False])
+@pytest.mark.parametrize("kind", ["plain", "augmented", "buffer", "set_epoch"])
+def test_every_read_is_compared_and_unchanged(open_worker_dataset, stored_features, tmp_path, kind, has_cache):
+    if not has_cache:
+        (tmp_path / "cache").touch()
+    dataset = open_worker_dataset(build_editable_corpus, kind)
+    unchecked = open_worker_dataset(build_editable_corpus, kind, "data.verify_values=false")
+    stored_features *= 1 + 1e-6  # as another processor rounds
+    ids = range(3 * dataset.epoch_microbatches)
+    np.testing.assert_equal(dataset.read_microbatches(ids).features, unchecked.read_microbatches(ids).features)
+    stored_features[7, 1] += 1
+    for epoch in (0, 2, 3):
+        unchecked.read_microbatches(list_epoch_ids(dataset, epoch))
+        with pytest.raises(ConfigError, match=r"train\[7\]: .*returned other examples"):
+            dataset.read_microbatches(list_epoch_ids(dataset, epoch))
+
+
+def test_examples_without_augmentation_are_read_once(open_worker_dataset, stored_features, monkeypatch):
+    dataset, indices = open_worker_dataset(build_editable_corpus, "plain"), []
+    dataset.read_microbatches(range(2))  # the first join reads a probe
+    get_item = EditableExamples.__getitem__
+    monkeypatch.setattr(EditableExamples, "__getitem__", lambda *items: indices.append(items[1]) or get_item(*items))
+    dataset.read_microbatches(list_epoch_ids(dataset, 1))
+    assert sorted(indices) == list(range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 59: only an index's files of epoch 0 are compared")
+@pytest.mark.parametrize(("kind", "row", "version"), [("moved", 7, 2), ("noise_file", 200, 2), ("set_epoch", 7, 1)])
+def test_an_edit_is_refused_in_any_later_epoch(open_worker_dataset, stored_features, kind, row, version):
+    dataset = open_worker_dataset(build_editable_corpus, kind, f"data.mapping_version={version}")
+    unchecked = open_worker_dataset(build_editable_corpus, kind, "data.verify_values=false")
+    dataset.read_microbatches(range(1))
+    ids = list_epoch_ids(dataset, 1)
+    original = unchecked.read_microbatches(ids).features
+    stored_features[row] += 1
+    edited_id = ids[(unchecked.read_microbatches(ids).features != original).any(1).argmax() // 8]
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(ConfigError):
+        patch.setattr("kinetic.data.example_table._WINDOW_MICROBATCHES_MAX", 1)
+        assert not dataset.read_microbatches(range(edited_id, edited_id + 1))
 
 
 def test_job_record_has_the_digest_from_its_first_write(create_config, tmp_path):
@@ -432,11 +535,13 @@ def test_a_worker_does_not_call_a_slow_set_epoch_for_each_microbatch(tmp_path, m
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr("kinetic.data.verification._WORKER_READ_SECONDS_MAX", 0)
     monkeypatch.setattr("kinetic.data.verification._CHECK_INTERVAL_RATIO", math.inf)
-    job = resume_job(load_config(None, ["model.stages=2", f"data.factory={__name__}:build_slow_epoch_corpus"]))
+    monkeypatch.setattr("kinetic.data.example_table._WINDOW_SECONDS_RANGE", (math.inf, math.inf))
+    settings = ["model.stages=2", "data.microbatch_frames=8", f"data.factory={__name__}:build_slow_epoch_corpus"]
+    job = resume_job(load_config(None, settings))
     verify_worker_data(job, dataset := open_job_dataset(job.config))
     SlowEpochExamples.call_count = 0
     dataset.read_microbatches(range(dataset.epoch_microbatches, 2 * dataset.epoch_microbatches))
-    assert SlowEpochExamples.call_count == 1
+    assert SlowEpochExamples.call_count == 3  # epochs 1, 0 and 1, for 50 microbatches
 
 
 class ExclusiveExamples(AugmentedExamples):

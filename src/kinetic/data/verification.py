@@ -1,6 +1,5 @@
 """Compare the training data that a process reads with the data on which its job was started."""
 
-import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -29,14 +28,14 @@ from kinetic.data.factory.measurement import cache_measurements, digest_measurem
 from kinetic.data.factory.thread_limits import disable_thread_limit
 from kinetic.data.sample import DataSample, sample_microbatches
 from kinetic.data.settings import DataSettings
-from kinetic.data.shuffle import Indices, compute_fingerprint
+from kinetic.data.shuffle import compute_fingerprint
 from kinetic.errors import ConfigError, KineticError
+from kinetic.interfaces import Batch
 
 _EXCLUSION_COUNT_MAX = 4096  # bounds the job record; with more, the blocks of invalid examples have no digest
 _WORKER_READ_SECONDS_MAX = 10.0  # a longer epoch would make each restart of a worker an outage
 _TIMED_MICROBATCH_COUNT = 16
 _LATER_EPOCHS_TIMEOUT_SECONDS = 5.0  # reading them all would take three times as long as the job's own reads
-_SET_EPOCH_SECONDS_MAX = 0.01
 _CHECK_INTERVAL_RATIO = 100  # a running worker's checks take at most 1% of its time
 
 
@@ -55,6 +54,17 @@ def _stat_files(paths: Sequence[Path]) -> dict[int, tuple[int, int]]:
         with suppress(FileNotFoundError):  # a memory map outlasts its file
             results.append(path.stat())
     return {result.st_ino: (result.st_size, result.st_mtime_ns) for result in results}
+
+
+def _has_short_epoch(dataset: FactoryDataset) -> bool:
+    """Return whether a worker can read all data when it starts."""
+    ids, started_at = range(dataset.epoch_microbatches)[:_TIMED_MICROBATCH_COUNT], time.monotonic()
+    for microbatch_id in ids:
+        with suppress(KineticError):
+            dataset.read_microbatches(range(microbatch_id, microbatch_id + 1))
+        if (time.monotonic() - started_at) * dataset.epoch_microbatches / len(ids) >= _WORKER_READ_SECONDS_MAX:
+            return False
+    return True
 
 
 class DataVerifier:
@@ -83,7 +93,7 @@ class DataVerifier:
             is_new_job
             and isinstance(self._dataset, FactoryDataset)
             and self._dataset.reject_impure_microbatches(_LATER_EPOCHS_TIMEOUT_SECONDS)
-            and not table_digest
+            and _has_short_epoch(self._dataset)
             and count_changed_blocks(digest, self._compute_digest(exclusions))
         ):
             raise ConfigError(
@@ -93,14 +103,7 @@ class DataVerifier:
         return VerifiedData(digest, exclusions, self._file_signature, self._digest_held_out(), table_digest)
 
     def _write_example_table(self, open_dataset: Callable[[], FactoryDataset]) -> str | None:
-        """Return None if a worker can read all data when it starts."""
         if not isinstance(dataset := self._dataset, FactoryDataset):
-            return None
-        ids, started_at = range(dataset.epoch_microbatches)[:_TIMED_MICROBATCH_COUNT], time.monotonic()
-        for microbatch_id in ids:
-            with suppress(KineticError):
-                dataset.read_microbatches(range(microbatch_id, microbatch_id + 1))
-        if (time.monotonic() - started_at) * dataset.epoch_microbatches / len(ids) < _WORKER_READ_SECONDS_MAX:
             return None
         cache_measurements(table := create_example_table(open_dataset, dataset))
         return digest_measurements(table)
@@ -143,32 +146,36 @@ class DataVerifier:
             raise self._create_worker_error()
         if isinstance(dataset, ShardDataset):
             dataset.check_files = self._check_files
-        elif (table := self._read_example_table()) is not None:
-            dataset.check_examples = partial(self._check_examples, ExampleChecker(dataset, table))
+            if not self.has_verified_files:
+                self._verify_worker_values()
+        elif self._expected.digest:
+            self._watch_examples(dataset, self._expected.digest)
+
+    def _watch_examples(self, dataset: FactoryDataset, digest: DataDigest) -> None:
+        if (table := self._read_example_table()) is None:
+            table = create_example_table(None, dataset)  # valid if `digest` matches afterwards
+        elif not _has_short_epoch(dataset):
+            dataset.read_checked = ExampleChecker(dataset, table, retries_reads=True).read_microbatch
             return
-        if not self.has_verified_files:
-            self._verify_worker_values()
-        if isinstance(dataset, FactoryDataset) and self._expected.digest:
-            matches = iterate_block_matches(dataset, self._expected.exclusions, self._expected.digest)
-            dataset.check_examples = lambda *_: self._run_due_check(partial(self._require_match, matches))
+        self._verify_worker_values()
+        checker = ExampleChecker(dataset, table, retries_reads=False)
+        matches = iterate_block_matches(dataset, self._expected.exclusions, digest)
 
-    def _check_examples(self, checker: ExampleChecker, indices: Indices, set_epoch_seconds: float) -> None:
-        """A comparison changes to epoch 0 and back, so a slow `set_epoch` allows only the periodic ones."""
-        self._run_due_check(partial(checker.compare_examples, indices))
-        if not _SET_EPOCH_SECONDS_MAX < set_epoch_seconds < math.inf:
-            checker.check_examples(indices)
+        def read_checked(schedule_id: int, read_batch: Callable[[], Batch]) -> Batch:
+            self._compare_due_block(dataset, matches)
+            return checker.read_microbatch(schedule_id, read_batch)
 
-    def _require_match(self, matches: Iterator[bool]) -> None:
-        if not next(matches, True):
-            raise self._create_worker_error()
+        dataset.read_checked = read_checked
 
-    def _run_due_check(self, check_data: Callable[[], None]) -> None:
-        """A factory may read any file through any library, so only another read shows an edit during the run."""
-        if (started_at := time.monotonic()) >= self._next_check_at:
-            self._next_check_at = math.inf  # the reads of `check_data` call this method too
+    def _compare_due_block(self, dataset: FactoryDataset, matches: Iterator[bool]) -> None:
+        """A block has other seeds than the table, so its augmentation may read other files."""
+        if dataset.can_read_first_epoch and (started_at := time.monotonic()) >= self._next_check_at:
+            read_checked, dataset.read_checked = dataset.read_checked, None
             try:
-                check_data()
+                if not next(matches, True):
+                    raise self._create_worker_error()
             finally:
+                dataset.read_checked = read_checked
                 self._next_check_at = started_at + _CHECK_INTERVAL_RATIO * (time.monotonic() - started_at)
 
     def _check_files(self) -> None:

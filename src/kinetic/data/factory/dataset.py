@@ -158,6 +158,15 @@ def _detect_time_last(probes: list[Batch]) -> bool:
     return shape in _WHISPER_SHAPES or bool(shape[0] < longest <= shape[-1])
 
 
+def _has_variable_length_sources(probes: list[Batch]) -> bool:
+    """Return whether waveforms of shape (time,) and different lengths have targets of shape (sources, time)."""
+    return (
+        all(batch.features.ndim == 2 and batch.labels.shape[2:] == batch.features.shape[1:] for batch in probes)
+        and len({batch.labels.shape[1] for batch in probes}) == 1
+        and len({batch.features.shape for batch in probes}) > 1
+    )
+
+
 @dataclass
 class _FactoryResult:
     corpus: Corpus
@@ -181,8 +190,8 @@ class FactoryDataset:
     def __init__(self, settings: DataSettings, seed: int, total_frames: int | None, epochs: int) -> None:
         self._settings, self._seed, self._total_frames, self._epochs = settings, seed, total_frames, epochs
         self.has_blank = settings.has_blank
-        # Called before each read of a microbatch, with its indices and the seconds of a change from epoch 0 to its own.
-        self.check_examples: Callable[[Indices, float], None] | None = None
+        # Wraps each read of a microbatch. It gets the id in the schedule, and a function that makes the read.
+        self.read_checked: Callable[[int, Callable[[], Batch]], Batch] | None = None
         self._original_examples: dict[int, Batch] = {}  # of a thread-bound corpus, from the first import
         self._is_import_repeated = False
 
@@ -273,6 +282,7 @@ class FactoryDataset:
     def _validation(self) -> SplitReader:
         reader = self._opened.validation
         reader.is_time_last = self._probes[0].time_axis != 1
+        reader.is_waveform_time_last = self._train.is_waveform_time_last
         reader.target_kind = self._target_kind
         return reader
 
@@ -287,10 +297,13 @@ class FactoryDataset:
     @cached_property
     def _probes(self) -> list[Batch]:
         """Evenly spaced training examples, which give the shapes and the kind of the labels."""
-        if self._settings.time_axis is None and not _detect_time_last(probes := self._read_probes()):
-            return probes
-        self._train.is_time_last = self._settings.time_axis != 1
-        return self._read_probes()
+        if self._settings.time_axis is not None or _detect_time_last(probes := self._read_probes()):
+            self._train.is_time_last = self._settings.time_axis != 1
+            probes = self._read_probes()
+        if self._settings.mapping_version > 1 and _has_variable_length_sources(probes):
+            self._train.is_time_last = self._train.is_waveform_time_last = True
+            probes = self._read_probes()
+        return probes
 
     @cached_property
     def _target_kind(self) -> TargetKind:
@@ -629,10 +642,20 @@ class FactoryDataset:
     def example_count(self) -> int:
         return self._train.source.example_count
 
-    def read_example(self, index: int) -> Batch:
-        """Read one training example as it is in the first epoch."""
+    def read_example(self, index: int, epoch: int) -> Batch:
+        """Read one training example with a seed that depends only on `index`."""
         self._validate_fingerprint()
-        return self._read_examples(self._train, self._enter_epoch(0, [index]), "measure", index)
+        return self._read_examples(self._train, self._enter_epoch(epoch, [index]), "measure", index)
+
+    @property
+    def set_epoch_seconds(self) -> float | None:
+        """The duration of `set_epoch`, or None if no object's has been called with an epoch other than 0."""
+        return self._train.set_epoch_seconds if self._train.set_epoch_seconds < math.inf else None
+
+    @property
+    def can_read_first_epoch(self) -> bool:
+        """A job of mapping version 1 may have a `set_epoch` that cannot return to epoch 0."""
+        return self._settings.mapping_version > 1 or self.set_epoch_seconds is None
 
     def iterate_held_out_readers(self) -> Iterator[Callable[[], Batch]]:
         """Yield a function for each batch of consecutive held-out examples. Unlike buckets, they need no lengths."""
@@ -680,10 +703,12 @@ class FactoryDataset:
         return replace(batch, names=names)
 
     def create_mismatch_error(self, index: int | None = None) -> ConfigError:
+        self._train.source.select_epoch([], 0, self._seed)  # `index` refers to the cuts of epoch 0
         prefix = "" if index is None else f"{self._train.describe_examples([index])}: "
         return ConfigError(
             f"{prefix}data.factory {self._settings.factory!r} returned other examples or tokens in this process than "
-            "when the job started; sort file lists and sets, seed every shuffle, and restore any edited example"
+            "when the job started; sort file lists and sets, seed every shuffle, and restore any edited example. "
+            "Copy a stored array before augmenting it in place"
         )
 
     def _validate_fingerprint(self) -> None:
@@ -695,20 +720,28 @@ class FactoryDataset:
         """Enter the microbatch's epoch, and return the indices of its examples."""
         self._validate_fingerprint()
         schedule_id = self._get_schedule_id(microbatch_id)
-        indices = self._schedule.map_ids(range(schedule_id, schedule_id + 1))
-        epoch = schedule_id // self.epoch_microbatches
-        # A job of mapping version 1 may have a `set_epoch` that cannot return to epoch 0.
-        if self.check_examples and (self._settings.mapping_version > 1 or self._train.set_epoch_seconds == math.inf):
-            self.check_examples(indices, self._train.set_epoch_seconds if epoch else 0.0)
-        return self._enter_epoch(epoch, indices.tolist())
+        return self._enter_epoch(schedule_id // self.epoch_microbatches, self.list_indices(schedule_id))
+
+    def list_indices(self, schedule_id: int) -> list[int]:
+        indices: list[int] = self._schedule.map_ids(range(schedule_id, schedule_id + 1)).tolist()
+        return indices
 
     def _enter_epoch(self, epoch: int, indices: list[int]) -> list[int]:
         self._train.set_epoch(epoch, self._seed)
         with report_errors(f"reading epoch {epoch} of Corpus.train"):
             return self._train.source.select_epoch(indices, epoch, self._seed)
 
+    def _read_microbatch(self, microbatch_id: int) -> Batch:
+        def read_batch() -> Batch:
+            batch = self._read_examples(self._train, self._select_examples(microbatch_id), self._seed, microbatch_id)
+            return deepcopy(batch)  # a collate function may reuse its output buffer in the next read
+
+        if self.read_checked:
+            return self.read_checked(self._get_schedule_id(microbatch_id), read_batch)
+        return read_batch()
+
     def read_microbatches(self, ids: range) -> Batch:
-        batches = [self._read_examples(self._train, self._select_examples(index), self._seed, index) for index in ids]
+        batches = list(map(self._read_microbatch, ids))
         return join_batches(batches, self.label_padding) if len(batches) > 1 else batches[0]
 
     @cached_property
