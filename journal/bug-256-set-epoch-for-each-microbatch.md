@@ -5,5 +5,6 @@
 - **Cause:** A worker compared each new example as it is in epoch 0.
 - **Fix:** After epoch 0, a corpus whose `set_epoch` takes over 10 ms gets only the periodic comparisons. The case runs at
   20.2 microbatches a second. Checking ahead was rejected: each replica would read the other replicas' examples too.
+- **Later change:** The windows of bug 59 replaced that limit.
 - **Test:** `tests/unit/test_data_digest.py`
 - **Cost:** Such a corpus is no longer compared before each first use; see bug 59.
