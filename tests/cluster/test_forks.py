@@ -1,5 +1,7 @@
 """A stage commits from a restored store before the machines that know its later commits have started."""
 
+import shutil
+
 import pytest
 
 from kinetic import api
@@ -47,12 +49,13 @@ def assert_resume_keeps_longer_branch(job, records):
     directories = [job.directory / name / "0/forks" for name in "abcd"]
     wait_until(lambda: any(bytes.fromhex(shorter.commit.sha256) in hash_files(path).values() for path in directories))
     assert not job.run.read_control().failure
-    assert any("forked" in finding.message for finding in api.audit_run(job.location).violations)
+    violations = api.audit_run(job.location).violations
+    # P5 reports the checkpoints of the discarded branch.
+    assert ["forked" in finding.message for finding in violations if finding.promise != "P5"] == [True], violations
 
 
-@pytest.mark.parametrize("longer_branch", ["late", "stored"])
-@pytest.mark.parametrize("late_role", ["leader", "follower"])
-def test_late_machine_fails_the_job_and_resume_keeps_the_longer_branch(job, etcd, tmp_path, late_role, longer_branch):
+def create_fork(job, etcd, tmp_path, late_role, longer_branch):
+    """Return the last records of the late machines' branch and of the store's."""
     machines = {name: job.start_worker(name) for name in "abcd"}
     job.wait_for_replicas()
     api.stop_run(job.job_file)
@@ -79,6 +82,18 @@ def test_late_machine_fails_the_job_and_resume_keeps_the_longer_branch(job, etcd
     wait_for_fork_report(job, [job.start_worker(late_name)])
     records = late_record, job.run.read_commit_records()[0]
     assert_versions_are_kept(job, records)
+    return records
+
+
+@pytest.mark.parametrize("longer_branch", ["late", "stored"])
+@pytest.mark.parametrize("late_role", ["leader", "follower"])
+def test_late_machine_fails_the_job_and_resume_keeps_the_longer_branch(job, etcd, tmp_path, late_role, longer_branch):
+    assert_resume_keeps_longer_branch(job, create_fork(job, etcd, tmp_path, late_role, longer_branch))
+
+
+def test_resume_keeps_the_longer_branch_without_its_last_leader(job, etcd, tmp_path):
+    records = create_fork(job, etcd, tmp_path, "follower", "late")
+    shutil.rmtree(job.directory / records[0].leader.host)
     assert_resume_keeps_longer_branch(job, records)
 
 

@@ -5,11 +5,22 @@ import errno
 import msgspec
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
-from kinetic.protocol.commit_history import HISTORY_TERMS_MAX, extend_history, get_history, has_forked
+from kinetic.protocol.commit_history import (
+    HISTORY_TERMS_MAX,
+    ForkError,
+    extend_history,
+    find_common_id,
+    get_history,
+    has_forked,
+)
 from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, Member, StageState, get_commit_record_key
 from kinetic.protocol.rollback import create_restored_record, get_position
+from kinetic.runtime.access import update_control
+from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.embedded_store import open_embedded_store
 from kinetic.runtime.storage.pruning import prune_versions
@@ -108,3 +119,35 @@ def test_full_disk_deletes_an_abandoned_version_to_write_its_history(tmp_path, m
     monkeypatch.setattr("kinetic.runtime.storage.disk.write_file", write_unless_full)
     write_next_version(disk, add_commits(SNAPSHOT, 2, "b", 1), confirmed_id=SNAPSHOT.commit.id)
     assert disk.list_version_ids() == [(0, CommitId(2, 2))]
+
+
+@pytest.mark.parametrize(
+    ("other", "expected"),
+    [
+        (add_commits(SNAPSHOT, 1, "a", 2), (1, 5)),
+        (add_commits(SNAPSHOT, 2, "c", 3), (1, 5)),
+        (add_commits(EMPTY_RECORD, 1, "c", 9), (0, 0)),
+    ],
+)
+def test_common_id_is_the_last_commit_of_both_branches(other, expected):
+    history = add_commits(SNAPSHOT, 2, "b", 2).history
+    assert find_common_id(history, other.history) == find_common_id(other.history, history) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 449: each stage selects its branch alone")
+def test_first_stage_takes_no_branch_that_a_later_stage_has_lost(tmp_path):
+    def create_branch(leader_id, step):
+        record, batch_ids = add_commits(SNAPSHOT, 2, leader_id, 1), encode_ids(BitMap(range(step)))
+        state = StageState(step=step, applied=batch_ids, complete=batch_ids)
+        return replace(record, commit=replace(record.commit, state=state))
+
+    store, files = open_embedded_store(tmp_path / "store"), CommitRecordFiles(tmp_path)
+    stored, known, key = create_branch("b", 10), create_branch("c", 20), get_commit_record_key(0)
+    for stage in (0, 1):
+        store.swap_record(get_commit_record_key(stage), 0, msgspec.msgpack.encode(stored))
+    forked_terms = ForkError(0, known.history, stored.history).forked_terms
+    update_control(store, lambda old: replace(old, forked_terms=forked_terms, resumed_terms={0: 2, 1: 2}))
+    files.save_commit_record(0, known)
+    files.repair_store(store)
+    record = msgspec.msgpack.decode(store.get_records([key])[key].value, type=CommitRecord)
+    assert decode_ids(record.commit.state.complete) <= decode_ids(stored.commit.state.applied)

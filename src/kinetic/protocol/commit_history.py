@@ -54,6 +54,14 @@ def has_forked(first: History, second: History) -> bool:
     return not (is_prefix(first, second) or is_prefix(second, first))
 
 
+def find_common_id(known: History, stored: History) -> CommitId:
+    """Return the id after which `stored` lacks the commits of `known`."""
+    numbers = {entry.term: entry.number for entry in stored}
+    entries = (item._replace(number=min(item.number, numbers[item.term])) for item in known if item.term in numbers)
+    commit_ids = (CommitId(entry.term, entry.number) for entry in entries if is_prefix((entry,), stored))
+    return max(commit_ids, default=CommitId(known[0].term, 0))
+
+
 def is_fork_accepted(control: Control, stage: int, known: History) -> bool:
     """Return whether the job has failed because of the branch `known`, and has been resumed."""
     return not control.failure and (stage, known[-1].term, known[-1].digest) in control.forked_terms

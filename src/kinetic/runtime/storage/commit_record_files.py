@@ -15,12 +15,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from kinetic.protocol.commit_history import ForkError, extend_history, get_history, has_forked, is_fork_accepted
+from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, History, get_commit_record_key
 from kinetic.protocol.rollback import create_restored_record, get_position, get_restore_id
 from kinetic.protocol.stage.pins import add_commit
 from kinetic.protocol.version_format import compute_checksum, decode_version
 from kinetic.runtime.access import read_control, report_fork
-from kinetic.runtime.storage.disk import DiskReader
+from kinetic.runtime.storage.disk import Disk, DiskReader
 from kinetic.runtime.storage.files import create_directory, resolve_error_paths, write_file
 from kinetic.runtime.storage.store import Store
 
@@ -82,7 +83,7 @@ class CommitRecordFiles:
                     ):
                         break
                     continue
-                if get_position(stored) >= get_position(known):
+                if get_position(stored) >= get_position(known) and not _confirms_commit(known, stored):
                     break
                 if store.swap_record(key, revision, msgspec.msgpack.encode(self._restore_record(stage, stored, known))):
                     logger.warning(
@@ -95,13 +96,10 @@ class CommitRecordFiles:
         """Include this leader's later versions, which the store may have acknowledged just before the leader died."""
         term, number = get_position(known)[0]
         commit_id = CommitId(known.term, number + 1 if term == known.term else 1)
-        try:
-            data = np.memmap(DiskReader(self._directory.parent).get_version_path(stage, commit_id), mode="c").data
-            sha256, state = compute_checksum(data), decode_version(data)[0]
-        except Exception:  # The file is missing or damaged.
-            return create_restored_record(stored, known, is_commit_unconfirmed=is_unconfirmed)
         locations = dict.fromkeys([known.leader.worker_id, *(known.commit.locations if known.commit else ())])
-        record = add_commit(stage, known, Commit(commit_id, sha256, tuple(locations), state), None)
+        if not (commit := _read_commit(DiskReader(self._directory.parent), stage, commit_id, tuple(locations))):
+            return create_restored_record(stored, known, is_commit_unconfirmed=is_unconfirmed)
+        record = add_commit(stage, known, commit, None)
         record = replace(record, history=extend_history(known, commit_id, None))
         return self._restore_record(stage, stored, record, is_unconfirmed=True)
 
@@ -115,12 +113,65 @@ class CommitRecordFiles:
             logger.warning("cannot keep a copy of the commit record: %s", error)
 
 
-def _switch_branch(store: Store, stage: int, stored: CommitRecord, revision: int, known: CommitRecord) -> bool:
+def switch_to_disk_branch(store: Store, stage: int, disk: Disk) -> None:
+    """Continue from the version files on `disk` if they are the longer branch of an accepted fork.
+
+    That branch's last leader, which has its commit record, may be lost.
+    """
+    key, history = get_commit_record_key(stage), disk.get_history(stage)
+    while record := store.get_records([key]).get(key):
+        stored = msgspec.msgpack.decode(record.value, type=CommitRecord)
+        if not has_forked(history, get_history(stored)) or not is_fork_accepted(read_control(store)[0], stage, history):
+            return
+        known = _rebuild_longer_branch(disk, stage, history, stored)
+        if not known or _switch_branch(
+            store, stage, stored, record.revision, known, is_unconfirmed=known.is_commit_unconfirmed
+        ):
+            return
+
+
+def _rebuild_longer_branch(disk: Disk, stage: int, history: History, stored: CommitRecord) -> CommitRecord | None:
+    """Return a record of the newest version on `disk`, unless `stored` has saved as many steps as `history`."""
+    commit_ids = sorted(commit_id for file_stage, commit_id in disk.list_version_ids() if file_stage == stage)
+    commits = list(filter(None, (_read_commit(disk, stage, commit_id, (disk.worker_id,)) for commit_id in commit_ids)))
+    acknowledged_id = CommitId(history[-1].term, history[-1].number)
+    first = next((commit for commit in commits if commit.id >= acknowledged_id), None)
+    if not first or (first.state.step, first.state.sequence) <= _get_progress(stored):
+        return None
+    newest_id = commits[-1].id
+    record = CommitRecord(newest_id.term, stored.leader, history=history)
+    for commit in commits:
+        record = add_commit(stage, record, commit, None)
+        # If the file of a cut is deleted, `add_commit` takes the next version for its pin.
+        pins = tuple(pin for pin in record.pins if len(decode_ids(pin.state.applied)) == pin.state.pinned_cut)
+        record = replace(record, pins=pins)
+    return replace(
+        record, history=extend_history(record, newest_id, None), is_commit_unconfirmed=newest_id > acknowledged_id
+    )
+
+
+def _read_commit(disk: DiskReader, stage: int, commit_id: CommitId, locations: tuple[str, ...]) -> Commit | None:
+    try:
+        data = np.memmap(disk.get_version_path(stage, commit_id), mode="c").data
+        return Commit(commit_id, compute_checksum(data), locations, decode_version(data)[0])
+    except Exception:  # The file is missing or damaged.
+        return None
+
+
+def _confirms_commit(known: CommitRecord, stored: CommitRecord | None) -> bool:
+    """Return whether `known` is the acknowledged record of a commit that `stored` has only recovered from its file."""
+    restore_id = get_restore_id(stored) if stored and stored.is_commit_unconfirmed else None
+    return restore_id is not None and restore_id.commit_id == get_position(known)[0]
+
+
+def _switch_branch(
+    store: Store, stage: int, stored: CommitRecord, revision: int, known: CommitRecord, *, is_unconfirmed: bool = False
+) -> bool:
     """Replace `stored` with `known` if their fork is accepted. Return False if `revision` is outdated."""
     control, history = read_control(store)[0], get_history(known)
     if not is_fork_accepted(control, stage, history):
         return True
-    value = msgspec.msgpack.encode(create_restored_record(stored, known))
+    value = msgspec.msgpack.encode(create_restored_record(stored, known, is_commit_unconfirmed=is_unconfirmed))
     if not store.swap_record(get_commit_record_key(stage), revision, value):
         return False
     logger.warning(

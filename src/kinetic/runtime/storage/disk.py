@@ -32,7 +32,12 @@ from kinetic.protocol.commit_history import has_forked, is_prefix
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord, History
 from kinetic.protocol.rollback import NO_COMMIT_ID, ROLLBACK_REASON, find_acknowledged_id
-from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files, select_unlisted_files
+from kinetic.protocol.version_format import (
+    decode_stored_block,
+    select_abandoned_files,
+    select_obsolete_files,
+    select_unlisted_files,
+)
 from kinetic.runtime.storage.files import (
     PARTIAL_SUFFIX,
     create_directory,
@@ -112,6 +117,17 @@ def split_segment(data: bytes) -> Iterator[bytes]:
             yield data[start:offset]
 
 
+def _replace_blocks(segment: bytes, blocks: Iterable[bytes]) -> bytes:
+    return segment[: segment.find(b"\n") + 1] + b"".join(_LENGTH.pack(len(block)) + block for block in blocks)
+
+
+def _is_later_block(data: bytes, stage: int, commit_id: CommitId) -> bool:
+    with suppress(zlib.error, msgspec.DecodeError):  # The audit counts damaged blocks.
+        block = decode_stored_block(data)
+        return block.stage == stage and block.id > commit_id
+    return False
+
+
 class DiskReader:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -143,7 +159,7 @@ class DiskReader:
         """Like `read_segment`, with a segment of only the blocks at `indices`."""
         (name, data), selected = self.read_segment(after), set(indices)
         blocks = (block for index, block in enumerate(split_segment(data)) if index in selected)
-        return name, data[: data.find(b"\n") + 1] + b"".join(_LENGTH.pack(len(block)) + block for block in blocks)
+        return name, _replace_blocks(data, blocks)
 
     def _list_segments(self) -> list[Path]:
         return sorted(path for path in self._record_directory.glob("*.log") if path.stem.isdecimal())
@@ -199,19 +215,26 @@ class Disk(DiskReader):
     def list_history_stages(self) -> list[int]:
         return list(self._histories)
 
+    def get_history(self, stage: int) -> History:
+        return self._histories.get(stage, ())
+
     def find_forked_history(self, stage: int, history: History) -> History | None:
         """Return a history of `stage` that this worker knows, if it has forked from `history`."""
         known = self.get_leader_history(stage), self._histories.get(stage, ())
         return next((item for item in known if has_forked(item, history)), None)
 
-    def archive_branch(self, stage: int, history: History, stored_id: CommitId) -> Path:
-        """Link the files of `stage` into the returned directory, and accept commits that follow `stored_id`."""
+    def archive_branch(self, stage: int, history: History, stored_id: CommitId, common_id: CommitId) -> Path:
+        """Link the files of `stage` into the returned directory, and accept commits that follow `stored_id`.
+
+        The step records after `common_id` leave the log, since the other branch reuses their ids.
+        """
         directory = self._directory / "forks/{:04d}-{}-{}-{:08x}".format(stage, *history[-1])
         with self._history_lock:
             create_directory(directory)
             commit_ids = [commit_id for file_stage, commit_id in self.list_version_ids() if file_stage == stage]
             for path in (self.get_version_path(stage, commit_id) for commit_id in commit_ids):
                 link_file(path, directory / path.name)
+            self._archive_blocks(stage, common_id, directory)
             self._delete_files(stage, [commit_id for commit_id in commit_ids if commit_id > stored_id])
             self._get_history_path(stage).unlink(missing_ok=True)
             self._histories.pop(stage, None)
@@ -314,6 +337,18 @@ class Disk(DiskReader):
         with suppress(FileNotFoundError):
             return max(_FILE_BYTES_MIN, self.get_version_path(stage, commit_id).stat().st_size)
         return _FILE_BYTES_MIN
+
+    def _archive_blocks(self, stage: int, common_id: CommitId, directory: Path) -> None:
+        for path in self._list_segments():
+            with self._log_lock, suppress(FileNotFoundError):  # `_start_segment` deletes the oldest.
+                blocks = list(split_segment(data := path.read_bytes()))
+                kept_blocks = [block for block in blocks if not _is_later_block(block, stage, common_id)]
+                if len(kept_blocks) < len(blocks):
+                    if self._segment:
+                        self._segment.close()
+                        self._segment = None
+                    link_file(path, directory / path.name)
+                    write_file(path, _replace_blocks(data, kept_blocks))
 
     def _append_block(self, block: bytes) -> None:
         # After an error the segment may end in a partial block, so it is abandoned.
