@@ -5,7 +5,8 @@
   at 1,744. Every resume failed with "lacks batches that the first stage has recorded as complete".
 - **Cause.** Only a leader's `commit-records/` could replace the stored branch. A follower archived its longer one.
 - **Fix.** After the resume, a follower rebuilds the record from its history and version files. A leader's record of that commit replaces it.
-- **Test.** `test_resume_keeps_the_longer_branch_without_its_last_leader`. The case and its control recover with two resumes (one run each).
+- **Test.** `test_resume_keeps_the_longer_branch_without_its_last_leader`. The case and its control each recover in 2 of 2 runs:
+  with one resume, and with two on overloaded cores.
 - **Cost.** The recovered version has one listed copy until the next repair, and its checksum is computed from the file.
 - **Still open.** Each stage selects its branch alone. If every copy of a later stage's longer branch is lost, the first stage still takes
   its own, and the job fails as above. Rebuilding cannot help without a file. A check of the other stages' records before the switch was
