@@ -9,8 +9,8 @@
   rejected: it would change the digests of earlier runs, and the rows that a loss without `lengths` gets.
   Crops of shape (channels, time) without lengths had the same result, and their time axis is ambiguous. The start now refuses
   them, and names `data.time_axis`, if the loss's gradient shows that `lengths` masks the last axis. Waveforms of different
-  lengths with such sources failed with an error. If the probes have such shapes, the data now counts as channel-first, like a
-  mixture of shape (1, time). A linear separation then reached a held-out loss of 0.0000 with a masked loss and with `nn.MSELoss`.
+  lengths with such sources are still refused unless the mixture has the shape (1, time). Counting them as channel-first
+  trained a linear separation, but caused bug 460 and was undone.
 - **Failed attempt:** Padding only the targets' last axis. Both losses then failed at the start, because the sources still counted as frames.
 - **Test:** `tests/unit/test_pytorch_layouts.py`, `tests/unit/test_factory_labels.py`
 - **Cost:** Up to two more calls of such a loss at the start.

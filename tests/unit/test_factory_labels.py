@@ -570,6 +570,7 @@ def test_run_of_0_3_0_keeps_its_calls_of_set_epoch(open_corpus, part_count, is_c
     assert set(dataset.read_microbatches(range(2, 3)).features[:, 1] == 2) == {is_called}
 
 
+@pytest.mark.xfail(strict=True, raises=DataError, reason="bug 400: the sources' axis counts as time")
 def test_waveforms_of_different_lengths_may_have_channel_first_sources(open_corpus):
     examples = [(np.ones(time), np.ones((2, time)) / 2) for time in (1600, 1610)]
     dataset = open_corpus(Corpus(examples, examples))
@@ -587,6 +588,22 @@ def test_whole_clips_are_held_out_beside_fixed_crops(open_corpus, source_shape):
     dataset = open_corpus(Corpus(create_examples([8] * 20), create_examples([9, 12, 7])), microbatch_frames=100)
     for batches in (dataset.iterate_validation(), (read_batch() for read_batch in dataset.iterate_held_out_readers())):
         assert sorted(batch.labels.shape for batch in batches) == [(1, *source_shape, time) for time in (7, 9, 12)]
+
+
+def test_second_import_leaves_out_a_sibling_that_can_be_imported_only_once(tmp_path, request):
+    (library_directory := tmp_path / "library").mkdir()
+    (library_directory / "database.py").write_text(DATABASE_SOURCE)
+    (tmp_path / "operators.py").write_text(f"open({str(tmp_path / 'registry')!r}, 'x').close()")
+    (tmp_path / "database_recipe.py").write_text(
+        "import operators\nfrom database import Rows, connection\nfrom kinetic.data import Corpus\n"
+        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
+    )
+    for name in ("database", "operators", "database_recipe"):
+        sys.modules.pop(name, None)
+        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
+    with reserve_import_paths([str(tmp_path), str(library_directory)]):
+        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
+        assert read_all(dataset)[0].features.tolist() == [[0.5], [0.5]]
 
 
 @pytest.mark.parametrize("settings_directory", [".", "library"])
@@ -617,3 +634,14 @@ def test_filter_follows_set_epoch_from_epoch_0(open_corpus, cuts_path, is_closur
     selected_cuts = cuts.filter((lambda cut: bool(collator.select_cut(cut))) if is_closure else collator.select_cut)
     batches = read_all(open_corpus(Corpus(selected_cuts, cuts, collate=collator, class_count=2), epochs=1))
     assert sorted(row for batch in batches for row in batch.features.tolist()) == [[0, index] for index in range(200)]
+
+
+def test_sources_from_a_collate_function_keep_their_layout(open_corpus):
+    def collate(examples):
+        time = min(len(mixture) for mixture, _ in examples)
+        return tuple(np.stack([item[..., :time] for item in items]) for items in zip(*examples, strict=True))
+
+    examples = [(np.ones(time), np.ones((2, time)) / 2) for time in (1600, 1610)]
+    assert {batch.labels.shape[1] for batch in read_all(open_corpus(Corpus(examples, examples, collate=collate)))} == {
+        2
+    }

@@ -163,3 +163,21 @@ def test_a_metric_or_a_scaled_mask_of_another_axis_than_time_is_refused(is_metri
     waveforms = np.random.default_rng(0).standard_normal((4, 1, 20), "f")
     with pytest.raises(ConfigError, match=r"set data\.time_axis"):
         Chain(build_pipeline, transform=lambda _: Batch(waveforms, waveforms.repeat(scale, 2), np.full(4, 1)))
+
+
+def test_a_numpy_metric_of_pooled_frames_compares_each_clip_with_its_own_target():
+    def compute_loss(outputs, labels, lengths):
+        return (outputs[:, 0] - labels[:, 0].flatten()).square().mean()
+
+    def compute_error(outputs, labels, lengths):
+        return np.abs(outputs[:, 0].numpy() - labels[:, 0].numpy()).mean()
+
+    def build_pipeline():
+        stage = nn.Sequential(nn.Linear(4, 1, bias=False), nn.Flatten(1))
+        return Pipeline([stage], pass_lengths=False, loss=compute_loss, metrics={"error": compute_error})
+
+    features = np.random.default_rng(0).standard_normal((3, 9, 4), "f")
+    batch = Batch(features, features[:, :1, :1].repeat(9, 1), np.array([9, 4, 6]))
+    chain = Chain(build_pipeline, transform=lambda _: batch)
+    weights = dict.fromkeys(chain.get_parameters(), np.eye(1, 4, dtype="f"))
+    assert chain.model.evaluate(weights, [batch])["error"] == 0

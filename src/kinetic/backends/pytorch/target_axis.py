@@ -55,10 +55,11 @@ def prefers_flat_targets(metric: Callable[..., Any], arguments: Arguments, *, de
     rotations: list[Callable[[Tensor], Tensor]] = [lambda labels: labels.roll(1, 0)]
     if rows.clip_axis is not None and "lengths" in rows.named:  # A loop over the clips can broadcast within each.
         rotations.insert(0, partial(_rotate_frames, lengths=rows.named["lengths"].tolist()))
-    for rotate_labels, is_flat in product(rotations, (default, not default)):
-        if _depends_on_pairs(metric, rows, is_flat, rotate_labels):
-            return is_flat
-    return default
+    results = [_depends_on_pairs(metric, rows, default, rotation) for rotation in rotations]
+    if all(results):
+        return default
+    other_results = [_depends_on_pairs(metric, rows, not default, rotation) for rotation in rotations]
+    return not default if other_results > results else default
 
 
 def _rotate_frames(labels: Tensor, lengths: list[int]) -> Tensor:

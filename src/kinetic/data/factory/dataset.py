@@ -158,15 +158,6 @@ def _detect_time_last(probes: list[Batch]) -> bool:
     return shape in _WHISPER_SHAPES or bool(shape[0] < longest <= shape[-1])
 
 
-def _has_variable_length_sources(probes: list[Batch]) -> bool:
-    """Return whether waveforms of shape (time,) and different lengths have targets of shape (sources, time)."""
-    return (
-        all(batch.features.ndim == 2 and batch.labels.shape[2:] == batch.features.shape[1:] for batch in probes)
-        and len({batch.labels.shape[1] for batch in probes}) == 1
-        and len({batch.features.shape for batch in probes}) > 1
-    )
-
-
 @dataclass
 class _FactoryResult:
     corpus: Corpus
@@ -253,9 +244,12 @@ class FactoryDataset:
                     raise
         module_name, cause = (self._settings.factory or "").partition(":")[0], None
         siblings, self._is_import_repeated = list_sibling_packages(module_name), True
-        for packages in chain([siblings], iterate_connection_packages(module_name)):
+        with_siblings = (packages | siblings for packages in iterate_connection_packages(module_name))
+        # A sibling may refuse a second import. Only the original examples can show that it is not needed.
+        without_siblings = iterate_connection_packages(module_name) if self._original_examples else ()
+        for packages in chain([siblings], with_siblings, without_siblings):
             try:
-                with hide_loaded_modules(packages | siblings):  # an import has created it
+                with hide_loaded_modules(packages):  # an import has created it
                     if opened := self._open_corpus(has_own_thread=True):
                         return opened
             except DataError as error:
@@ -282,7 +276,6 @@ class FactoryDataset:
     def _validation(self) -> SplitReader:
         reader = self._opened.validation
         reader.is_time_last = self._probes[0].time_axis != 1
-        reader.is_waveform_time_last = self._train.is_waveform_time_last
         reader.target_kind = self._target_kind
         return reader
 
@@ -297,13 +290,10 @@ class FactoryDataset:
     @cached_property
     def _probes(self) -> list[Batch]:
         """Evenly spaced training examples, which give the shapes and the kind of the labels."""
-        if self._settings.time_axis is not None or _detect_time_last(probes := self._read_probes()):
-            self._train.is_time_last = self._settings.time_axis != 1
-            probes = self._read_probes()
-        if self._settings.mapping_version > 1 and _has_variable_length_sources(probes):
-            self._train.is_time_last = self._train.is_waveform_time_last = True
-            probes = self._read_probes()
-        return probes
+        if self._settings.time_axis is None and not _detect_time_last(probes := self._read_probes()):
+            return probes
+        self._train.is_time_last = self._settings.time_axis != 1
+        return self._read_probes()
 
     @cached_property
     def _target_kind(self) -> TargetKind:

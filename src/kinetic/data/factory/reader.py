@@ -95,7 +95,6 @@ class SplitReader:
         self._roots = {"collate": self._collate, "examples": self.source.examples}
         self.epoch_receivers = _find_epoch_receivers(self._roots, mapping_version)
         self.has_collate, self.is_time_last = collate is not None, False
-        self.is_waveform_time_last = False  # whether features of shape (time,) count as channel-first
         self.target_kind: TargetKind = None
         self.dropped_keys: set[str] = set()
         self.set_epoch_seconds = math.inf  # of the fastest change to an epoch other than 0
@@ -147,8 +146,7 @@ class SplitReader:
                 result = self._collate(examples)
             batch, dropped_keys = convert_collated(result, self._tokenizer, is_time_last=self.is_time_last)
         self.dropped_keys |= dropped_keys
-        time_axis = -1 if self.is_waveform_time_last else batch.time_axis
-        return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2), time_axis=time_axis)
+        return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2))
 
     def describe_examples(self, indices: list[int]) -> str:
         names = ", ".join(map(self.source.get_example_name, indices[:_NAMED_EXAMPLES_MAX]))
