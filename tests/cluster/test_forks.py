@@ -50,8 +50,7 @@ def assert_resume_keeps_longer_branch(job, records):
     wait_until(lambda: any(bytes.fromhex(shorter.commit.sha256) in hash_files(path).values() for path in directories))
     assert not job.run.read_control().failure
     violations = api.audit_run(job.location).violations
-    # P5 reports the checkpoints of the discarded branch.
-    assert ["forked" in finding.message for finding in violations if finding.promise != "P5"] == [True], violations
+    assert ["forked" in finding.message for finding in violations] == [True], violations
 
 
 def create_fork(job, etcd, tmp_path, late_role, longer_branch):

@@ -12,6 +12,7 @@ import time
 import types
 import weakref
 from threading import get_ident
+from types import SimpleNamespace
 from typing import ClassVar
 
 import msgspec
@@ -526,6 +527,9 @@ class SlowEpochExamples(AugmentedExamples):
         SlowEpochExamples.call_count += 1
         time.sleep(0.02)
 
+    def __getitem__(self, index):
+        return self.features[index] + np.float32(np.random.random()), index % 2
+
 
 def build_slow_epoch_corpus():
     return Corpus(SlowEpochExamples("pure"), AugmentedExamples("pure"), class_count=2)
@@ -535,13 +539,44 @@ def test_a_worker_does_not_call_a_slow_set_epoch_for_each_microbatch(tmp_path, m
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr("kinetic.data.verification._WORKER_READ_SECONDS_MAX", 0)
     monkeypatch.setattr("kinetic.data.verification._CHECK_INTERVAL_RATIO", math.inf)
-    monkeypatch.setattr("kinetic.data.example_table._WINDOW_SECONDS_RANGE", (math.inf, math.inf))
+    clock = SimpleNamespace(monotonic=itertools.count(0, 0.002).__next__)  # a microbatch takes 2 ms
+    monkeypatch.setattr("kinetic.data.example_table.time", clock)
     settings = ["model.stages=2", "data.microbatch_frames=8", f"data.factory={__name__}:build_slow_epoch_corpus"]
     job = resume_job(load_config(None, settings))
     verify_worker_data(job, dataset := open_job_dataset(job.config))
     SlowEpochExamples.call_count = 0
     dataset.read_microbatches(range(dataset.epoch_microbatches, 2 * dataset.epoch_microbatches))
     assert SlowEpochExamples.call_count == 3  # epochs 1, 0 and 1, for 50 microbatches
+
+
+class LazyEpochExamples(SlowEpochExamples):
+    epoch, table_epoch, build_count = 0, 0, 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __getitem__(self, index):
+        LazyEpochExamples.build_count += self.table_epoch != self.epoch
+        self.table_epoch = self.epoch
+        return super().__getitem__(index)
+
+
+def build_lazy_epoch_corpus():
+    return Corpus(LazyEpochExamples("pure"), AugmentedExamples("pure"), class_count=2)
+
+
+def test_a_worker_rarely_changes_an_epoch_whose_first_read_is_slow(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("kinetic.data.verification._CHECK_INTERVAL_RATIO", math.inf)
+    ticks = itertools.count(0, 0.02)
+    clock = SimpleNamespace(monotonic=lambda: next(ticks) + 0.3 * LazyEpochExamples.build_count)
+    monkeypatch.setattr("kinetic.data.example_table.time", clock)
+    settings = ["model.stages=2", "data.microbatch_frames=8", f"data.factory={__name__}:build_lazy_epoch_corpus"]
+    job = resume_job(load_config(None, settings))
+    verify_worker_data(job, dataset := open_job_dataset(job.config))
+    LazyEpochExamples.build_count = 0
+    dataset.read_microbatches(range(dataset.epoch_microbatches, 2 * dataset.epoch_microbatches))
+    assert 0 < LazyEpochExamples.build_count <= 5  # two windows
 
 
 class ExclusiveExamples(AugmentedExamples):

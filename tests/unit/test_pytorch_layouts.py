@@ -94,13 +94,23 @@ def test_a_loss_of_a_waveforms_sources_gets_their_lengths_in_samples(source_coun
 
 @pytest.mark.parametrize(
     ("output_kind", "loss"),
-    [("flat", nn.MSELoss()), ("frames", None), ("pooled", None), ("pooled", nn.MSELoss())],
+    [
+        ("flat", nn.MSELoss()),
+        ("frames", None),
+        ("pooled", None),
+        ("pooled", nn.MSELoss()),
+        pytest.param(
+            "fixed_time",
+            None,
+            marks=pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 435: the targets are ambiguous"),
+        ),
+    ],
 )
 def test_as_many_float_targets_as_frames_follow_the_models_output(output_kind, loss):
     class Model(nn.Linear):
         def forward(self, features, lengths):
-            if output_kind == "pooled":
-                return super().forward(features[:, 0])
+            if output_kind in ("pooled", "fixed_time"):
+                return super().forward(features[:, 0 if output_kind == "pooled" else 8])
             return super().forward(features)[..., 0 if output_kind == "flat" else slice(1)]
 
     features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])

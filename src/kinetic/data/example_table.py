@@ -68,6 +68,7 @@ class ExampleChecker:
     def __init__(self, dataset: FactoryDataset, table: np.ndarray, *, retries_reads: bool) -> None:
         self._dataset, self._table, self._retries_reads = dataset, table, retries_reads
         self._rows_by_schedule_id: dict[int, np.ndarray] = {}  # of the recent windows, in their own epochs
+        self._switch_seconds = 0.0  # of a first read in epoch 0, since a data set may defer the work of `set_epoch`
 
     def read_microbatch(self, schedule_id: int, read_batch: Callable[[], Batch]) -> Batch:
         """Return the result of `read_batch`, unless one of its examples differs from the table after that call."""
@@ -97,13 +98,16 @@ class ExampleChecker:
     def _digest_window(self, first_id: int, epoch: int, set_epoch_seconds: float) -> None:
         """Digest the microbatches from `first_id` in `epoch`, and then compare their examples in epoch 0."""
         dataset, window = self._dataset, {}
-        deadline = time.monotonic() + np.clip(_WINDOW_SET_EPOCH_RATIO * set_epoch_seconds, *_WINDOW_SECONDS_RANGE)
+        switch_seconds = max(set_epoch_seconds, self._switch_seconds)
+        deadline = time.monotonic() + np.clip(_WINDOW_SET_EPOCH_RATIO * switch_seconds, *_WINDOW_SECONDS_RANGE)
         for schedule_id in range(first_id, (epoch + 1) * dataset.epoch_microbatches)[:_WINDOW_MICROBATCHES_MAX]:
             window[schedule_id] = _digest_examples(dataset, dataset.list_indices(schedule_id), epoch)
             if time.monotonic() >= deadline:
                 break
-        for indices in map(dataset.list_indices, window):
-            self._compare_examples(indices, self._table[indices], 0)
+        indices, started_at = [index for item in window for index in dataset.list_indices(item)], time.monotonic()
+        self._compare_examples(indices[:1], self._table[indices[:1]], 0)
+        self._switch_seconds = time.monotonic() - started_at
+        self._compare_examples(indices[1:], self._table[indices[1:]], 0)
         self._rows_by_schedule_id = dict(list(self._rows_by_schedule_id.items())[-_WINDOW_MICROBATCHES_MAX:]) | window
 
     def _compare_examples(self, indices: list[int], expected_rows: np.ndarray, epoch: int) -> None:
