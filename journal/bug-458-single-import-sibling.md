@@ -1,7 +1,6 @@
-# Bug 458: a second import failed on an unrelated sibling module
+# Bug 458: a second import fails on an unrelated sibling module (open)
 
 - **Found by** an independent, model-run check of the fix of bug 447.
-- **Symptom and cause.** Every sibling was imported again, and one that registers a PyTorch operator refused the job.
-- **Fix.** If that fails, only the database's packages are imported again, provided that the first import's examples confirm the result.
-- **Test.** `test_second_import_leaves_out_a_sibling_that_can_be_imported_only_once`.
-- **Cost.** More calls of such a factory before a refusal.
+- **Symptom and cause.** Every sibling is imported again, and one that registers a PyTorch operator refuses the job. Release 0.3.0 trained it.
+- **Failed attempt.** Importing only the database's packages again trained that job, but caused bug 465 and was undone.
+- **Test.** `test_second_import_leaves_out_a_sibling_that_can_be_imported_only_once`, an expected failure.

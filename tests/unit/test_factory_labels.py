@@ -590,6 +590,7 @@ def test_whole_clips_are_held_out_beside_fixed_crops(open_corpus, source_shape):
         assert sorted(batch.labels.shape for batch in batches) == [(1, *source_shape, time) for time in (7, 9, 12)]
 
 
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 458: every sibling is imported again")
 def test_second_import_leaves_out_a_sibling_that_can_be_imported_only_once(tmp_path, request):
     (library_directory := tmp_path / "library").mkdir()
     (library_directory / "database.py").write_text(DATABASE_SOURCE)

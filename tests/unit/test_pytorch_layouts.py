@@ -175,12 +175,25 @@ def test_a_metric_or_a_scaled_mask_of_another_axis_than_time_is_refused(is_metri
         Chain(build_pipeline, transform=lambda _: Batch(waveforms, waveforms.repeat(scale, 2), np.full(4, 1)))
 
 
-def test_a_numpy_metric_of_pooled_frames_compares_each_clip_with_its_own_target():
+@pytest.mark.parametrize(
+    "uses_lengths",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="bug 466: both shapes depend on the clips' order"
+            ),
+        ),
+    ],
+)
+def test_a_numpy_metric_of_pooled_frames_compares_each_clip_with_its_own_target(uses_lengths):
     def compute_loss(outputs, labels, lengths):
         return (outputs[:, 0] - labels[:, 0].flatten()).square().mean()
 
     def compute_error(outputs, labels, lengths):
-        return np.abs(outputs[:, 0].numpy() - labels[:, 0].numpy()).mean()
+        targets = labels.numpy()[np.arange(len(labels)), lengths.numpy() - 1 if uses_lengths else 0]
+        return np.abs(outputs[:, 0].numpy() - targets).mean()
 
     def build_pipeline():
         stage = nn.Sequential(nn.Linear(4, 1, bias=False), nn.Flatten(1))

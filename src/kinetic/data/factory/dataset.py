@@ -244,12 +244,9 @@ class FactoryDataset:
                     raise
         module_name, cause = (self._settings.factory or "").partition(":")[0], None
         siblings, self._is_import_repeated = list_sibling_packages(module_name), True
-        with_siblings = (packages | siblings for packages in iterate_connection_packages(module_name))
-        # A sibling may refuse a second import. Only the original examples can show that it is not needed.
-        without_siblings = iterate_connection_packages(module_name) if self._original_examples else ()
-        for packages in chain([siblings], with_siblings, without_siblings):
+        for packages in chain([siblings], iterate_connection_packages(module_name)):
             try:
-                with hide_loaded_modules(packages):  # an import has created it
+                with hide_loaded_modules(packages | siblings):  # an import has created it
                     if opened := self._open_corpus(has_own_thread=True):
                         return opened
             except DataError as error:
