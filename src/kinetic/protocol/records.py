@@ -9,8 +9,8 @@ from msgspec.structs import force_setattr, replace
 from kinetic.protocol.ledger import EMPTY_IDS
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
-FORMAT_VERSION = 4
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
+FORMAT_VERSION = 5
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
 
 JOB_KEY = "job"
 CONTROL_KEY = "control"

@@ -187,11 +187,11 @@ def encode_job(job: Job) -> bytes:
 
 
 def _has_wrong_checksum(data: bytes, fields: dict[str, Any]) -> bool:
-    """An earlier job record has no checksum. In format version 4, it then ends with a field of `Job`."""
+    """An earlier job record has no checksum. From format version 4 on, it then ends with a field of `Job`."""
     body, field, checksum = data.rpartition(_CHECKSUM_FIELD)
     if field:
         return checksum != b"%d}" % zlib.crc32(body)
-    return fields.get("format_version") == FORMAT_VERSION and next(reversed(fields)) not in Job.__struct_fields__
+    return fields.get("format_version") in (4, 5) and next(reversed(fields)) not in Job.__struct_fields__
 
 
 def decode_job(data: bytes, record_name: str = "the store's job record") -> Job:
