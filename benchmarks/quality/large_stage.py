@@ -21,7 +21,7 @@ from torch import nn
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
 from kinetic.backends.pytorch.boundary import decode_gradients, encode_gradients
-from kinetic.interfaces import Model, ModelProfile
+from kinetic.interfaces import Arrival, Model, ModelProfile
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 WIDTH, LAYER_COUNT, ROW_COUNT, CONTRIBUTION_COUNT, STEP_COUNT = 1024, 20, 32, 4, 8
@@ -83,8 +83,8 @@ def main() -> None:
         for kind in ("update", *(["interim"] if has_interim else []), "feedback"):
             sums = run_timed(f"pass: take_{kind}", getattr(stage, f"take_{kind}"), is_remote=True)
             for _ in range(CONTRIBUTION_COUNT):
-                delay = () if kind == "update" else (8.0,)
-                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), sums, *delay)
+                arguments = () if kind == "update" else (Arrival(1, 8, 8),)
+                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), sums, *arguments)
             del sums
         run_timed("step: apply_update", optimizer.apply_update, 300 + step, 0.3)
     state = optimizer.dump_state()

@@ -1,6 +1,6 @@
-"""Write interrupted runs and checkpoints of commit 41aa943 to an archive, for test_compatibility.py.
+"""Write interrupted runs and checkpoints of commit 3c89303 to an archive, for test_compatibility.py.
 
-PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/41aa943.tar.xz
+PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/3c89303.tar.xz
 
 RELEASE is a checkout of that commit. Earlier revisions of this file wrote the other archives.
 """
@@ -23,6 +23,8 @@ MICROBATCH_COUNT = 1200
 SETTINGS = {"model.stages": 3, "limits.max_unsaved_steps": 4, "limits.max_staleness_steps": 64}
 SETTINGS_BY_MODEL = {
     "dense": SETTINGS | {"model.width": 4, "data.path": "shards"},
+    "soap": SETTINGS | {"model.width": 4, "data.path": "shards", "training.optimizer": "soap"},
+    "rate_hook": SETTINGS | {"model.factory": "release_model:build_with_rate_hook", "data.path": "shards"},
     "scheduler": SETTINGS | {"model.factory": "release_model:build_scheduled", "data.path": "shards"},
     "averaged": SETTINGS | {"model.factory": "release_model:build_averaged", "data.path": "shards"},
     "data_factory": SETTINGS
@@ -61,6 +63,22 @@ def build_averaged(feature_count, class_count):
     stages = build_stages(feature_count, class_count)
     stages[1].norm.weight.requires_grad_(False)
     return Pipeline(stages, average_decay=0.9)
+
+
+def create_decaying_optimizer(parameters, learning_rate):
+    optimizer, step_count = torch.optim.AdamW(parameters.values(), learning_rate), 0
+
+    def assign_rate(optimizer, *_):
+        nonlocal step_count
+        step_count += 1
+        optimizer.param_groups[0]["lr"] = 0.01 * 0.995**step_count
+
+    optimizer.register_step_pre_hook(assign_rate)
+    return optimizer
+
+
+def build_with_rate_hook(feature_count, class_count):
+    return Pipeline(build_stages(feature_count, class_count), create_optimizer=create_decaying_optimizer)
 
 
 class NoisyClips(torch.utils.data.Dataset):
@@ -145,7 +163,7 @@ def main() -> None:
             try:
                 (job.directory / "release_model.py").write_text(MODEL_SOURCE)
                 if "data.path" in settings:
-                    (prepare_tones if name == "dense" else write_clips)(job.directory / "shards")
+                    (write_clips if "model.factory" in settings else prepare_tones)(job.directory / "shards")
                 write_interrupted_run(job)
             finally:
                 job.close()
