@@ -227,7 +227,9 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             _kill_hung_workers(workers, plan.failure_timeout_seconds)
             if result is not None:
                 _abandon_late_workers(workers, assignment.job)
+        has_reaped_child = False  # SIGSTOP and SIGCONT also cause SIGCHLD, but leave no orphan.
         while workers and (status := os.waitpid(-1, os.WNOHANG))[0]:
+            has_reaped_child = True
             if not (child := workers.pop(status[0], None)):
                 continue
             exit_code = os.waitstatus_to_exitcode(status[1])
@@ -252,7 +254,7 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
                 failure = f"{_describe_worker(child.spec)} {reason}"
                 print_without_blocking(f"Error: {failure}")
                 result = stop_workers(ExitCode.CRASHED)
-        if number == signal.SIGCHLD:
+        if has_reaped_child:
             terminate_orphans(workers)
     terminate_orphans(workers)
     if failure:  # Only now, so that the other workers have saved their steps.
