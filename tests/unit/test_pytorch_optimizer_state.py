@@ -87,7 +87,8 @@ def create_chain(optimizer_type, *arguments, states=None, order=list):
         return optimizer_type(list(order(parameters.values())), learning_rate, *arguments)
 
     def build_pipeline():
-        return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer)
+        stages = [nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+        return Pipeline(stages, create_optimizer=create_optimizer, owns_learning_rate=optimizer_type is WarmupAdam)
 
     states = states and [decode_version(encode_version(StageState(), state))[1] for state in states]
     return Chain(build_pipeline, states=states, rule="backprop", warmup_steps=50, step_count=10_000)

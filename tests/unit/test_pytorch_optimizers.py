@@ -145,6 +145,7 @@ def test_state_that_an_optimizer_keeps_in_its_groups_survives_a_resume():
             super().step()
 
     options = {"create_optimizer": lambda parameters, learning_rate: CountingSgd(parameters.values(), learning_rate)}
+    options["owns_learning_rate"] = True
     original = create_chain(**options).train_steps(range(3))
     resumed = create_chain(original.dump_states(), **options).train_steps(range(3, 6))
     np.testing.assert_equal(resumed.get_parameters(), original.train_steps(range(3, 6)).get_parameters())

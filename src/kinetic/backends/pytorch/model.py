@@ -9,7 +9,6 @@ from typing import Any
 from weakref import WeakSet
 
 import msgspec
-import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import nn
@@ -54,6 +53,7 @@ from kinetic.backends.pytorch.named_inputs import reject_dropped_inputs
 from kinetic.backends.pytorch.naming import select_trainable, sort_names
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.optimizer_checks import check_updater
+from kinetic.backends.pytorch.optimizer_factory import read_optimizer_options
 from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.pipeline import HeadFactory, Pipeline, get_layers, get_unsplit_model, split_sequential
 from kinetic.backends.pytorch.profile import ChainProfile
@@ -122,8 +122,7 @@ class PytorchModel:
                 other_samples = sample_matrices(get_unsplit_model(self._build_pipeline(training.seed ^ 1)))
         pipeline = self._call_factory(training.seed)
         self.stage_count, self._pass_lengths = model.stages or len(pipeline.stages), pipeline.pass_lengths
-        self._create_optimizer, self._create_scheduler = pipeline.create_optimizer, pipeline.create_scheduler
-        self._average_decay = pipeline.average_decay
+        self._optimizer_options, self._average_decay = read_optimizer_options(pipeline), pipeline.average_decay
         is_standard = pipeline.loss is nn.functional.cross_entropy or type(pipeline.loss) is nn.CrossEntropyLoss
         self._has_own_loss = callable(pipeline.loss) and not is_standard
         self._devices = _select_devices(model.device, self.stage_count)
@@ -204,7 +203,7 @@ class PytorchModel:
                 self._training,
                 self._predictor,
                 state,
-                self._get_updater_factory(stage, definition.trainable),
+                self._get_updater_factory(definition.trainable),
             ),
             is_last=stage == self.stage_count - 1,
             has_random_weights=self.profile.has_random_weights,
@@ -338,20 +337,18 @@ class PytorchModel:
             return create_head(module, FrameHeadLoss(pipeline, chain))
 
     def _get_updater_factory(
-        self, stage: int, parameters: Mapping[str, nn.Parameter]
+        self, parameters: Mapping[str, nn.Parameter]
     ) -> Callable[[Array, Array], TorchUpdater] | None:
-        layout, indices = create_layout(parameters), self._chain.rate_assigning_optimizers
-        if not (layout.size and (self._create_optimizer or self._create_scheduler)):
+        layout = create_layout(parameters)
+        if not (layout.size and self._optimizer_options):
             return None
         return partial(
             TorchUpdater,
             layout,
-            create_optimizer=self._create_optimizer,
-            create_scheduler=self._create_scheduler,
+            options=self._optimizer_options,
             training=self._training,
             model_parameters=parameters,
             microbatch_count=self._dataset.microbatch_count,
-            rate_assigning_indices=indices[stage] if indices else (),
         )
 
     def _validate_pipeline(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> None:
@@ -368,17 +365,15 @@ class PytorchModel:
                 head = self._check_head(pipeline, stage, runs)
                 head_sizes.append(head.layout.size if head else 0)
                 signatures.append(create_signature(module, names[stage], head))
-        state_bytes, counts, rate_indices = 0, [], [list[int]() for _ in pipeline.stages]
+        state_bytes, counts = 0, []
         for stage, (module, head_size) in enumerate(zip(pipeline.stages, head_sizes, strict=True)):
             trainable = select_trainable(module, names[stage])
             layout = create_layout(trainable)
             previous_names = [name for item in self._signatures[stage : stage + 1] for name in item.optimizers]
             optimizer_names = ["built-in AdamW"] if layout.size else previous_names
-            if create_updater := self._get_updater_factory(stage, trainable):
+            if create_updater := self._get_updater_factory(trainable):
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
-                    # The zero pages of these buffers are never touched, so they take no memory.
-                    updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
-                    rate_indices[stage] = check_updater(updater, trainable, get_unsplit_model(pipeline))
+                    updater = check_updater(create_updater, trainable, get_unsplit_model(pipeline))
                     self._state_checker.check_step_hooks(pipeline, updater.optimizers, batches[range(1)], runs[0])
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
             signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
@@ -386,7 +381,6 @@ class PytorchModel:
             tensor_bytes += 4 * layout.size * bool(self._average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
-        self._update_chain(rate_assigning_optimizers=rate_indices)
         self.profile = replace(self.profile, parameter_counts=counts, state_bytes=state_bytes)
         self.profile, self._signatures = replace(self.profile, signatures=encode_signatures(signatures)), signatures
 

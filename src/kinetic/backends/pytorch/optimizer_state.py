@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
+from kinetic.backends.pytorch.rate_owners import RATE_REMEDY, RateSource
 from kinetic.backends.pytorch.state_encoding import StateEncoder, decode_state
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
@@ -16,7 +17,8 @@ from kinetic.interfaces import Tensors
 _PREFIX = "optimizer/torch"
 _STANDARD_ENTRIES = ("state", "param_groups")
 _UNSAVED_ATTRIBUTES = (*_STANDARD_ENTRIES, "defaults", "_opt_called")
-_UNSAVED_GROUP_KEYS = ("params", "param_names", "lr")
+_PARAMETER_KEYS = ("params", "param_names")
+_OLD_RATE_KEY = "kinetic_own_lr"  # in format 4: the rate that the user's code had assigned to the group, or None
 
 
 def count_saved_optimizers(state: Tensors) -> int:
@@ -27,20 +29,24 @@ class OptimizerState:
     """Saves and loads the state of a stage's optimizer number `index`, by the names of its `parameters`.
 
     The state is the `state_dict`, the attributes, and the same of each optimizer in an attribute. Group entries and
-    attributes that still have their initial values are hyperparameters, which a later factory may change.
+    attributes that still have their initial values are hyperparameters, which a later factory may change. `lr` is
+    saved only if the user's code owns it.
     """
 
-    def __init__(self, optimizer: torch.optim.Optimizer, index: int, parameters: Mapping[str, nn.Parameter]) -> None:
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, index: int, parameters: Mapping[str, nn.Parameter], source: RateSource
+    ) -> None:
+        self._rate_source, self._unsaved_keys = source, _PARAMETER_KEYS + (() if source == "user" else ("lr",))
         self._optimizer, self._prefix = optimizer, f"{_PREFIX}_{index}/" if index else f"{_PREFIX}/"
         self._parameters, names = parameters, {id(parameter): name for name, parameter in parameters.items()}
         if not _has_only_parameters(optimizer, names):
             raise ConfigError("the optimizer must be built on the parameters that are passed in, not on the model's")
         self._group_names = [[names[id(item)] for item in group["params"]] for group in optimizer.param_groups]
         self._names = [name for group in self._group_names for name in group]  # by the index that `state_dict` uses
-        self._initial_groups = [self._encode_entries(group, _UNSAVED_GROUP_KEYS) for group in optimizer.param_groups]
+        self._initial_groups = [self._encode_entries(group, self._unsaved_keys) for group in optimizer.param_groups]
         self._initial_attributes = self._encode_entries(vars(optimizer), _UNSAVED_ATTRIBUTES)
         self._wrapped = {
-            name: OptimizerState(item, index, parameters)
+            name: OptimizerState(item, index, parameters, source)
             for name, item in vars(optimizer).items()
             if isinstance(item, torch.optim.Optimizer) and item is not optimizer and _has_only_parameters(item, names)
         }
@@ -68,7 +74,7 @@ class OptimizerState:
             "names": self._names,
             "group_names": self._group_names,
             "changes": [
-                self._select_changes(group, initial, _UNSAVED_GROUP_KEYS)
+                self._select_changes(group, initial, self._unsaved_keys)
                 for group, initial in zip(optimizer.param_groups, self._initial_groups, strict=True)
             ],
             "attributes": self._select_changes(vars(optimizer), self._initial_attributes, _UNSAVED_ATTRIBUTES),
@@ -109,11 +115,23 @@ class OptimizerState:
         wrapper_state = content.get("wrapper_state", {})
         optimizer.state.update({key: value for key, value in wrapper_state.items() if key is not None})
         vars(optimizer).update(attributes)
-        self._initial_groups = [self._encode_entries(group, _UNSAVED_GROUP_KEYS) for group in optimizer.param_groups]
+        self._initial_groups = [self._encode_entries(group, self._unsaved_keys) for group in optimizer.param_groups]
         saved_groups = zip(content.get("group_names", self._group_names), content["changes"], strict=False)
         changes_by_name = {name: changes for names, changes in saved_groups for name in names}
         for group, names in zip(optimizer.param_groups, self._group_names, strict=True):
-            group.update(next((changes_by_name[name] for name in names if name in changes_by_name), {}))
+            changes: dict[str, Any] = next((changes_by_name[name] for name in names if name in changes_by_name), {})
+            group.update(self._convert_changes(changes))
+
+    def _convert_changes(self, changes: dict[str, Any]) -> dict[str, Any]:
+        """Return a group's saved changes for the current owner of `lr`."""
+        if (assigned_rate := changes.get(_OLD_RATE_KEY)) is not None:
+            if self._rate_source == "training":
+                raise DataError(
+                    f"the saved state of {type(self._optimizer).__name__} has the rate {assigned_rate:g}, which its "
+                    f"step or a step hook assigned to lr. {RATE_REMEDY}"
+                )
+            changes = changes | {"lr": assigned_rate}
+        return {key: value for key, value in changes.items() if key not in (*self._unsaved_keys, _OLD_RATE_KEY)}
 
     def _encode_entries(self, entries: Mapping[str, Any], excluded: Container[str]) -> dict[str, bytes | None]:
         """Return a snapshot of each entry that can be saved. It is None for one with arrays, which is always saved."""

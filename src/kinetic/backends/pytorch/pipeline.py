@@ -39,9 +39,14 @@ class Pipeline:
             only if `loss` is not a mean over labels, clips or weighted classes.
         create_optimizer: Called for each stage as `create_optimizer(parameters_by_name, learning_rate)`, with
             the job's `step_count` too if it has a parameter of that name. It returns an optimizer or a list of them,
-            and a scheduler that it attaches is used. The default is AdamW with the settings of `[training]`.
+            and a scheduler that it attaches is used. The default is AdamW with the settings of `[training]`. If it
+            has a parameter `stateful`, that is a dict in which it registers the objects that it creates.
         create_scheduler: Called for each optimizer as `create_scheduler(optimizer, step_count)`. A scheduler advances
             once a step, and replaces the warm-up and decay of the `[training]` table.
+        owns_learning_rate: Whether the optimizer's `step` or its hooks assign `lr`, which otherwise stops the job.
+            Kinetic then saves `lr` and never writes it, so no schedule of its own applies.
+        stateful: Objects that the optimizer's `step` or its hooks change, by name: dicts, and objects with `state_dict`
+            and `load_state_dict`. Each stage has its own state of them, which is saved with its optimizer.
         average_decay: If set, checkpoints and evaluation use an exponential moving average of the weights, which is
             updated after each step with this decay rate.
         create_head: Called as `create_head(stage)` for every stage but the last. The module is a small substitute for
@@ -59,6 +64,10 @@ class Pipeline:
     count_labels: Callable[[Tensor, Tensor | None], Tensor | float] | None = None
     create_optimizer: OptimizerFactory | None = None
     create_scheduler: SchedulerFactory | None = None
+    # Off by default, because scaling the weight change instead of `lr` breaks constraints that `step` itself applies.
+    # Turn it on for code that assigns `lr` (journal/optimizer-contract.md).
+    owns_learning_rate: bool = False
+    stateful: Mapping[str, Any] = field(default_factory=dict)
     average_decay: float | None = None
     create_head: HeadFactory | None = None
     pass_lengths: bool = True

@@ -55,7 +55,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     constant_loss: float = 0.0  # see `measure_constant_loss`; 0 for a standard loss
     no_grad_stages: list[int] = []  # whose outputs have no autograd graph in the dry run
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
-    rate_assigning_optimizers: list[list[int]] = []  # of each stage: the indices of those whose first step sets `lr`
     files_digest: str = ""  # a key of `factory_files.snapshots`
     file_digests: dict[str, str] = {}  # by path; see `compute_file_digests`
     read_paths: list[str] = []  # the last files of any kind that the factory has read

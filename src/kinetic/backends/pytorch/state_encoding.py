@@ -1,6 +1,6 @@
 """Nested values with tensors, as MessagePack and named arrays. Decoding keeps each type and runs no user code."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping
 from typing import Any
 
@@ -26,7 +26,7 @@ class StateEncoder:
     def __init__(self, prefix: str, parameters: Mapping[str, Tensor]) -> None:
         self.arrays: Tensors = {}
         self._prefix = prefix
-        self._encoded = {id(item): encode_reference(name) for name, item in parameters.items()}
+        self._encoded = {id(item): _encode_typed("parameter", name) for name, item in parameters.items()}
 
     def encode_value(self, value: Any) -> bytes:
         return msgspec.msgpack.encode(self._convert_value(value))
@@ -34,6 +34,8 @@ class StateEncoder:
     def _convert_value(self, value: Any) -> Any:
         if isinstance(value, dict):
             pairs = [(self._convert_value(key), self._convert_value(item)) for key, item in value.items()]
+            if isinstance(value, Counter):  # such as the milestones of `MultiStepLR`
+                return _encode_typed("Counter", pairs)
             return _encode_typed("dict", pairs) if any(isinstance(key, Ext) for key, _ in pairs) else dict(pairs)
         if isinstance(value, list):
             return list(map(self._convert_value, value))
@@ -58,7 +60,7 @@ class StateEncoder:
             return float(value)  # MessagePack refuses a subclass
         if value is None or isinstance(value, int | str | bytes):
             return value
-        raise ConfigError(f"cannot save a value of type {type(value).__name__} in the optimizer's state_dict")
+        raise ConfigError(f"cannot save a value of type {type(value).__name__} in a state_dict")
 
     def _convert_tensor(self, tensor: Tensor) -> Ext:
         if tensor.dtype in _NUMPY_FLOAT_DTYPES or not (tensor.is_floating_point() or tensor.is_complex()):
@@ -70,16 +72,6 @@ class StateEncoder:
         name = f"{self._prefix}{len(self.arrays)}"
         self.arrays[name] = array
         return name
-
-
-def encode_reference(name: str) -> Ext:
-    """`decode_state` replaces the result by the item `name` of its `parameters`."""
-    return _encode_typed("parameter", name)
-
-
-def encode_view(name: str, view: Tensor) -> Ext:
-    """`decode_state` replaces the result by that view of the item `name` of its `parameters`."""
-    return _encode_typed("view", name, tuple(view.shape), view.stride(), view.storage_offset())
 
 
 def _encode_typed(type_name: str, *arguments: Any) -> Ext:
@@ -103,13 +95,13 @@ def decode_state(data: bytes, arrays: Tensors, parameters: Mapping[str, Any]) ->
     constructors: dict[str, Any] = {
         **_COLLECTION_TYPES,
         "dict": dict,
+        "Counter": lambda pairs: Counter(dict(pairs)),
         "deque": deque,
         "array": create_array,
         "dtype": dtypes.__getitem__,
         "device": torch.device,
         "parameter": parameters.get,
         "tensor": lambda name, dtype, shape: get_tensor(name).view(dtypes[dtype]).reshape(shape),
-        "view": lambda name, *layout: parameters[name].data.as_strided(*layout),
     }
 
     def decode_extension(code: int, content: memoryview) -> Any:
