@@ -11,13 +11,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
-from kinetic.errors import ConfigError, DataError, FileAccessError, KineticError
+from kinetic.errors import ConfigError, DataError
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import AuditReport
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
+from kinetic.paths import guard_paths
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
 from kinetic.runtime.code_allowlist import (
@@ -66,21 +67,11 @@ __all__ = [
 logger = logging.getLogger(__name__)
 
 
-@contextmanager
-def _convert_file_errors() -> Iterator[None]:
-    try:
-        yield
-    except KineticError:
-        raise
-    except OSError as error:
-        raise FileAccessError(str(error)) from error
-
-
-create_credentials = _convert_file_errors()(credentials.create_credentials)
+create_credentials = guard_paths(credentials.create_credentials)
 _wrap_hook = restore_working_directory()
 
 
-@_convert_file_errors()
+@guard_paths
 def train_model(
     job: JobConfig | Path | str | None,
     run_directory: Path | str,
@@ -126,7 +117,7 @@ def train_model(
                 return follow_local_run(run, service, run_directory, check_health, on_poll)
 
 
-@_convert_file_errors()
+@guard_paths
 def run_workers(
     job_file: Path | str,
     data_directory: Path | str,
@@ -155,14 +146,14 @@ def run_workers(
         )
 
 
-@_convert_file_errors()
+@guard_paths
 def stop_run(location: Path | str) -> None:
     """Ask every worker to save its steps and exit."""
     with Run(location) as run:
         update_control(run.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
 
 
-@_convert_file_errors()
+@guard_paths
 def resume_run(job_file: Path | str) -> None:
     """Clear a cluster job's stop or failure and adopt the job file's settings, so that workers can start again."""
     with Run(job_file) as run:
@@ -183,7 +174,7 @@ def resume_run(job_file: Path | str) -> None:
             resume_job(run.store, job, revision, control.stop_count)
 
 
-@_convert_file_errors()
+@guard_paths
 def export_checkpoint(
     location: Path | str,
     output_directory: Path | str,
@@ -203,7 +194,7 @@ def export_checkpoint(
         allow_functions(config, list_import_paths(Path(location)), job.import_paths, overwrite=False)
 
 
-@_convert_file_errors()
+@guard_paths
 def evaluate_checkpoint(
     checkpoint_directory: Path | str,
     data_directory: Path | str | None = None,
@@ -237,14 +228,14 @@ def evaluate_checkpoint(
         return evaluate_model(recorded_job, checkpoint.parameters, directory)
 
 
-@_convert_file_errors()
+@guard_paths
 def get_status(location: Path | str, *, with_rates: bool = False) -> RunStatus:
     """Return the status once each stage's heartbeat has arrived or is overdue. Rates need a little longer."""
     with Run(location) as run:
         return Observer(run).observe_status(with_rates=with_rates)
 
 
-@_convert_file_errors()
+@guard_paths
 def audit_run(location: Path | str, records_file: Path | str | None = None) -> AuditReport:
     """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
     with Run(location) as run:
@@ -252,7 +243,7 @@ def audit_run(location: Path | str, records_file: Path | str | None = None) -> A
         return auditor.audit_run(run, Path(records_file) if records_file else None)
 
 
-@_convert_file_errors()
+@guard_paths
 def monitor_run(
     job_file: Path | str,
     output_directory: Path | str,
@@ -293,6 +284,7 @@ def monitor_run(
                     return follow_cluster_job(run, service, output_directory)
 
 
+@guard_paths
 @contextmanager
 def serve_dashboard(
     location: Path | str,

@@ -3,6 +3,8 @@
 import os
 import signal
 import sys
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
@@ -13,6 +15,13 @@ from kinetic.streams import ignore_write_errors
 from kinetic.text import escape_text
 
 _INTERRUPTED_EXIT_CODE = 130
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"kinetic {version('kinetic-trainer')}")
+        raise typer.Exit
+
 
 app = typer.Typer(
     help="Train deep chain models on unreliable clusters.",
@@ -32,6 +41,13 @@ app.command("worker")(cluster.worker_command)
 app.command("monitor")(monitoring.monitor_command)
 app.command("stop")(cluster.stop_command)
 app.command("resume")(cluster.resume_command)
+
+
+@app.callback()
+def _accept_global_options(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

@@ -16,6 +16,7 @@ from msgspec import Meta, Struct
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError
 from kinetic.learning.settings import ModelSettings, PositiveInt, PredictorSettings, TrainingSettings
+from kinetic.paths import guard_paths, reject_url
 
 Seconds = Annotated[float, Meta(gt=0, le=86_400)]
 Size = PositiveInt | str
@@ -109,6 +110,7 @@ class JobConfig(Struct, frozen=True, forbid_unknown_fields=True):
     monitor: MonitorSettings = msgspec.field(default_factory=MonitorSettings)
 
 
+@guard_paths
 def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base: JobConfig | None = None) -> JobConfig:
     """Read a job file, or else start from `base` or the defaults, and apply overrides of the form `table.key=value`.
 
@@ -235,4 +237,5 @@ def _apply_override(tables: dict[str, Any], override: str) -> str:
 def _resolve_paths(tables: dict[str, Any], directory: Path) -> None:
     for table, key in _PATH_SETTINGS:
         if isinstance(tables.get(table), dict) and isinstance(tables[table].get(key), str):
+            reject_url(f"{table}.{key}", tables[table][key])
             tables[table][key] = str(directory / Path(tables[table][key]).expanduser())

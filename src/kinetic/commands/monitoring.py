@@ -11,6 +11,7 @@ from typer import Option
 from kinetic.commands.cluster import JobArgument
 from kinetic.commands.training import JsonOption, RunArgument, create_reason_printer, print_result
 from kinetic.errors import StoreUnavailableError
+from kinetic.paths import guard_paths
 
 _VIOLATION_EXIT_CODE = 1
 _UNVERIFIED_EXIT_CODE = 3
@@ -111,6 +112,7 @@ def _print_json(value: object) -> None:
     typer.echo(msgspec.json.encode(value))
 
 
+@guard_paths
 def _watch_status(location: Path, *, is_json: bool) -> None:
     from rich.console import Console
     from rich.live import Live

@@ -22,6 +22,7 @@ from kinetic.data.shards import SPLIT_NAMES, get_array_path
 from kinetic.data.splits import find_aliases, split_clips
 from kinetic.data.writer import get_staging_path, normalize_features, stage_output
 from kinetic.errors import ConfigError, DataError
+from kinetic.paths import guard_paths
 
 AUTOMATIC_SAMPLE_RATE_MAX = 16000
 DEFAULT_CONTEXT_FRAMES = 5
@@ -55,6 +56,7 @@ class PrepareSummary:
     skipped_clips: list[str]  # the manifest line and the cause of each invalid clip
 
 
+@guard_paths
 def prepare_shards(
     manifest: str | Path,
     output_directory: str | Path,
