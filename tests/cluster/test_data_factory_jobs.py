@@ -1,6 +1,7 @@
 """Jobs whose data comes from `data.factory`, on real worker processes."""
 
 import json
+import re
 
 import pytest
 
@@ -48,6 +49,22 @@ def build_invalid(count, is_missing):
 
 def build_unrepeatable(count):
     return Corpus(Sequences(count + os.getpid() % 1000), Sequences(20), class_count=3)
+
+
+def build_short_clip(count):
+    examples = [(torch.randn(3 if index == 23 else 30, 8), index % 3) for index in range(count)]
+    return Corpus(examples, examples[:20], class_count=3)
+
+
+class Classifier(nn.Conv1d):
+    def forward(self, values):
+        return super().forward(values.transpose(1, 2)).mean(2)
+
+
+def build_convolution(class_count):
+    from kinetic.pytorch import Pipeline
+
+    return Pipeline([nn.Linear(8, 8), Classifier(8, class_count, 5)], pass_lengths=False)
 
 
 def build_model(class_count):
@@ -104,4 +121,14 @@ def test_invalid_example_does_not_advise_a_lower_learning_rate(create_recipe_job
     job = create_recipe_job("build_invalid", {"data.arguments.is_missing": is_missing, "data.microbatch_frames": 2})
     result = run_command("train", job.job_file, "--run-dir", job.directory / "run")
     assert result.returncode == 1 and "the job failed at stage 0" in result.stderr and "train[301]" in result.stderr
+    assert "Correct the cause" in result.stderr and "learning_rate" not in result.stderr
+
+
+def test_exception_of_a_later_stage_names_the_examples_and_not_the_learning_rate(create_recipe_job):
+    job = create_recipe_job(
+        "build_short_clip", {"model.factory": "recipe:build_convolution", "cluster.batch_microbatches": 1}
+    )
+    result = run_command("train", job.job_file, "--run-dir", job.directory / "run")
+    assert result.returncode == 1 and "the job failed at stage 1" in result.stderr and "Kernel size" in result.stderr
+    assert re.search(r"forward pass of microbatch \d+, .*: train\[23\] \(length 3\)", result.stderr)
     assert "Correct the cause" in result.stderr and "learning_rate" not in result.stderr

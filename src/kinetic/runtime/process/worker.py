@@ -22,10 +22,11 @@ from msgspec.structs import replace
 from kinetic.config import parse_size
 from kinetic.errors import (
     ConfigError,
-    DataError,
     DeviceError,
+    DivergenceError,
     FencedError,
     KineticError,
+    NonFiniteError,
     NonFiniteInputError,
     StoreUnavailableError,
 )
@@ -43,6 +44,7 @@ from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.drain import drain_pipeline
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
+from kinetic.runtime.process.pass_errors import ReportingStage
 from kinetic.runtime.process.restore_wait import ABSENCE_TIMEOUTS, wait_for_disk_quorum
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.stage_builder import JobEndedError, StageBuilder
@@ -324,7 +326,7 @@ class Worker:
             stage,
             member,
             driver,
-            stage_model,
+            ReportingStage(stage_model, self._dataset),
             self._activity.mark_loading()(create_optimizer),
             builder.read_initial_state,
             reducer,
@@ -392,10 +394,13 @@ class Worker:
             logger.error("%s", error)
             await self._call_store(partial(report_fork, self._store, error))
             return ExitCode.FAILED
-        detail = str(error) if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
+        detail = "\n".join([str(error), *getattr(error, "__notes__", ())])
+        detail = detail if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
         failure = f"stage {' or '.join(map(str, stages))}: {escape_text(detail)}"
         logger.error("%s", failure)
-        is_input_failure = isinstance(error, DataError | ConfigError | NonFiniteInputError)
+        is_input_failure = isinstance(error, NonFiniteInputError) or not isinstance(
+            error, NonFiniteError | DivergenceError
+        )
 
         def add_failure(old: Control) -> Control:
             return old if old.failure else replace(old, failure=failure, is_input_failure=is_input_failure)
