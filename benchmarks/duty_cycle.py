@@ -3,6 +3,7 @@
 python -m benchmarks.duty_cycle
 """
 
+import argparse
 import itertools
 import math
 import multiprocessing
@@ -17,7 +18,6 @@ from benchmarks.lag import LagInterval, inject_lag
 
 FACTORS = (1.5, 4.0, 10.0)
 INTERVAL_S = 1.0
-REPEAT_COUNT = 9
 WIDTH, ROW_COUNT = 64, 512
 INPUT_COUNT = 50  # 6.5 MB in all, like the buffer of a stage without lag
 
@@ -40,6 +40,9 @@ def measure_rate(pid: int, block_count: c_longlong, factor: float) -> float:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--repeats", type=int, default=9)
+    repeat_count = parser.parse_args().repeats
     block_count = multiprocessing.RawValue(c_longlong)
     process = multiprocessing.Process(target=run_blocks, args=(block_count,), daemon=True)
     process.start()
@@ -48,7 +51,7 @@ def main() -> None:
     for factor in FACTORS:
         shares = [
             factor * measure_rate(process.pid, block_count, factor) / measure_rate(process.pid, block_count, 1.0)
-            for _ in range(REPEAT_COUNT)
+            for _ in range(repeat_count)
         ]
         print(f"factor {factor}: {statistics.median(shares):.1%} of nominal ({min(shares):.1%} to {max(shares):.1%})")
 

@@ -27,27 +27,27 @@ from kinetic.learning.settings import ModelSettings, PredictorSettings, Training
 WIDTH, LAYER_COUNT, ROW_COUNT, CONTRIBUTION_COUNT, STEP_COUNT = 1024, 20, 32, 4, 8
 
 
-def build_stages(feature_count: int, class_count: int) -> list[nn.Module]:
+def build_stages(feature_count: int, class_count: int, width: int = WIDTH) -> list[nn.Module]:
     def build_layers() -> list[nn.Module]:
-        return [item for _ in range(LAYER_COUNT) for item in (nn.Linear(WIDTH, WIDTH), nn.LayerNorm(WIDTH), nn.SiLU())]
+        return [item for _ in range(LAYER_COUNT) for item in (nn.Linear(width, width), nn.LayerNorm(width), nn.SiLU())]
 
     return [
-        nn.Sequential(nn.Linear(feature_count, WIDTH), *build_layers()),
+        nn.Sequential(nn.Linear(feature_count, width), *build_layers()),
         nn.Sequential(*build_layers()),
-        nn.Sequential(*build_layers(), nn.Linear(WIDTH, class_count)),
+        nn.Sequential(*build_layers(), nn.Linear(width, class_count)),
     ]
 
 
-def open_model(profile: ModelProfile | None) -> Model:
+def open_model(width: int, profile: ModelProfile | None) -> Model:
     torch.set_num_threads(1)
-    settings = ModelSettings(factory="benchmarks.quality.large_stage:build_stages")
+    settings = ModelSettings(factory="benchmarks.quality.large_stage:build_stages", arguments={"width": width})
     training, dataset = TrainingSettings(learning_rate=1e-5), open_task("depth", None, 0, ROW_COUNT, 1000)
     return create_model(settings, training, PredictorSettings(), dataset, profile, is_validated=profile is not None)
 
 
-def create_messages() -> tuple[ModelProfile, bytes, bytes]:
+def create_messages(width: int) -> tuple[ModelProfile, bytes, bytes]:
     """Return the profile, and the middle stage's input and true gradient."""
-    model, payloads = open_model(None), [b""]
+    model, payloads = open_model(width, None), [b""]
     for index in range(3):
         stage = model.create_stage(index)
         weights = stage.load_weights(model.create_optimizer(index, None).dump_weights())
@@ -58,12 +58,14 @@ def create_messages() -> tuple[ModelProfile, bytes, bytes]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--no-interim", action="store_true")
-    has_interim = not parser.parse_args().no_interim
+    parser.add_argument("--width", type=int, default=WIDTH)
+    arguments = parser.parse_args()
+    has_interim = not arguments.no_interim
     with multiprocessing.get_context("spawn").Pool(1) as pool:
-        profile, payload, gradient = pool.apply(create_messages)
+        profile, payload, gradient = pool.apply(create_messages, (arguments.width,))
     interim = encode_gradients(1.0, decode_gradients(gradient, torch.device("cpu"))[1], torch.bfloat16)
     idle_bytes, seconds = psutil.Process().memory_info().rss, defaultdict(lambda: [0.0] * STEP_COUNT)
-    model = open_model(profile)
+    model = open_model(arguments.width, profile)
     stage, optimizer = model.create_stage(1), model.create_optimizer(1, None)
 
     def run_timed(name: str, function: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
@@ -83,8 +85,8 @@ def main() -> None:
         for kind in ("update", *(["interim"] if has_interim else []), "feedback"):
             sums = run_timed(f"pass: take_{kind}", getattr(stage, f"take_{kind}"), is_remote=True)
             for _ in range(CONTRIBUTION_COUNT):
-                arguments = () if kind == "update" else (Arrival(1, 8, 8),)
-                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), sums, *arguments)
+                arrival = () if kind == "update" else (Arrival(1, 8, 8),)
+                run_timed(f"step: add_{kind}", getattr(optimizer, f"add_{kind}"), sums, *arrival)
             del sums
         run_timed("step: apply_update", optimizer.apply_update, 300 + step, 0.3)
     state = optimizer.dump_state()

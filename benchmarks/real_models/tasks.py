@@ -2,6 +2,7 @@
 
 import argparse
 import fcntl
+import math
 import subprocess
 import sys
 import tempfile
@@ -43,12 +44,14 @@ TASKS = {
 }
 
 
-def prepare_task(task: Task, archive_path: Path, directory: Path) -> None:
+def prepare_task(task: Task, archive_path: Path, directory: Path, data_fraction: float) -> None:
     """Write one data set for each held-out split under `directory`, unless it exists. They share the training rows."""
     if directory.exists():
         return
     with tempfile.TemporaryDirectory(dir=directory.parent) as name:
-        rows = write_corpus(archive_path, Path(name), HELD_OUT_COUNTS | {"train": task.utterance_count}, task.kind)
+        counts = HELD_OUT_COUNTS | {"train": task.utterance_count}
+        counts = {split: math.ceil(data_fraction * count) for split, count in counts.items()}
+        rows = write_corpus(archive_path, Path(name), counts, task.kind)
         for split in HELD_OUT_COUNTS:
             manifest_path, shard_directory = Path(name, f"{split}.jsonl"), Path(name, "shards", split)
             write_manifest(manifest_path, rows, split)
@@ -65,6 +68,7 @@ def add_job_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("task", choices=TASKS)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--set", action="append", default=[], dest="overrides", metavar="TABLE.KEY=VALUE")
+    parser.add_argument("--data-fraction", type=float, default=1.0, help="of each split's utterances, in new shards")
     parser.add_argument("--directory", type=Path, default=Path("runs/real-models"), help="holds the shards and the run")
 
 
@@ -74,7 +78,7 @@ def prepare_job(options: argparse.Namespace) -> api.JobConfig:
     options.directory.mkdir(parents=True, exist_ok=True)
     with data_directory.with_suffix(".lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)  # concurrent runs share the shards
-        prepare_task(task, options.archive_path, data_directory)
+        prepare_task(task, options.archive_path, data_directory, options.data_fraction)
     sys.path.insert(0, str(task.job_file.parent))
     overrides = [f"data.path={data_directory / 'validation'}", f"training.seed={options.seed}"]
     return api.load_config(task.job_file, [*task.overrides, *overrides, *options.overrides])

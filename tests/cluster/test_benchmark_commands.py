@@ -1,0 +1,147 @@
+"""A tiny run of each benchmark command that the docs name. The results are checked for their form, not their speed."""
+
+import io
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+import soundfile
+import torch
+
+from tests.cluster.support import TIMEOUT_SECONDS, wait_until, write_shards
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+TINY_TRIAL = "stages=3 width=16 total_frames=16384 snapshot_count=2"
+TINY_CONFORMER = [
+    *("digits.tar", "deep_conformer", "--data-fraction=0.005", "--set=model.stages=3"),
+    *("--set=model.arguments={width=16, block_count=3}", "--set=training.total_frames=12640"),
+]
+NEEDS_NAMESPACES = pytest.mark.skipif(
+    os.geteuid() != 0 or not (shutil.which("ip") and shutil.which("etcd") and Path("/dev/net/tun").exists()),
+    reason="needs root, ip, etcd and /dev/net/tun",
+)
+NEEDS_CUDA = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+
+
+def create_case(module, arguments, expected_pattern, marks=()):
+    return pytest.param(module, arguments, expected_pattern, marks=marks, id=module)
+
+
+CASES = [
+    create_case("audit_speed", ["run", "--microbatches=8000", "--steps=100", "--processes=1"], "verified: True"),
+    create_case(
+        "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline \| none \| 1 "
+    ),
+    create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
+    create_case("link_cost", ["--count=2"], r'"tls": \{"30": \d+'),
+    create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
+    create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
+    create_case("quality.large_stage", ["--width=16"], r"saved state [\d.]+ copies"),
+    create_case("real_models", TINY_CONFORMER, r'"steps": 10, .*"frames_per_second"'),
+    create_case("real_models.roofline", TINY_CONFORMER, r'"all_passes_ms": [\d.]+'),
+    create_case("roofline", [f"system=synthetic {TINY_TRIAL} total_frames=300000"], r'"gemm_fraction":[\d.]+'),
+    create_case(
+        "slow_network",
+        ["--parameters=1e3", "--stages=2", "--replicas=2", "--seconds=2", "--congestion-control=reno"],
+        r'"steps": \[\d+, \d+\]',
+        NEEDS_NAMESPACES,
+    ),
+    create_case("stage_size", ["--parameters=1e3", "--replicas=1", "--steps=400"], '"is_audit_clean": true'),
+    create_case("tune", ["--data=shards", f"system=single_process {TINY_TRIAL}"], r'"curve":\[\['),
+]
+# These have their own tests below, or in test_benchmark_trials.py.
+OTHER_MODULES = {
+    *("quality.run", "quality.plot", "task_shards", "multi_machine.compare"),
+    *("multi_machine.inject", "multi_machine.timeline", "multi_machine.summarize", "multi_machine.plot"),
+}
+
+
+def create_command(module, *arguments):
+    return [sys.executable, "-m", f"benchmarks.{module}", *map(str, arguments)]
+
+
+@pytest.fixture
+def run_benchmark(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(ROOT_DIRECTORY), prepend=os.pathsep)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+
+    def run(module, *arguments):
+        command = create_command(module, *arguments)
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    return run
+
+
+def write_digit_archive(path):
+    """Write tones under the file names of the spoken digits, with one take for each split."""
+    with tarfile.open(path, "w") as archive:
+        for take in (0, 5, 10):
+            for digit in range(10):
+                file = io.BytesIO()
+                soundfile.write(file, 0.5 * np.sin(np.arange(3000) * 0.2 * (digit + 1)), 8000, format="wav")
+                member = tarfile.TarInfo(f"recordings/{digit}_tone_{take}.wav")
+                member.size = len(file.getvalue())
+                archive.addfile(member, io.BytesIO(file.getvalue()))
+
+
+def test_every_documented_benchmark_has_a_test():
+    paths = [ROOT_DIRECTORY / "README.md", *ROOT_DIRECTORY.glob("[deb]*/**/*.md")]
+    documented = {name for path in paths for name in re.findall(r"-m benchmarks\.([\w.]+\w)", path.read_text())}
+    assert "compare" in documented
+    assert documented <= {case.id for case in CASES} | OTHER_MODULES
+
+
+@pytest.mark.parametrize(("module", "arguments", "expected_pattern"), CASES)
+def test_benchmark_prints_its_result(run_benchmark, tmp_path, module, arguments, expected_pattern):
+    write_digit_archive(tmp_path / "digits.tar")
+    write_shards(tmp_path / "shards", 4096)
+    output = run_benchmark(module, *arguments)
+    assert re.search(expected_pattern, output), output
+
+
+def test_quality_experiment_is_recorded_and_plotted(run_benchmark, tmp_path):
+    run_benchmark("quality.run", "--output=results.jsonl", "--processes=1", "task=depth stages=3 steps=72 delay=2")
+    run_benchmark("quality.plot", "results.jsonl", "plot.png")
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_timeline_of_a_lagging_cluster_job_is_summarized_and_plotted(
+    run_benchmark, create_job, cluster_settings, tmp_path
+):
+    job = create_job(cluster_settings | {"model.stages": 2, "cluster.replicas": 2}, microbatch_count=2000)
+    job.block_completion()
+    timeline_path = tmp_path / "timeline.jsonl"
+    for index in range(4):
+        job.start_worker(f"machine-{index}")
+    job.wait_for_replicas()
+    commands = (
+        create_command("multi_machine.timeline", job.job_file, timeline_path, "--period-s=0.05", "--snapshots=2"),
+        create_command(
+            "multi_machine.inject", job.job_file, job.directory / "machine-0/0", f"--start-time={time.time()}"
+        ),
+    )
+    with subprocess.Popen(commands[0]) as timeline, subprocess.Popen(commands[1]) as injector:
+        try:
+            wait_until(lambda: timeline_path.exists() and timeline_path.read_text())
+            for _ in range(3):
+                job.wait_for_progress()
+            job.allow_completion()
+            assert timeline.wait(TIMEOUT_SECONDS) == 0
+            assert injector.poll() is None
+        finally:
+            timeline.kill()
+            injector.terminate()
+    assert json.loads(run_benchmark("multi_machine.summarize", timeline_path))["goodput"] > 0
+    (tmp_path / "faults.json").write_text("{}")
+    run_benchmark("multi_machine.plot", timeline_path, "faults.json", "plot.png")
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
