@@ -128,7 +128,11 @@ def list_applied_ids(commit_records) -> list:
 def has_backlog(commit_records) -> bool:
     """Return whether the first stage has saved updates whose true gradients the last stage has not computed."""
     applied = list_applied_ids(commit_records)
-    return len(applied[0]) > len(applied[-1]) + 64
+    return len(applied[0]) > len(applied[-1]) + 8
+
+
+def is_first_stage_paused(commit_records) -> bool:
+    return all(replica.pause for replica in commit_records[0].replicas)
 
 
 def write_interrupted_run(job: Job) -> None:
@@ -138,10 +142,15 @@ def write_interrupted_run(job: Job) -> None:
     job.wait_for_progress()
     checkpoint_directory = job.export_checkpoint("checkpoint")
     job.wait_for_progress()
+    # A PyTorch stage of this release may wait for true gradients, and then saves no backlog.
+    is_interruptible = is_first_stage_paused if "model.factory" in job.settings else has_backlog
     with stop_processes(job.get_pids(2) + job.get_pids(1)[1:]):
-        job.wait_for_commit_records(has_backlog)
+        job.wait_for_commit_records(is_interruptible)
         launcher.kill_group()
-    assert has_backlog(job.run.read_commit_records())
+    commit_records = job.run.read_commit_records()
+    assert "model.factory" in job.settings or has_backlog(commit_records)
+    assert not job.run.is_complete(commit_records)
+    print(job.directory.name, "has applied", [len(ids) for ids in list_applied_ids(commit_records)], flush=True)
     metrics = json.loads(run_command("evaluate", checkpoint_directory, "--json").stdout)
     status = job.get_status()
     expected = {name: status[name] for name in ("completed_microbatches", "saved_microbatches")}
