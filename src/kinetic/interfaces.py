@@ -30,6 +30,7 @@ class Batch:
     `extras` holds further model inputs by name, each with the leading dimension of `features`.
     From a data factory, class labels may be `IGNORED_LABEL`, and time-strided regression targets have `label_lengths`.
     With `decoder_input_ids` in `extras`, transcripts may hold token 0, and are padded with `IGNORED_LABEL`.
+    With `DataSettings.keeps_labels`, `labels` is as collated instead, and has any shape with a row for each example.
     """
 
     features: NDArray[Any]
@@ -39,6 +40,7 @@ class Batch:
     names: Sequence[str] | None = None
     extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
     time_axis: int = 1  # of `features`
+    collated_labels: NDArray[Any] | None = None  # from a data factory: `labels` in their original shape and padding
 
 
 class Dataset(Protocol):

@@ -583,7 +583,6 @@ def test_invalid_example_is_named(open_corpus, example, error_type, message):
         (Corpus([VALID], [VALID], durations=[1, 2]), {}, "for each of the 1 training examples"),
         (Corpus([{"audio": 1, "text": "a"}], [VALID]), {}, "an example has no features"),
         (Corpus([(VALID[0], "a")], [VALID]), {}, "set Corpus.tokenizer"),
-        (Corpus([(VALID[0], "a_")], [VALID], tokenizer=LetterTokenizer()), {}, "reserved for the CTC blank"),
         (Corpus([0], [0], collate=lambda _: (np.ones((6, 1, 2)), [1])), {}, "expected one row for each example"),
         (Corpus([0], [0], collate=lambda _: (np.ones((1, 6, 2)), [[1]], [1.0])), {}, "lengths is .*expected integers"),
     ],
@@ -591,6 +590,13 @@ def test_invalid_example_is_named(open_corpus, example, error_type, message):
 def test_invalid_corpus_is_refused_with_its_cause(open_corpus, corpus, settings, message):
     with pytest.raises(KineticError, match=message):
         open_corpus(corpus, **settings)
+
+
+def test_a_text_that_encodes_to_id_0_is_refused_only_if_that_is_the_blank(open_corpus):
+    corpus = Corpus([(VALID[0], "a_")], [VALID], tokenizer=LetterTokenizer())
+    with pytest.raises(DataError, match=r"train\[0\] has the label 0.*reserved for the CTC blank"):
+        open_corpus(corpus).read_microbatches(range(1))
+    assert 0 in open_corpus(corpus, has_blank=False).read_microbatches(range(1)).labels
 
 
 @pytest.mark.parametrize("frames_per_label", [1, 2])

@@ -115,6 +115,7 @@ def pin_dataset(
         fingerprint=dataset.fingerprint,
         measurement_digest=dataset.measurement_digest,
         short_epochs=dataset.short_epochs,
+        keeps_labels=dataset.keeps_labels,
     )
 
 

@@ -32,8 +32,10 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     measurement_digest: str | None = None
     # Filled in likewise: each epoch of a lazy `CutSet` with fewer cuts than the first has microbatches, and its count.
     short_epochs: list[tuple[int, int]] | None = None
-    # Filled in likewise: False if integer labels with their own lengths are classes, and not transcripts for CTC.
+    # Filled in likewise: whether integer labels with their own lengths are transcripts for CTC with the blank id 0.
     has_blank: bool = True
+    # Filled in likewise: whether the loss takes the batch, so that the labels of `factory` stay as they were collated.
+    keeps_labels: bool = False
     # A job keeps the version of the job that it continues. Version 1 takes the shape of a factory's probed examples for
     # that of all, and repeats cuts in an epoch that has too few.
     mapping_version: Literal[1, 2] = 2

@@ -62,6 +62,7 @@ _DATA_SETTINGS = ("data.", "training.seed")
 _DATA_CHECK_SETTINGS = (
     "data.verify_values",
     "data.has_blank",
+    "data.keeps_labels",
     "data.fingerprint",
     "data.measurement_digest",
     "data.short_epochs",

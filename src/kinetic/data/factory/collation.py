@@ -24,6 +24,8 @@ _REQUIRED_FIELDS = ("features", "labels")
 _DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
+_IRREGULAR_KEY = "labels.irregular"  # marks labels that `pad_examples` has padded on another axis than time
+BATCH_LOSS_REMEDY = "a loss with a `batch` parameter gets the labels as collated (docs/own-model.md)"
 
 # "frame_values" are regression targets with one value for each frame, without a last axis. None keeps the dtype.
 TargetKind = Literal["classes", "targets", "frame_values"] | None
@@ -144,12 +146,23 @@ def pad_examples(
 
     if isinstance(labels[0], str):
         return result | {"labels": labels, "lengths": read_lengths()}
-    labels = [convert_targets(_convert_array(item), target_kind, 1) for item in labels]
+    original_labels = list(map(_convert_array, labels))
+    labels = [convert_targets(item, target_kind, 1) for item in original_labels]
     longest = max(labels, key=np.size)
+
+    def stack_labels(axis: int | None) -> dict[str, Any]:
+        """`axis` is that of time, if the labels have one."""
+        try:
+            stacked = {"labels": np.stack(labels) if axis is None else _stack_padded(labels, axis)}
+        except ValueError:
+            stacked = {"labels": _stack_padded(labels, None), _IRREGULAR_KEY: np.ones(len(labels), bool)}
+        has_added_axis = longest.ndim > max(item.ndim for item in original_labels)
+        return stacked | {"labels": stacked["labels"][..., 0]} if has_added_axis else stacked
+
     if longest.ndim < (2 if longest.dtype.kind == "f" and longest.size else 1):
         with suppress(DataError):  # an example that is padded on the left has only its mask
             result[_EXTRA_LENGTHS_KEY] = read_lengths()
-        return {_EXTRA_LENGTHS_KEY: None} | result | {"labels": np.stack(labels)}
+        return {_EXTRA_LENGTHS_KEY: None} | result | stack_labels(None)
     label_axis = (
         -1
         if all(
@@ -157,7 +170,7 @@ def pad_examples(
         )
         else 0
     )
-    result |= {"labels": _stack_padded(labels, label_axis), "lengths": read_lengths()}
+    result |= stack_labels(label_axis) | {"lengths": read_lengths()}
     label_lengths = [item.shape[label_axis] for item in labels]
     if "label_lengths" in fields[0]:
         return result | {"label_lengths": [_convert_array(item["label_lengths"]).item() for item in fields]}
@@ -258,10 +271,21 @@ def _infer_label_lengths(
 def get_label_padding(batch: Batch) -> int:
     """A loss of padded clips may rely on the `IGNORED_LABEL`s with which the recipe pads."""
     labels, lengths = batch.labels, batch.lengths if batch.label_lengths is None else batch.label_lengths
-    if labels.dtype.kind != "i" or lengths is None:
+    if labels.dtype.kind != "i" or labels.ndim != 2 or lengths is None:
         return 0
     is_ignored = DECODER_INPUT_KEY in batch.extras or IGNORED_LABEL in labels[lengths < labels.shape[1], -1:]
     return IGNORED_LABEL if is_ignored else 0
+
+
+def keep_collated_labels(batch: Batch) -> Batch:
+    """The alternative to `complete_batch` that assumes no layout."""
+    assert batch.collated_labels is not None
+    if batch.lengths is not None:
+        _validate_lengths("lengths", batch.lengths, 1, batch.features.shape[batch.time_axis])
+    if batch.label_lengths is not None:
+        _validate_lengths("label_lengths", batch.label_lengths, 0, max(batch.collated_labels.shape[1:], default=1))
+    extras = {key: values for key, values in batch.extras.items() if key != _IRREGULAR_KEY}
+    return replace(batch, labels=batch.collated_labels, extras=extras)
 
 
 def complete_batch(batch: Batch, *, needs_label_lengths: bool, counts_class_0: bool = False) -> Batch:
@@ -272,8 +296,10 @@ def complete_batch(batch: Batch, *, needs_label_lengths: bool, counts_class_0: b
     labels, time = _get_time_major_labels(batch), batch.features.shape[batch.time_axis]
     is_regression = labels.dtype.kind == "f"
     has_sequences = labels.ndim == (3 if is_regression else 2)
+    if _IRREGULAR_KEY in batch.extras:
+        raise DataError(f"the shapes of the labels differ outside the time dimension; {BATCH_LOSS_REMEDY}")
     if labels.ndim > (3 if is_regression else 2) or (needs_label_lengths and not has_sequences):
-        raise ConfigError(f"the labels have dtype {labels.dtype} and shape {labels.shape}; see docs/data.md")
+        raise ConfigError(f"the labels have dtype {labels.dtype} and shape {labels.shape}; {BATCH_LOSS_REMEDY}")
     if is_regression and not has_sequences:
         labels = labels.reshape(len(labels), -1)
     if batch.lengths is None and not has_sequences:

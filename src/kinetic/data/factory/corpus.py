@@ -18,7 +18,7 @@ class Corpus:
             The default pads examples that are `(features, label)` pairs or dicts, or the filter banks of cuts.
         validation_collate: Replaces `collate` for held-out examples, to leave out augmentation.
         tokenizer: Encodes labels that are text: a SentencePiece, `tokenizers` or `transformers` tokenizer, or any
-            object with `encode(text)` and `len()`. Id 0 is the CTC blank.
+            object with `encode(text)` and `len()`. Id 0 is the blank of the built-in CTC loss.
         class_count: The number of classes, or of tokens including the blank. The default comes from `tokenizer`, or
             else from a pass over the training labels.
         durations: The seconds of each training example, for bucketing. A `CutSet` and a Hugging Face `duration` column

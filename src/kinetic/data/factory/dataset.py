@@ -29,6 +29,7 @@ from kinetic.data.factory.collation import (
     get_label_padding,
     has_label_time,
     join_batches,
+    keep_collated_labels,
 )
 from kinetic.data.factory.corpus import Corpus
 from kinetic.data.factory.cuts import LhotseSource
@@ -180,7 +181,7 @@ class FactoryDataset:
 
     def __init__(self, settings: DataSettings, seed: int, total_frames: int | None, epochs: int) -> None:
         self._settings, self._seed, self._total_frames, self._epochs = settings, seed, total_frames, epochs
-        self.has_blank = settings.has_blank
+        self.has_blank, self.keeps_labels = settings.has_blank, settings.keeps_labels
         # Wraps each read of a microbatch. It gets the id in the schedule, and a function that makes the read.
         self.read_checked: Callable[[int, Callable[[], Batch]], Batch] | None = None
         self._original_examples: dict[int, Batch] = {}  # of a thread-bound corpus, from the first import
@@ -321,13 +322,11 @@ class FactoryDataset:
 
     @cached_property
     def _first_example(self) -> Batch:
-        probes = sorted(  # a missing class is a float
-            zip(self._probe_indices, self._converted_probes, strict=True),
-            key=lambda item: item[1].labels.dtype.kind == "f",
-        )
-        index, batch = next(item for item in probes if self.has_label_time or not has_label_time(item[1]))
-        with report_errors(f"reading {self._train.describe_examples([index])}"):
+        probes = sorted(self._converted_probes, key=lambda batch: batch.labels.dtype.kind == "f")  # a missing class
+        batch = next(batch for batch in probes if self.has_label_time or not has_label_time(batch))
+        with suppress(ConfigError, DataError):  # `_read_examples` raises it, unless the loss takes the batch
             return self._complete_batch(batch)
+        return batch
 
     @cached_property
     def has_label_time(self) -> bool:
@@ -664,11 +663,13 @@ class FactoryDataset:
     def _read_examples(self, reader: SplitReader, indices: list[int], *key: int | str) -> Batch:
         _, batch = self.has_label_time, reader.read_batch(indices, *key)  # the probes configure the reader
         with report_errors(f"reading {reader.describe_examples(indices)}"):
-            batch = self._complete_batch(batch)
+            batch = keep_collated_labels(batch) if self.keeps_labels else self._complete_batch(batch)
         names = reader.name_rows(indices, len(batch.labels))
         for name, array in (("features", batch.features), ("labels", batch.labels)):
             if array.dtype.kind == "f" and (position := find_non_finite(array)) is not None:
                 raise NonFiniteInputError(f"{names[position[0]]} has a NaN or infinity in its {name}")
+        if self.keeps_labels:
+            return replace(batch, names=names)
         if batch.labels.dtype.kind == "f" and self._target_kind == "classes":
             raise DataError(
                 f"one of {reader.describe_examples(indices)} has a float label, but other examples have classes; "
@@ -686,6 +687,7 @@ class FactoryDataset:
                 raise DataError(
                     f"{names[np.argwhere(is_invalid)[0, 0]]} has the label {batch.labels[is_invalid][0]}; expected "
                     f"{minimum} to {self.class_count - 1} (class_count is {self.class_count})"
+                    + (". Id 0 is reserved for the CTC blank, unless the loss sets `blank`" if minimum else "")
                 )
         return replace(batch, names=names)
 
@@ -729,12 +731,17 @@ class FactoryDataset:
 
     def read_microbatches(self, ids: range) -> Batch:
         batches = list(map(self._read_microbatch, ids))
+        if self.keeps_labels and len({batch.labels.shape[1:] for batch in batches}) > 1:
+            raise ConfigError(
+                "the labels of several microbatches differ in shape, and a loss with a `batch` parameter gets them as "
+                "collated; set cluster.batch_microbatches to 1, and raise data.microbatch_frames instead"
+            )
         return join_batches(batches, self.label_padding) if len(batches) > 1 else batches[0]
 
     @cached_property
     def label_padding(self) -> int:
         """The value with which the collate function pads labels."""
-        return get_label_padding(self._complete_batch(self._padded_probe))
+        return 0 if self.keeps_labels else get_label_padding(self._complete_batch(self._padded_probe))
 
     @cached_property
     def _has_unstackable_validation(self) -> bool:

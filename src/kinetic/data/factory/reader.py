@@ -146,7 +146,7 @@ class SplitReader:
                 result = self._collate(examples)
             batch, dropped_keys = convert_collated(result, self._tokenizer, is_time_last=self.is_time_last)
         self.dropped_keys |= dropped_keys
-        return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2))
+        return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2), collated_labels=batch.labels)
 
     def describe_examples(self, indices: list[int]) -> str:
         names = ", ".join(map(self.source.get_example_name, indices[:_NAMED_EXAMPLES_MAX]))

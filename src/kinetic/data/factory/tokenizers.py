@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from kinetic.errors import ConfigError, DataError
+from kinetic.errors import ConfigError
 
 
 def _is_word_piece(tokens: list[str]) -> bool:
@@ -34,10 +34,7 @@ class Tokenizer:
 
     def encode_text(self, text: str) -> list[int]:
         encoding = self._tokenizer.encode(text, **self._options)
-        token_ids = [int(token_id) for token_id in getattr(encoding, "ids", encoding)]
-        if 0 in token_ids:
-            raise DataError(f"the tokenizer gives id 0 for a part of {text!r}, but id 0 is reserved for the CTC blank")
-        return token_ids
+        return [int(token_id) for token_id in getattr(encoding, "ids", encoding)]
 
     def list_tokens(self, is_word_piece: Callable[[list[str]], bool] = _is_word_piece) -> list[str] | None:
         """Return the text of each id, in which a space or U+2581 separates words, if the tokenizer has it."""
