@@ -295,7 +295,13 @@ def test_evaluation_uses_the_device_of_the_job_if_this_machine_has_it(device, ex
 
 @pytest.mark.parametrize(
     ("message", "expected_type"),
-    [("uncorrectable ECC error encountered", DeviceError), ("device-side assert triggered", RuntimeError)],
+    [
+        ("CUDA error: uncorrectable ECC error encountered", DeviceError),
+        ("CUDA error: device-side assert triggered", RuntimeError),
+        ("CUDA error: no kernel image is available for execution on the device", RuntimeError),
+        ("CUDA error: out of memory", MemoryError),
+        ("cuDNN error: CUDNN_STATUS_ALLOC_FAILED", MemoryError),
+    ],
 )
 def test_only_a_hardware_fault_becomes_a_device_error(message, expected_type):
     errors = []
@@ -306,6 +312,6 @@ def test_only_a_hardware_fault_becomes_a_device_error(message, expected_type):
         return values
 
     chain = Chain(lambda: [nn.Linear(6, 4), Function(raise_pending_error)])
-    errors.append(RuntimeError(f"CUDA error: {message}"))
+    errors.append(RuntimeError(message))
     with pytest.raises(expected_type, match=message):
         chain.run_forward(0)

@@ -8,14 +8,18 @@ import torch
 
 from kinetic.errors import DeviceError
 
-# A device-side assert is a fault of the model or the data, such as a label out of range, and would recur.
-_DEVICE_FAULT = re.compile(r"CUDA (driver )?error: (?!device-side assert)|CUDNN_STATUS_(EXECUTION_FAILED|INTERNAL)")
+# The CPU allocator, the driver, cuBLAS and cuDNN raise plain `RuntimeError`s, which only their messages identify.
+_ALLOCATION_FAILURE = re.compile(r"DefaultCPUAllocator|CUDA (driver )?error: out of memory|_ALLOC(ATION)?_FAILED")
+_DEVICE_FAULT = re.compile(r"CUDA (driver )?error: |CUDNN_STATUS_(EXECUTION_FAILED|INTERNAL)")
+# The model, the data or the installation causes these, such as a label out of range, so they recur after a restart.
+_PERMANENT_FAULT = re.compile(
+    r"device-side assert|no kernel image|invalid configuration argument|CUBLAS_STATUS_(NOT_SUPPORTED|INVALID_VALUE)"
+)
 
 
 def is_out_of_memory(error: BaseException) -> bool:
-    """The CPU allocator raises a plain `RuntimeError`, which only its message identifies."""
-    is_cpu_error = isinstance(error, RuntimeError) and "DefaultCPUAllocator" in str(error)
-    return is_cpu_error or isinstance(error, MemoryError | torch.OutOfMemoryError)
+    has_failed_allocation = isinstance(error, RuntimeError) and bool(_ALLOCATION_FAILURE.search(str(error)))
+    return has_failed_allocation or isinstance(error, MemoryError | torch.OutOfMemoryError)
 
 
 def _raise_device_assert() -> None:
@@ -35,7 +39,7 @@ def convert_memory_errors() -> Iterator[None]:
     except RuntimeError as error:
         if is_out_of_memory(error):
             raise MemoryError(str(error)) from error
-        if _DEVICE_FAULT.search(str(error)):
+        if _DEVICE_FAULT.search(str(error)) and not _PERMANENT_FAULT.search(str(error)):
             _raise_device_assert()
             raise DeviceError(str(error)) from error
         raise
