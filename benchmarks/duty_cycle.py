@@ -14,7 +14,8 @@ from ctypes import c_longlong
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.lag import LagInterval, inject_lag
+from benchmarks.lag import inject_lag
+from benchmarks.schedules import LagInterval
 
 FACTORS = (1.5, 4.0, 10.0)
 INTERVAL_S = 1.0

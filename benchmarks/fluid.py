@@ -14,7 +14,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from benchmarks.lag import LagInterval
+from benchmarks.schedules import LagInterval
 
 TIME_STEP_S = 0.002
 

@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 
 from benchmarks.clips import write_pareto_clips
-from benchmarks.lag import CLIP_LENGTHS, Slot
+from benchmarks.schedules import CLIP_SCHEDULE_NAMES, Slot
 from benchmarks.snapshots import SnapshotRecorder
 from benchmarks.trial import (
     Result,
@@ -144,9 +144,9 @@ def build_result(trial: Trial, run: Run, recorder: SnapshotRecorder, metrics: di
 
 def create_config(trial: Trial, directory: Path) -> api.JobConfig:
     job = build_job(trial)
-    if trial.lag == CLIP_LENGTHS:
+    if trial.lag in CLIP_SCHEDULE_NAMES:
         if trial.data_path is None:
-            raise ValueError(f"lag={CLIP_LENGTHS} needs data_path, because the built-in generator has no clips")
+            raise ValueError(f"lag={trial.lag} needs data_path, because the built-in generator has no clips")
         write_pareto_clips(Path(trial.data_path), directory / "clips", trial.microbatch_frames, trial.seed)
         job["data"] |= {"path": str(directory / "clips"), "unit": "clips"}
     return msgspec.convert(job, api.JobConfig)

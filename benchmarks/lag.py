@@ -1,8 +1,7 @@
-"""Seeded lag schedules, and an injector that applies them from outside the workers (Linux only).
+"""Applies a schedule of `benchmarks.schedules` from outside the workers (Linux only).
 
 A process is slowed by `factor` with a SIGSTOP/SIGCONT duty cycle: it runs for 1/factor of every period. With
-`--method contention` it instead shares one core with `factor - 1` busy processes. A schedule is a pure function of its
-arguments, so machines with synchronised clocks can each inject their part of one schedule:
+`--method contention` it instead shares one core with `factor - 1` busy processes.
 
     python -m benchmarks.lag moving --stages 24 --replicas 4 --start-time UNIX_TIME --duration-s 60 STAGE:REPLICA:PID
 """
@@ -13,85 +12,20 @@ import heapq
 import itertools
 import math
 import os
-import random
 import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, get_args
 
-Slot = tuple[int, int]  # (stage index, replica index); replica 0 is the stage's leader at the start
+from benchmarks.schedules import SCHEDULE_NAMES, LagInterval, Slot, build_schedule
+
 LagMethod = Literal["signals", "contention"]
 
-CLIP_LENGTHS = "clip_lengths"  # injects nothing: the trial trains on clips of heavy-tailed lengths (benchmarks.clips)
-# One stage is always 20x slower, so it is the bottleneck even if processes share cores, and gradients are K steps late.
-LATE_STAGE_POSITIONS = {"late_quarter": 0.25, "late_middle": 0.5, "late_last": 1.0}
-SCHEDULE_NAMES = (
-    *("none", "moving", "moving_30s", "mild", "heavy_tailed", "slow_stage", "slow_leader", "slow_follower"),
-    *("restart", "cut_off", *LATE_STAGE_POSITIONS, CLIP_LENGTHS),
-)
 DEFAULT_PERIOD_S = 0.01
-MOVING_SCHEDULES = {"moving": (4.0, 2.0), "moving_30s": (4.0, 30.0), "mild": (1.5, 2.0)}  # factor, interval in seconds
-CUT_OFF_START_S, CUT_OFF_LENGTH_S = 10.0, 90.0
-RESTART_INTERVAL_S = 15.0
-
-
-@dataclass(frozen=True)
-class LagInterval:
-    """`slots` run `factor` times slower from `start_s` to `end_s`.
-
-    An infinite factor stops them for the whole interval, or is a SIGKILL if the interval is empty.
-    """
-
-    start_s: float
-    end_s: float
-    slots: tuple[Slot, ...]
-    factor: float
-
-
-def build_schedule(name: str, stage_count: int, replica_count: int, duration_s: float, seed: int) -> list[LagInterval]:
-    """Return the intervals that start before `duration_s`. They do not overlap, and a longer duration only appends."""
-    if name not in SCHEDULE_NAMES:
-        raise ValueError(f"unknown lag schedule {name!r}; expected one of {', '.join(SCHEDULE_NAMES)}")
-    if name in ("slow_leader", "slow_follower") and replica_count < 2:
-        raise ValueError(f"lag schedule {name!r} needs replica_count >= 2, got {replica_count}")
-    intervals = _generate_intervals(name, stage_count, replica_count, random.Random(seed))
-    return list(itertools.takewhile(lambda interval: interval.start_s < duration_s, intervals))
-
-
-def _generate_intervals(name: str, stage_count: int, replica_count: int, rng: random.Random) -> Iterator[LagInterval]:
-    def list_slots(stage: int) -> tuple[Slot, ...]:
-        return tuple((stage, replica) for replica in range(replica_count))
-
-    middle_stage = stage_count // 2
-    if name == "slow_stage":
-        yield LagInterval(0.0, math.inf, list_slots(middle_stage), 4.0)
-    elif name in ("slow_leader", "slow_follower"):
-        yield LagInterval(0.0, math.inf, ((middle_stage, 0 if name == "slow_leader" else replica_count - 1),), 10.0)
-    elif name in LATE_STAGE_POSITIONS:
-        late_stage = min(int(LATE_STAGE_POSITIONS[name] * stage_count), stage_count - 1)
-        yield LagInterval(0.0, math.inf, list_slots(late_stage), 20.0)
-    elif name == "cut_off":
-        yield LagInterval(CUT_OFF_START_S, CUT_OFF_START_S + CUT_OFF_LENGTH_S, list_slots(middle_stage), math.inf)
-    elif name == "restart":
-        # Each slot is killed at most once, because the injector knows only the initial process ids.
-        slots = list(itertools.product(range(stage_count), range(replica_count)))
-        for index, slot in enumerate(rng.sample(slots, len(slots))):
-            start_s = (index + 0.5) * RESTART_INTERVAL_S
-            yield LagInterval(start_s, start_s, (slot,), math.inf)
-    elif name not in ("none", CLIP_LENGTHS):
-        start_s, stage = 0.0, None
-        while True:
-            stage = rng.choice([other for other in range(stage_count) if other != stage] or [0])
-            if name == "heavy_tailed":  # Pareto with shape 1.5: median 3.2x for 0.8 s, capped at 20x and 10 s
-                factor, length_s = min(2 * rng.paretovariate(1.5), 20.0), min(0.5 * rng.paretovariate(1.5), 10.0)
-            else:
-                factor, length_s = MOVING_SCHEDULES[name]
-            yield LagInterval(start_s, start_s + length_s, list_slots(stage), factor)
-            start_s += length_s
 
 
 def generate_signals(interval: LagInterval, period_s: float) -> Iterator[tuple[float, int, tuple[Slot, ...]]]:
@@ -158,21 +92,36 @@ def inject_contention(
 
     The kernel's scheduler decides the shares, so a process that often sleeps is slowed by less than the factor.
     """
-    original_cores = {pid: os.sched_getaffinity(pid) for pid in pids.values()}
-    for interval in schedule:
-        if math.isinf(interval.factor):
-            raise ValueError("contention cannot stop or kill a process; use the method 'signals' for this schedule")
-        time.sleep(max(0.0, start_time + interval.start_s - time.time()))
-        slowed_pids = [pids[slot] for slot in interval.slots if slot in pids]
-        with contextlib.ExitStack() as stack:
-            for pid, core in zip(slowed_pids, itertools.cycle(sorted(os.sched_getaffinity(0))), strict=False):
-                stack.callback(set_process_affinity, pid, original_cores[pid])
-                set_process_affinity(pid, [core])
-                for _ in range(math.ceil(interval.factor - 1)):
-                    busy_process = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
-                    stack.callback(busy_process.kill)
-                    os.sched_setaffinity(busy_process.pid, [core])
-            time.sleep(max(0.0, start_time + min(interval.end_s, duration_s) - time.time()))
+    intervals = [interval for interval in schedule if pids.keys() & interval.slots and interval.start_s < duration_s]
+    if any(math.isinf(interval.factor) for interval in intervals):
+        raise ValueError("contention cannot stop or kill a process; use the method 'signals' for this schedule")
+    core_loads = Counter(dict.fromkeys(sorted(os.sched_getaffinity(0)), 0))  # the slowed processes on each core
+    starts = [(interval.start_s, True, index) for index, interval in enumerate(intervals)]
+    ends = [(min(interval.end_s, duration_s), False, index) for index, interval in enumerate(intervals)]
+    with contextlib.ExitStack() as outer_stack:
+        stacks = [outer_stack.enter_context(contextlib.ExitStack()) for _ in intervals]
+        for time_s, is_start, index in sorted(starts + ends):
+            time.sleep(max(0.0, start_time + time_s - time.time()))
+            if not is_start:
+                stacks[index].close()
+                continue
+            for slot in sorted(pids.keys() & intervals[index].slots):
+                stacks[index].enter_context(_share_core(pids[slot], intervals[index].factor, core_loads))
+
+
+@contextlib.contextmanager
+def _share_core(pid: int, factor: float, core_loads: Counter[int]) -> Iterator[None]:
+    core = min(core_loads, key=core_loads.__getitem__)
+    with contextlib.ExitStack() as stack:
+        core_loads[core] += 1
+        stack.callback(core_loads.subtract, [core])
+        stack.callback(set_process_affinity, pid, os.sched_getaffinity(pid))
+        set_process_affinity(pid, [core])
+        for _ in range(math.ceil(factor - 1)):
+            busy_process = stack.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+            stack.callback(busy_process.kill)
+            os.sched_setaffinity(busy_process.pid, [core])
+        yield
 
 
 def parse_process(text: str) -> tuple[Slot, int]:

@@ -9,7 +9,7 @@ import msgspec
 from matplotlib.figure import Figure
 
 from benchmarks.fluid import compute_fluid_bound
-from benchmarks.lag import build_schedule
+from benchmarks.schedules import build_schedule
 from benchmarks.trial import Result, Trial
 
 

@@ -14,7 +14,8 @@ from typing import Any, Literal
 import msgspec
 from threadpoolctl import threadpool_limits
 
-from benchmarks.lag import DEFAULT_PERIOD_S, LagMethod, Slot, build_schedule
+from benchmarks.lag import DEFAULT_PERIOD_S, LagMethod
+from benchmarks.schedules import Slot, build_schedule
 from kinetic.backends.models import create_model
 from kinetic.data.datasets import open_dataset
 from kinetic.data.settings import DataSettings

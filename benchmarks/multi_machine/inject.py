@@ -15,7 +15,8 @@ from typing import get_args
 
 import psutil
 
-from benchmarks.lag import SCHEDULE_NAMES, LagInterval, LagMethod, build_schedule, inject_contention, inject_lag
+from benchmarks.lag import LagMethod, inject_contention, inject_lag
+from benchmarks.schedules import SCHEDULE_NAMES, LagInterval, build_schedule
 from kinetic.config import load_config
 from kinetic.runtime.process.logs import LOG_NAME
 

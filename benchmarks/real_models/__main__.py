@@ -19,11 +19,12 @@ from typing import get_args
 
 import torch.distributed as dist
 
-from benchmarks.lag import SCHEDULE_NAMES, LagMethod
+from benchmarks.lag import LagMethod
 from benchmarks.real_models import kinetic_trial, pipelining_trial
 from benchmarks.real_models.placement import Placement
 from benchmarks.real_models.plain import PlainModel
 from benchmarks.real_models.tasks import add_job_arguments, prepare_job
+from benchmarks.schedules import SCHEDULE_NAMES
 from kinetic import api
 from kinetic.learning.settings import Rule
 

@@ -9,7 +9,8 @@ from datetime import timedelta
 
 import torch.distributed as dist
 
-from benchmarks.lag import LagMethod, Slot
+from benchmarks.lag import LagMethod
+from benchmarks.schedules import Slot
 
 TRIAL_TIMEOUT = timedelta(hours=1)
 

@@ -30,7 +30,8 @@ from typing import Any
 
 import psutil
 
-from benchmarks.lag import LagInterval, inject_lag
+from benchmarks.lag import inject_lag
+from benchmarks.schedules import LagInterval
 from kinetic import api
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.records import WorkerRecord

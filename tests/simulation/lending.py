@@ -5,7 +5,7 @@ import multiprocessing
 from functools import partial
 from random import Random
 
-from benchmarks.lag import build_schedule
+from benchmarks.schedules import build_schedule
 from tests.simulation.progress import run_until
 from tests.simulation.scenario import create_cluster
 

@@ -8,7 +8,8 @@ import psutil
 import pytest
 
 from benchmarks.fluid import compute_fluid_bound
-from benchmarks.lag import SCHEDULE_NAMES, LagInterval, build_schedule, generate_signals, inject_lag
+from benchmarks.lag import generate_signals, inject_lag
+from benchmarks.schedules import SCHEDULE_NAMES, LagInterval, build_schedule
 
 
 @pytest.fixture
@@ -37,6 +38,24 @@ def test_moving_lag_changes_stage_every_two_seconds():
     assert [interval.start_s for interval in schedule] == list(range(0, 100, 2))
     assert all(schedule[index].slots != schedule[index + 1].slots for index in range(49))
     assert schedule != build_schedule("moving", 3, 2, 100, seed=1)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_count", "factor_range"), [("slow_hosts", 5, (4, 16)), ("busy_hosts", 3, (1.2, 3))]
+)
+def test_host_schedule_always_slows_the_same_number_of_distinct_hosts(name, expected_count, factor_range):
+    schedule = build_schedule(name, 6, 20, 600, seed=0)
+    for time_s in range(600):
+        slots = [slot for item in schedule if item.start_s <= time_s < item.end_s for slot in item.slots]
+        assert len(slots) == len(set(slots)) == expected_count
+    assert all(factor_range[0] <= item.factor <= factor_range[1] for item in schedule)
+    assert len({item.slots for item in schedule}) > 40
+
+
+def test_field_schedule_has_a_slow_last_stage_and_busy_hosts_elsewhere():
+    imbalance, *spells = build_schedule("field", 3, 2, 600, seed=0)
+    assert (imbalance.slots, imbalance.end_s) == (((2, 0), (2, 1)), math.inf)
+    assert {stage for spell in spells for stage, _ in spell.slots} == {0, 1}
 
 
 @pytest.mark.parametrize(("name", "message"), [("typo", "unknown lag schedule"), ("slow_leader", "replica_count")])
