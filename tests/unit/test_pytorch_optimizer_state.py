@@ -155,3 +155,36 @@ def test_the_state_of_a_wrapper_is_saved_although_its_state_dict_omits_it():
     original = Chain(build_pipeline).train_steps(range(3))
     restored = Chain(build_pipeline, states=original.dump_states())
     np.testing.assert_equal(*(chain.train_steps([3, 4]).get_parameters() for chain in (restored, original)))
+
+
+class ForwardingWrapper(torch.optim.Optimizer):
+    """It does not call the base class's constructor, and its `state_dict` includes the rate."""
+
+    param_groups = property(lambda self: self.optimizer.param_groups)
+    state = property(lambda self: self.optimizer.state)
+    defaults = property(lambda self: self.optimizer.defaults)
+
+    def __init__(self, optimizer):
+        self.optimizer = optimizer
+
+    def step(self):
+        self.optimizer.step()
+
+    def state_dict(self):
+        return {"optimizer": self.optimizer.state_dict()}
+
+    def load_state_dict(self, state):
+        self.optimizer.load_state_dict(state["optimizer"])
+
+
+def test_a_wrapper_with_properties_continues_its_schedule_although_its_state_dict_has_the_rate():
+    def build_pipeline():
+        return Pipeline(
+            [nn.Linear(FEATURE_COUNT, CLASS_COUNT)],
+            create_optimizer=lambda parameters, rate: ForwardingWrapper(torch.optim.Adam(parameters.values(), rate)),
+            create_scheduler=lambda optimizer, _: torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.7),
+        )
+
+    original = Chain(build_pipeline, step_count=125).train_steps(range(3))
+    restored = Chain(build_pipeline, step_count=125, states=original.dump_states())
+    np.testing.assert_equal(*(chain.train_steps([3, 4]).get_parameters() for chain in (restored, original)))

@@ -9,7 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
-from kinetic.backends.pytorch.rate_owners import RATE_REMEDY, RateSource
+from kinetic.backends.pytorch.rate_owners import RATE_REMEDY, RateSource, assign_rates
 from kinetic.backends.pytorch.state_encoding import StateEncoder, decode_state
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
@@ -62,7 +62,10 @@ class OptimizerState:
             raise DataError(
                 f"the saved state is for {saved_type}, but the optimizer is {type(self._optimizer).__name__}"
             )
+        rates = [group.get("lr") for group in self._optimizer.param_groups]
         self._load_content(content)
+        if self._rate_source != "user":  # A wrapper's `state_dict` may have the rate in an entry of its own.
+            assign_rates(self._optimizer.param_groups, rates)
 
     def _get_content(self) -> dict[str, Any]:
         optimizer, state_dict = self._optimizer, self._optimizer.state_dict()
@@ -158,6 +161,7 @@ class OptimizerState:
 def _load_in_place(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
     """Keep the identity of `state` and `param_groups`, which an optimizer may share with one that it wraps."""
     items = [item for item in (optimizer, *vars(optimizer).values()) if isinstance(item, torch.optim.Optimizer)]
+    items = [item for item in items if {"state", "param_groups"} <= vars(item).keys()]  # a wrapper may have properties
     originals = [(item, item.state, item.param_groups) for item in items]
     optimizer.load_state_dict(state_dict)
     for item, state, groups in originals:

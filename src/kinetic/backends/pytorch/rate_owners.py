@@ -38,7 +38,7 @@ class ScheduledOptimizer:
         scheduled = [group.get("lr") for group in groups]  # None if the optimizer computes its rate, as Adafactor can
         scaled = [None if item is None else item * factor for item in scheduled]
         values = list(map(_get_rate_value, scaled))  # a tensor can change in place
-        _assign_rates(groups, scaled)
+        assign_rates(groups, scaled)
         self.optimizer.step()
         name = type(self.optimizer).__name__
         if self._list_scheduler_epochs() != epochs:  # `StepLR` assigns the same object in most steps
@@ -53,7 +53,7 @@ class ScheduledOptimizer:
                     f'{name}.step or a step hook assigns param_groups[{index}]["lr"] in step {rate.step}, but Kinetic '
                     f"sets it for each step. {RATE_REMEDY}"
                 )
-        _assign_rates(groups, scheduled)
+        assign_rates(groups, scheduled)
 
     def _list_scheduler_epochs(self) -> list[int | None]:
         return [getattr(scheduler, "last_epoch", None) for scheduler in self._schedulers]
@@ -98,7 +98,7 @@ def _get_rate_value(learning_rate: Tensor | float | None) -> float | None:
     return None if learning_rate is None else float(learning_rate)
 
 
-def _assign_rates(groups: Sequence[dict[str, Any]], learning_rates: Sequence[Any]) -> None:
+def assign_rates(groups: Sequence[dict[str, Any]], learning_rates: Sequence[Any]) -> None:
     for group, learning_rate in zip(groups, learning_rates, strict=True):
         if learning_rate is not None:
             group["lr"] = learning_rate
