@@ -58,6 +58,7 @@ class CheckResult(Struct, frozen=True, array_like=True):
     worker_id: str
     host: str
     valid_ids: list[CommitId]  # of the version files that exist and have the expected SHA-256
+    is_leaving: bool = False
 
 
 class Host(Protocol):

@@ -67,7 +67,7 @@ class Node:
         self.synced_at = self._reported_at = host.now
         self._reported_slowdown = 1.0
         self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
-        self._reported_state: tuple[bool, bool, float] | None = None
+        self._reported_state: tuple[bool, bool, float, bool] | None = None
 
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
@@ -176,6 +176,7 @@ class Node:
         """Claim no further term. Return whether this node has no unsaved steps, so that it may exit."""
         self._election.suspend_claims(math.inf)
         self._report_deadline = self._host.now + self.context.plan.failure_timeout_seconds
+        self._send_due_report()
         return not self.leader or self.leader.prepare_exit()
 
     def close(self) -> None:
@@ -198,7 +199,7 @@ class Node:
         replica, now = self.replica, self._host.now
         if now > self._report_deadline:
             return
-        state = replica.is_stranded, replica.is_slow, replica.time_share
+        state = replica.is_stranded, replica.is_slow, replica.time_share, self._host.load.is_leaving
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
         source = replica.inbox if isinstance(replica.inbox, SourceInbox) else None
         is_due |= source is not None and bool(source.returned)

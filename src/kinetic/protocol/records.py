@@ -114,6 +114,7 @@ class ProcessLoad(Struct, frozen=True, array_like=True):
     slowdown: float = 1.0  # wall time of the passes over the process's processor time in them
     numerics_share: float = 0.0  # of all threads' processor time, spent in the model and the optimizer
     is_disk_low: bool = False  # the data directory has no space for advance pins
+    is_leaving: bool = False  # the process is exiting, and its disk may not return
 
 
 class ReplicaReport(Struct, frozen=True, array_like=True):

@@ -15,6 +15,7 @@ import msgspec
 from kinetic.protocol.commit_history import get_history, has_forked
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
+from kinetic.protocol.locations import adopt_locations
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.rollback import create_restored_record, get_position
 
@@ -94,6 +95,8 @@ class CommitRecordWriter:
             self._host.swap_record(self._key, revision, msgspec.msgpack.encode(restored), self._handle_restore)
             return
         self._revision, self.is_fenced = revision, not is_own or get_position(stored) > get_position(self.proposed)
+        if stored and not self.is_fenced:  # A leaving disk may have moved its copies.
+            self.proposed = adopt_locations(self.proposed, self.confirmed, stored)
         self.write_due_commit_record()
 
     def _handle_restore(self, revision: int | None) -> None:

@@ -53,6 +53,7 @@ class Committer:
         self._disks: list[Member] = [context.member]  # in order of preference
         self._known_disks: dict[str, Member] = {}  # by worker id, including those that have left their stages
         self._fallback_disks: list[Member] = []  # those that have left, once the job is stopped
+        self._leaving_disks: set[Member] = set()
         self._failed_at: dict[Member, float] = {}
         self._disk_error: str | None = None
         self.stall = Stall()
@@ -85,12 +86,12 @@ class Committer:
         If `is_stopped`, workers that have left their stages follow, since they keep their disks available for the
         leaders that may need them.
         """
-        slowdowns = {self._context.member: self._host.load.slowdown}
-        slowdowns |= {
-            report.member: report.load.slowdown
-            for report in (*replicas, *borrowed)
-            if not self._plan.is_guest(report.member.slot)
+        loads = {self._context.member: self._host.load}
+        loads |= {
+            item.member: item.load for item in (*replicas, *borrowed) if not self._plan.is_guest(item.member.slot)
         }
+        slowdowns = {disk: load.slowdown for disk, load in loads.items()}
+        self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
         limit = SLOWDOWN_RATIO * min(slowdowns.values())
         self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)
         self._known_disks |= {disk.worker_id: disk for disk in slowdowns}
@@ -155,10 +156,16 @@ class Committer:
             self.stall.add_failure(now)
 
     def _list_disks(self) -> list[Member]:
-        """Return the disks that may be asked now, with those that have failed last."""
-        never, limit = float("-inf"), self._host.now - self._plan.heartbeat_seconds
-        disks = [disk for disk in (*self._disks, *self._fallback_disks) if self._failed_at.get(disk, never) < limit]
-        return sorted(disks, key=lambda disk: self._failed_at.get(disk, never))
+        """Return the disks that may be asked now, with those that are leaving or have recently failed last."""
+        ages = {
+            disk: self._host.now - self._failed_at.get(disk, float("-inf"))
+            for disk in (*self._disks, *self._fallback_disks)
+        }
+        recent_seconds = 2 * self._plan.failure_timeout_seconds
+        return sorted(
+            (disk for disk, age in ages.items() if age > self._plan.heartbeat_seconds),
+            key=lambda disk: (ages[disk] < recent_seconds, disk in self._leaving_disks, -ages[disk]),
+        )
 
     def _handle_copy(self, replication: _Replication, request: CopyRequest, disk: Member, result: CopyResult) -> None:
         now = self._host.now

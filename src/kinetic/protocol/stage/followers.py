@@ -91,7 +91,7 @@ class Followers:
         return max(
             self.list_others(),
             key=lambda item: (
-                item.is_present,
+                item.is_present and not item.report.load.is_leaving,
                 not self._context.plan.is_guest(item.rank),
                 item.report.time_share,
                 item.report.capacity,

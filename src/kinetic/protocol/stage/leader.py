@@ -16,6 +16,7 @@ from kinetic.protocol.commit_history import ForkError, get_history, has_forked, 
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids, find_missing_id
+from kinetic.protocol.locations import merge_locations
 from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
 from kinetic.protocol.records import (
     CONTROL_KEY,
@@ -333,7 +334,10 @@ class Leader:
         has_changed = follower.report.time_share != message.replica.time_share
         if not self._plan.is_guest(self.followers.members[-1].rank):  # a slow leader with guests saves its time
             has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
+        was_leaving = follower.report.load.is_leaving
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
+        if follower.report.load.is_leaving != was_leaving:
+            self._update_disks()
         returned = follower.held if message.replica.pause == "stranded" else BitMap(message.returned)
         if allocator := self._allocator:
             count = len(allocator.complete)
@@ -427,15 +431,15 @@ class Leader:
         if self._host.now > self._drain_commit_at:
             self._drain_commit_at = math.inf
 
-    def _set_locations(self, version: Commit) -> None:
-        self._writer.propose_commit_record(self._writer.proposed.replace_version(version))
-        if self._loader and self._loader.commit.id == version.id:
-            self._loader.commit = version
+    def _set_locations(self, base: Commit, changed: Commit) -> None:
+        self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
 
     def _handle_saved(self) -> None:
         if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:
             self._saved_id = commit.id
             self._repairer.record_commit(commit.id)
+        elif commit and self._loader:  # Only its locations have changed.
+            self._loader.commit = commit
         self._send_syncs()
         if self._is_leaving:
             self.prepare_exit()

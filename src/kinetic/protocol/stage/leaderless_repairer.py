@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from kinetic.protocol.context import Context
+from kinetic.protocol.locations import merge_locations
 from kinetic.protocol.records import Commit, CommitRecord, Member, get_commit_record_key
 from kinetic.protocol.stage.repairer import Repairer
 
@@ -50,8 +51,8 @@ class LeaderlessRepairer:
             self._repairer.is_closed = True
         self._repairer, self._has_changes = None, False
 
-    def _set_locations(self, version: Commit) -> None:
-        self._commit_record, self._has_changes = self._commit_record.replace_version(version), True
+    def _set_locations(self, base: Commit, changed: Commit) -> None:
+        self._commit_record, self._has_changes = merge_locations(self._commit_record, base, changed), True
         self._write_changes()
 
     def _write_changes(self) -> None:

@@ -7,9 +7,9 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from kinetic.protocol.commit_history import get_history
 from kinetic.protocol.context import Context
-from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Records
+from kinetic.protocol.host import CheckResult, CopyResult, Records
+from kinetic.protocol.locations import create_copy_request
 from kinetic.protocol.records import WORKER_PREFIX, Commit, CommitId, CommitRecord, Member, WorkerRecord
 
 _CANDIDATES_PER_ROUND, _CANDIDATES_MAX = 4, 64  # each round without a full repair asks more disks
@@ -28,15 +28,16 @@ class Repairer:
         stage: int,
         get_commit_record: Callable[[], CommitRecord],
         get_disks: Callable[[], Sequence[Member]],
-        on_locations: Callable[[Commit], None],
+        on_locations: Callable[[Commit, Commit], None],
     ) -> None:
-        """`get_commit_record` returns an acknowledged record. `on_locations` gets a version with new locations."""
+        """`get_commit_record` returns an acknowledged record. `on_locations` gets a version's old and new value."""
         self._plan, self._host, self._stage = context.plan, context.host, stage
         self._get_commit_record, self._get_disks, self._on_locations = get_commit_record, get_disks, on_locations
         self._due_at = self._host.now  # infinite during a round
         self._members: dict[str, Member] = {}  # of the listed disks, by worker id
         self._versions: list[Commit] = []  # those of the current round
         self._answers: dict[Member, set[CommitId]] = {}  # the valid files of each disk that has answered
+        self._leaving_disks: set[Member] = set()  # among them
         self._pending_count = self._deficient_round_count = 0
         self._asked_at: dict[Member, float] = {}  # of the candidates for a new copy
         self._copy_counts: dict[CommitId, int] = {}
@@ -87,7 +88,7 @@ class Repairer:
             self._members[member.worker_id] = member
         addresses = dict.fromkeys(disk.address for disk in (*self._members.values(), *self._select_candidates()))
         checksums = [(version.id, version.sha256) for version in self._versions]
-        self._answers, self._pending_count = {}, len(addresses)
+        self._answers, self._leaving_disks, self._pending_count = {}, set(), len(addresses)
         for address in addresses:
             self._host.check_versions(address, self._stage, checksums, partial(self._handle_check, address))
         if not addresses:
@@ -107,10 +108,14 @@ class Repairer:
 
     def _handle_check(self, address: str, result: CheckResult | None) -> None:
         if result:  # It names its disk, since another worker may have taken the address.
-            self._answers[Member(result.worker_id, address, result.host, 0)] = set(result.valid_ids)
+            self._answers[disk := Member(result.worker_id, address, result.host, 0)] = set(result.valid_ids)
+            if result.is_leaving:
+                self._leaving_disks.add(disk)
         self._pending_count -= 1
         if not self._pending_count:
-            self._repair_next_copy(self._answers if self.needs_disks else ())
+            self._repair_next_copy(
+                [disk for disk in self._answers if self.needs_disks and disk not in self._leaving_disks]
+            )
 
     def _list_holders(self, version: Commit) -> list[Member]:
         return [disk for disk, valid_ids in self._answers.items() if version.id in valid_ids]
@@ -132,14 +137,11 @@ class Repairer:
             locations = self._select_locations(version, holders, commit_record.commit)
             if set(locations) != set(version.locations):
                 self._versions[index] = replace(version, locations=locations)
-                self._on_locations(self._versions[index])
+                self._on_locations(version, self._versions[index])
         for version in self._versions:
             if target := next((disk for disk in targets if self._can_repair(version, disk)), None):
                 sources = tuple(disk.address for disk in self._list_holders(version))
-                pins, history = tuple(pin.id for pin in commit_record.pins), get_history(commit_record)
-                request = CopyRequest(
-                    self._stage, version.id, version.sha256, sources, b"", commit_record.commit.id, pins, history
-                )
+                request = create_copy_request(self._stage, commit_record, version, sources)
                 self._host.copy_version(target.address, request, partial(self._handle_copy, version, target, targets))
                 return
         is_deficient = self.copy_count != durable_copies
@@ -157,19 +159,19 @@ class Repairer:
         self._repair_next_copy(targets)
 
     def _select_locations(self, version: Commit, holders: list[Member], newest: Commit) -> tuple[str, ...]:
-        """A silent disk may return, so it stays listed. One that answers is dropped once it is not needed."""
+        """A listed disk is dropped only once `durable_copies` failure domains are known to hold the file."""
         durable_copies = self._plan.durable_copies
         preferred_ids = [*version.locations, *newest.locations]
-        holders = sorted(holders, key=lambda disk: (-preferred_ids.count(disk.worker_id), disk.worker_id))
         needed_ids: dict[str, str] = {}  # by host
-        for disk in holders:
+        for disk in sorted(
+            holders,
+            key=lambda disk: (disk in self._leaving_disks, -preferred_ids.count(disk.worker_id), disk.worker_id),
+        ):
             needed_ids.setdefault(disk.host, disk.worker_id)
-        other_ids = list(version.locations)
         if len(needed_ids) >= durable_copies:
-            answered_ids = {disk.worker_id for disk in self._answers}
-            other_ids = [worker_id for worker_id in other_ids if worker_id not in answered_ids]
-        else:  # The list keeps `durable_copies` failure domains.
-            for member in filter(None, map(self._members.get, other_ids)):
-                needed_ids.setdefault(member.host, member.worker_id)
-        locations = dict.fromkeys([*list(needed_ids.values())[:durable_copies], *other_ids])
-        return tuple(locations)[: 2 * durable_copies]
+            return tuple(needed_ids.values())[:durable_copies]
+        for member in filter(None, map(self._members.get, version.locations)):  # The list keeps its failure domains.
+            needed_ids.setdefault(member.host, member.worker_id)
+        return tuple(dict.fromkeys([*list(needed_ids.values())[:durable_copies], *version.locations]))[
+            : 2 * durable_copies
+        ]

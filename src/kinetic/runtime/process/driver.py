@@ -85,7 +85,7 @@ class Driver:
 
     @property
     def load(self) -> ProcessLoad:
-        return replace(self._meter.load, is_disk_low=True) if self._space.is_low else self._meter.load
+        return replace(self._meter.load, is_disk_low=self._space.is_low, is_leaving=self.versions.is_leaving)
 
     @property
     def overhead_seconds(self) -> float:

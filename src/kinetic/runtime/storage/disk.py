@@ -144,7 +144,7 @@ class DiskReader:
 
     def read_segment(self, after: str) -> tuple[str | None, bytes]:
         """Return the name and contents of the first segment whose name sorts after `after`, if there is one."""
-        for path in self._list_segments():
+        for path in self.list_segments():
             if path.name > after:
                 with suppress(OSError):  # The writer may have deleted it in the meantime.
                     return path.name, path.read_bytes()
@@ -161,7 +161,7 @@ class DiskReader:
         blocks = (block for index, block in enumerate(split_segment(data)) if index in selected)
         return name, _replace_blocks(data, blocks)
 
-    def _list_segments(self) -> list[Path]:
+    def list_segments(self) -> list[Path]:
         return sorted(path for path in self._record_directory.glob("*.log") if path.stem.isdecimal())
 
 
@@ -172,10 +172,11 @@ class Disk(DiskReader):
         super().__init__(directory)
         self.worker_id, self.host = worker_id, host
         self.space = SpaceMonitor(directory)
-        self._record_bytes = record_bytes
+        self.record_bytes = record_bytes
         self._identity: Identity | None = None
         self._log_lock = threading.Lock()
         self._segment: IO[bytes] | None = None
+        self._segment_version = FORMAT_VERSION
         self._files_lock = threading.Lock()
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
@@ -286,8 +287,16 @@ class Disk(DiskReader):
             self._files[request.stage].add(request.id)
             self._written_at[request.stage] = time.monotonic()
         if request.block:
-            with self._log_lock:
-                self._append_block(request.block)
+            self.append_blocks([request.block])
+
+    def append_blocks(self, blocks: list[bytes], format_version: int = FORMAT_VERSION) -> None:
+        with self._log_lock:
+            self._append_data(b"".join(_LENGTH.pack(len(block)) + block for block in blocks), format_version)
+
+    def get_newest_ids(self) -> dict[int, CommitId]:
+        """Return the newest version file of each stage that has one here. It does not block."""
+        with self._files_lock:
+            return {stage: max(files) for stage, files in self._files.items() if files}
 
     def write_version(self, request: CopyRequest, data: bytes | memoryview) -> None:
         write_file(self.prepare_version(request), data)
@@ -339,7 +348,7 @@ class Disk(DiskReader):
         return _FILE_BYTES_MIN
 
     def _archive_blocks(self, stage: int, common_id: CommitId, directory: Path) -> None:
-        for path in self._list_segments():
+        for path in self.list_segments():
             with self._log_lock, suppress(FileNotFoundError):  # `_start_segment` deletes the oldest.
                 blocks = list(split_segment(data := path.read_bytes()))
                 kept_blocks = [block for block in blocks if not _is_later_block(block, stage, common_id)]
@@ -350,31 +359,31 @@ class Disk(DiskReader):
                     link_file(path, directory / path.name)
                     write_file(path, _replace_blocks(data, kept_blocks))
 
-    def _append_block(self, block: bytes) -> None:
+    def _append_data(self, data: bytes, format_version: int) -> None:
         # After an error the segment may end in a partial block, so it is abandoned.
         segment, self._segment = self._segment, None
-        if segment and os.fstat(segment.fileno()).st_nlink != 1:
+        if segment and (os.fstat(segment.fileno()).st_nlink != 1 or format_version != self._segment_version):
             segment.close()
             segment = None
-        segment = segment or self._start_segment()
+        segment, self._segment_version = segment or self._start_segment(format_version), format_version
         try:
-            write_all(segment.fileno(), _LENGTH.pack(len(block)) + block)
+            write_all(segment.fileno(), data)
             os.fdatasync(segment.fileno())
-            if segment.tell() < min(_SEGMENT_BYTES_MAX, self._record_bytes // 8):
+            if segment.tell() < min(_SEGMENT_BYTES_MAX, self.record_bytes // 8):
                 self._segment = segment
         finally:
             if not self._segment:
                 segment.close()
 
-    def _start_segment(self) -> IO[bytes]:
+    def _start_segment(self, format_version: int) -> IO[bytes]:
         create_directory(self._record_directory)
-        paths = self._list_segments()
+        paths = self.list_segments()
         total_bytes = 0
         for path in reversed(paths):
-            if total_bytes > self._record_bytes:
+            if total_bytes > self.record_bytes:
                 path.unlink()
             else:
                 total_bytes += path.stat().st_size
         path = self._record_directory / f"{int(paths[-1].stem) + 1 if paths else 0:010d}.log"
-        write_file(path, _SEGMENT_HEADERS[FORMAT_VERSION])
+        write_file(path, _SEGMENT_HEADERS[format_version])
         return path.open("ab", buffering=0)

@@ -91,6 +91,24 @@ class SegmentRead(_Message):
     data: bytes
 
 
+class OfferBlocks(_Message):
+    """Names step record blocks that the sender has. The reply is `BlocksMissing`, as it is to `WriteBlocks`."""
+
+    stage: int
+    ids: bytes
+
+
+class WriteBlocks(_Message):
+    stage: int
+    format_version: int
+    blocks: list[bytes]
+
+
+class BlocksMissing(_Message):
+    log_id: str  # names the worker, and changes whenever it may have lost blocks
+    ids: bytes
+
+
 class ReadIdentity(_Message):
     pass
 
@@ -121,6 +139,9 @@ TransferMessage = (
     | BlocksListed
     | ReadSegment
     | SegmentRead
+    | OfferBlocks
+    | WriteBlocks
+    | BlocksMissing
     | ReadIdentity
     | IdentityRead
     | TransferFailed

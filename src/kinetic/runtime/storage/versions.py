@@ -199,7 +199,8 @@ class VersionService:
         checksums = {commit_id: await self._read_checksum(stage, commit_id) for commit_id, _ in expected}
         self._checksums[stage] = checksums
         actual = {(commit_id, checksum.sha256) for commit_id, checksum in checksums.items() if checksum}
-        return CheckResult(self._disk.worker_id, self._disk.host, [item[0] for item in expected if item in actual])
+        valid_ids = [item[0] for item in expected if item in actual]
+        return CheckResult(self._disk.worker_id, self._disk.host, valid_ids, self.is_leaving)
 
     async def _serve_chunks(self, channel: Channel, source: SourceFile) -> object:
         """Answer requests for chunks, and return the first other message."""

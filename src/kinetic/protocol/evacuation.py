@@ -1,0 +1,291 @@
+"""Moves the saved versions of a leaving disk to disks that stay.
+
+The leaving worker does this itself, so it needs no leader: the stage's may be leaving too, dead, or replaced many times
+a second. It changes only locations, by a swap at the revision that it read, and a leader adopts them when its own
+next swap fails. A location is dropped only once `durable_copies` staying failure domains are known to hold the file.
+"""
+
+import math
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Literal, Protocol
+
+import msgspec
+from msgspec.structs import replace
+
+from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Records
+from kinetic.protocol.locations import create_copy_request, merge_locations
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import CONTROL_KEY, Commit, CommitId, CommitRecord, Control, Member, get_commit_record_key
+
+# Each is a number of failure timeouts.
+_IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
+_STORE_TIMEOUTS = 4  # without an answer of the store, after which no location can be changed
+_PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
+
+
+class EvacuationHost(Protocol):
+    """All members except the last two are those of `Host`."""
+
+    @property
+    def now(self) -> float: ...
+
+    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None: ...
+
+    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None: ...
+
+    def swap_record(self, key: str, revision: int, value: bytes, on_result: Callable[[int | None], None]) -> None: ...
+
+    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None: ...
+
+    def check_versions(
+        self,
+        address: str,
+        stage: int,
+        checksums: list[tuple[CommitId, str]],
+        on_result: Callable[[CheckResult | None], None],
+    ) -> None: ...
+
+    def get_newest_ids(self) -> Mapping[int, CommitId]:
+        """Return the newest version file of each stage that has one on this disk."""
+
+    def list_disks(self, on_result: Callable[[Sequence[Member] | None], None]) -> None:
+        """The result has the workers, including spares, that are not known to be leaving. It may have dead ones."""
+
+
+class Evacuation:
+    """The host calls `handle_tick` every `Plan.tick_seconds`."""
+
+    def __init__(self, plan: Plan, member: Member, host: EvacuationHost) -> None:
+        self._plan, self._member, self._host = plan, member, host
+        self._stages: dict[int, _StageEvacuation] = {}
+        self._started_at = self._answered_at = host.now
+        self._polled_at = -math.inf
+        self._is_polling = self._is_job_stopped = False
+
+    def list_unsettled_stages(self, since: float) -> list[int]:
+        """Return the stages that may still need this disk, counting only the rounds that started from `since` on."""
+        return [
+            stage
+            for stage, newest_id in self._host.get_newest_ids().items()
+            if not (
+                self._is_job_stopped or (stage in self._stages and self._stages[stage].is_settled(since, newest_id))
+            )
+        ]
+
+    def has_timed_out(self) -> bool:
+        now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
+        if self._polled_at - self._answered_at > _STORE_TIMEOUTS * timeout_seconds:
+            return True
+        copied_at = max((now if item.is_copying else item.copied_at for item in self._stages.values()), default=0.0)
+        return now - max(self._started_at, copied_at) > _IDLE_TIMEOUTS * timeout_seconds
+
+    def handle_tick(self) -> None:
+        has_idle_stage = any(
+            stage not in self._stages or not self._stages[stage].is_running for stage in self._host.get_newest_ids()
+        )
+        if has_idle_stage and not self._is_polling and self._host.now - self._polled_at >= self._plan.heartbeat_seconds:
+            self._poll_store()
+
+    def _poll_store(self) -> None:
+        if not self._is_polling:
+            self._is_polling, self._polled_at = True, self._host.now
+            self._host.list_disks(self._read_commit_records)
+
+    def _read_commit_records(self, disks: Sequence[Member] | None) -> None:
+        keys = [CONTROL_KEY, *map(get_commit_record_key, range(self._plan.stage_count))]
+        self._host.read_records(keys, partial(self._start_rounds, disks, dict(self._host.get_newest_ids())))
+
+    def _start_rounds(
+        self, disks: Sequence[Member] | None, newest_ids: Mapping[int, CommitId], records: Records | None
+    ) -> None:
+        self._is_polling = False
+        if disks is None or records is None:
+            return
+        self._answered_at = self._host.now
+        control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control) if CONTROL_KEY in records else Control()
+        self._is_job_stopped = control.is_stopped or control.failure is not None  # Then no disk stays.
+        commit_records = {
+            stage: msgspec.msgpack.decode(record[0], type=CommitRecord)
+            for stage in range(self._plan.stage_count)
+            if (record := records.get(get_commit_record_key(stage)))
+        }
+        member_ids = {member.worker_id for record in commit_records.values() for member in record.get_members()}
+        for stage, newest_id in () if self._is_job_stopped else newest_ids.items():
+            if stage not in self._stages:
+                self._stages[stage] = _StageEvacuation(self._plan, self._member, self._host, stage, self._poll_store)
+            if not self._stages[stage].is_running:
+                commit_record = commit_records.get(stage) or CommitRecord(0, self._member)
+                self._stages[stage].start_round(self._polled_at, newest_id, commit_record, disks, member_ids)
+
+
+class _StageEvacuation:
+    """A round asks disks which files they hold, makes one copy, and swaps the locations that have changed.
+
+    With one copy a round, the disks that leave together learn of each other's copies. The version with the fewest
+    staying copies goes first, since the process may be killed at any time.
+    """
+
+    def __init__(
+        self, plan: Plan, member: Member, host: EvacuationHost, stage: int, on_progress: Callable[[], None]
+    ) -> None:
+        self._plan, self._member, self._host, self._stage, self._on_progress = plan, member, host, stage, on_progress
+        self.is_running = self.is_copying = False
+        self.copied_at = -math.inf
+        self._first_id: CommitId | None = None  # later versions do not extend the timeout, since they never end
+        self._excluded_ids = {member.worker_id}  # of the disks that are leaving or silent, or have failed to write
+        self._newest_id, self._newest_seen_at = CommitId(0, 0), -math.inf
+        self._started_at = self._settled_at = -math.inf  # the start of the current round, and of the last that settled
+        self._settled_id: CommitId | None = None  # the newest file then; None if all staying disks had the newest
+        self._record = CommitRecord(0, member)
+        self._versions: list[Commit] = []  # those that list this disk
+        self._member_ids: set[str] = set()  # of the stages' replicas, since only their disks take copies
+        self._answers: dict[Member, set[CommitId]] = {}  # the valid files of this disk and of the staying ones
+        self._pending_count, self._has_new_exclusion = 0, False
+
+    def is_settled(self, since: float, newest_id: CommitId) -> bool:
+        return self._settled_at >= since and self._settled_id in (None, newest_id)
+
+    def start_round(
+        self,
+        started_at: float,
+        newest_id: CommitId,
+        record: CommitRecord,
+        disks: Sequence[Member],
+        member_ids: set[str],
+    ) -> None:
+        """`newest_id` is this disk's newest file from before `record` was read."""
+        if newest_id != self._newest_id:
+            self._newest_id, self._newest_seen_at = newest_id, started_at
+        self._first_id = self._first_id or newest_id
+        self._started_at, self._record, self._member_ids = started_at, record, member_ids
+        self._versions = [version for version in record.list_versions() if self._member.worker_id in version.locations]
+        self._answers, self._has_new_exclusion = {}, False
+        if not self._versions:
+            self._settle()
+            return
+        asked_disks = [self._member, *self._select_disks(disks)]
+        checksums = [(version.id, version.sha256) for version in self._versions]
+        self.is_running, self._pending_count = True, len(asked_disks)
+        for disk in asked_disks:
+            self._host.check_versions(disk.address, self._stage, checksums, partial(self._handle_check, disk))
+
+    def _select_disks(self, disks: Sequence[Member]) -> list[Member]:
+        """Return the listed disks, and one in each of some other failure domains. Each exclusion adds a domain."""
+        listed_ids = {worker_id for version in self._versions for worker_id in version.locations}
+        disks = [disk for disk in disks if disk.worker_id not in self._excluded_ids]
+        disks.sort(
+            key=lambda disk: (
+                disk.worker_id not in self._member_ids,
+                disk.worker_id not in listed_ids,
+                zlib.crc32((self._member.worker_id + disk.worker_id).encode()),  # Each leaving disk has its own order.
+            )
+        )
+        by_host: dict[str, Member] = {}
+        for disk in disks:
+            by_host.setdefault(disk.host, disk)
+        candidates = list(by_host.values())[: self._plan.durable_copies + len(self._excluded_ids)]
+        return [disk for disk in disks if disk.worker_id in listed_ids or disk in candidates]
+
+    def _handle_check(self, disk: Member, result: CheckResult | None) -> None:
+        if result and result.worker_id == disk.worker_id and (disk is self._member or not result.is_leaving):
+            self._answers[disk] = set(result.valid_ids)
+        else:
+            self._exclude_disk(disk)
+        self._pending_count -= 1
+        if not self._pending_count:
+            self._start_copy()
+
+    def _exclude_disk(self, disk: Member) -> None:
+        self._has_new_exclusion |= disk.worker_id not in self._excluded_ids
+        self._excluded_ids.add(disk.worker_id)
+
+    def _list_holders(self, version: Commit) -> list[Member]:
+        """Return one staying disk with a valid file in each failure domain, the listed ones first."""
+        disks = [disk for disk, ids in self._answers.items() if version.id in ids and disk is not self._member]
+        disks.sort(key=lambda disk: (disk.worker_id not in version.locations, disk.worker_id))
+        by_host: dict[str, Member] = {}
+        for disk in disks:
+            by_host.setdefault(disk.host, disk)
+        return list(by_host.values())
+
+    def _list_targets(self, version: Commit) -> list[Member]:
+        hosts = {disk.host for disk in self._list_holders(version)}
+        has_source = any(version.id in ids for ids in self._answers.values())
+        is_needed = has_source and len(hosts) < self._plan.durable_copies
+        return [disk for disk in self._answers if is_needed and disk is not self._member and disk.host not in hosts]
+
+    def _start_copy(self) -> None:
+        for version in sorted(self._versions, key=lambda version: len(self._list_holders(version))):
+            if targets := [disk for disk in self._list_targets(version) if disk.worker_id in self._member_ids]:
+                target = min(targets, key=lambda disk: zlib.crc32((self._member.worker_id + disk.worker_id).encode()))
+                sources = tuple(disk.address for disk, ids in self._answers.items() if version.id in ids)
+                request = create_copy_request(self._stage, self._record, version, sources)
+                self.is_copying = True
+                self._host.copy_version(target.address, request, partial(self._handle_copy, version, target))
+                return
+        self._read_record()
+
+    def _handle_copy(self, version: Commit, target: Member, result: CopyResult) -> None:
+        self.is_copying, subject = False, f"saved step {version.state.step} of stage {self._stage}"
+        if result.worker_id == target.worker_id:
+            self._host.log_event(f"{subject} is copied from this leaving disk to {target.address}")
+            self._answers[target].add(version.id)
+            if self._first_id and version.id <= self._first_id:
+                self.copied_at = self._host.now
+        else:
+            self._host.log_event(f"cannot copy {subject} to {target.address}: {result.error}", "warning")
+            self._exclude_disk(target)
+        self._read_record()
+
+    def _select_locations(self, version: Commit) -> Commit:
+        holder_ids = [disk.worker_id for disk in self._list_holders(version)][: self._plan.durable_copies]
+        if len(holder_ids) < self._plan.durable_copies:
+            holder_ids += [worker_id for worker_id in version.locations if worker_id not in holder_ids]
+        return version if set(holder_ids) == set(version.locations) else replace(version, locations=tuple(holder_ids))
+
+    def _read_record(self) -> None:
+        if any(self._select_locations(version) is not version for version in self._versions):
+            self._host.read_records([get_commit_record_key(self._stage)], self._swap_locations)
+        elif self._has_new_exclusion:
+            self._end_round(has_progress=True)
+        else:
+            self._end_round(has_progress=False)
+            if not any(map(self._list_targets, self._versions)):  # else a spare is about to take a slot
+                self._settle()
+
+    def _swap_locations(self, records: Records | None) -> None:
+        key = get_commit_record_key(self._stage)
+        if not records:
+            self._end_round(has_progress=False)
+            return
+        value, revision = records[key]
+        stored = record = msgspec.msgpack.decode(value, type=CommitRecord)
+        for version in self._versions:
+            record = merge_locations(record, version, self._select_locations(version))
+        if record is stored:  # The versions are superseded.
+            self._end_round(has_progress=False)
+        else:
+            self._host.swap_record(key, revision, msgspec.msgpack.encode(record), self._handle_swap)
+
+    def _handle_swap(self, revision: int | None) -> None:
+        self._end_round(has_progress=revision is not None)
+
+    def _end_round(self, *, has_progress: bool) -> None:
+        self.is_running, self._settled_at = False, -math.inf
+        if has_progress:
+            self._on_progress()
+
+    def _settle(self) -> None:
+        commit = self._record.commit
+        is_pending = self._newest_id.term == self._record.term and (not commit or self._newest_id > commit.id)
+        if commit in self._versions:  # Too few disks stay, so the following commits go to each of them as well.
+            self._settled_at, self._settled_id = self._started_at, None
+        elif (
+            is_pending
+            and self._started_at - self._newest_seen_at < _PENDING_TIMEOUTS * self._plan.failure_timeout_seconds
+        ):
+            self._settled_at = -math.inf
+        else:
+            self._settled_at, self._settled_id = self._started_at, self._newest_id
