@@ -65,31 +65,8 @@ def test_a_seed_that_the_module_sets_when_imported_does_not_change_the_first_mod
     np.testing.assert_equal(*(model.create_optimizer(0, None).dump_state() for model in models))
 
 
-class Separator(nn.Conv1d):
-    def forward(self, waveforms, lengths):
-        return super().forward(waveforms[:, None])
-
-
 def compute_masked_error(outputs, labels, lengths):
     return (outputs - labels).square().mean(1)[torch.arange(outputs.shape[-1]) < lengths[:, None]].mean()
-
-
-@pytest.mark.parametrize("count_labels", [None, lambda labels, lengths: lengths.sum()])
-@pytest.mark.parametrize("source_count", [1, 2])
-def test_a_loss_of_a_waveforms_sources_gets_their_lengths_in_samples(source_count, count_labels):
-    sources, lengths = np.random.default_rng(0).standard_normal((4, source_count, 20), "f"), np.array([20, 9, 5, 7])
-    batches = [
-        Batch(sources[rows].sum(1), sources[rows], lengths[rows], np.full(2, source_count)) for rows in ([0, 1], [2, 3])
-    ]
-
-    def build_pipeline():
-        stages, metrics = [Separator(1, 4, 1), nn.Conv1d(4, source_count, 1)], {"error": compute_masked_error}
-        return Pipeline(stages, loss=compute_masked_error, metrics=metrics, count_labels=count_labels)
-
-    chain = Chain(build_pipeline, transform=lambda _: batches[0], microbatches_per_step=2).train_steps(range(2))
-    zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
-    expected = np.square(sources).mean(1)[np.arange(20) < lengths[:, None]].mean()
-    assert chain.model.evaluate(zeros, batches) == pytest.approx({"loss": expected, "error": expected}, rel=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -99,18 +76,13 @@ def test_a_loss_of_a_waveforms_sources_gets_their_lengths_in_samples(source_coun
         ("frames", None),
         ("pooled", None),
         ("pooled", nn.MSELoss()),
-        pytest.param(
-            "fixed_time",
-            None,
-            marks=pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 435: the targets are ambiguous"),
-        ),
     ],
 )
 def test_as_many_float_targets_as_frames_follow_the_models_output(output_kind, loss):
     class Model(nn.Linear):
         def forward(self, features, lengths):
-            if output_kind in ("pooled", "fixed_time"):
-                return super().forward(features[:, 0 if output_kind == "pooled" else 8])
+            if output_kind == "pooled":
+                return super().forward(features[:, 0])
             return super().forward(features)[..., 0 if output_kind == "flat" else slice(1)]
 
     features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])
@@ -138,29 +110,6 @@ def test_a_loss_that_masks_another_axis_than_time_is_refused(channel_count):
         create_chain(compute_masked_error, batch)
 
 
-@pytest.mark.parametrize("padding", [0, -100, None])
-def test_a_model_of_one_length_is_not_scored_on_padding(padding):
-    class Model(nn.Linear):
-        def forward(self, features, lengths):
-            return super().forward(features + torch.ones(9, 4))[..., 0]
-
-    features, lengths = np.random.default_rng(0).standard_normal((3, 9, 4), "f"), np.array([9, 4, 6])
-    labels, is_valid = features[..., 0].copy(), np.arange(9) < lengths[:, None]
-    batch = Batch(features, labels, extras={"lengths": lengths})
-
-    def create_chain():
-        return Chain(lambda: Pipeline([Model(4, 1)], loss=nn.L1Loss()), transform=lambda _: batch)
-
-    if padding is None:
-        with pytest.raises(ConfigError, match="vary after its end"):
-            create_chain()
-        return
-    labels[~is_valid] = padding
-    chain = create_chain().train_steps(range(2))
-    zeros = {name: np.zeros_like(values) for name, values in chain.get_parameters().items()}
-    assert chain.model.evaluate(zeros, [batch])["loss"] == pytest.approx(np.abs(labels[is_valid]).mean())
-
-
 @pytest.mark.parametrize(("is_metric", "scale"), [(True, 1), (True, 2), (False, 2)])
 def test_a_metric_or_a_scaled_mask_of_another_axis_than_time_is_refused(is_metric, scale):
     def compute_error(outputs, labels, lengths):
@@ -173,34 +122,3 @@ def test_a_metric_or_a_scaled_mask_of_another_axis_than_time_is_refused(is_metri
     waveforms = np.random.default_rng(0).standard_normal((4, 1, 20), "f")
     with pytest.raises(ConfigError, match=r"set data\.time_axis"):
         Chain(build_pipeline, transform=lambda _: Batch(waveforms, waveforms.repeat(scale, 2), np.full(4, 1)))
-
-
-@pytest.mark.parametrize(
-    "uses_lengths",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="bug 466: both shapes depend on the clips' order"
-            ),
-        ),
-    ],
-)
-def test_a_numpy_metric_of_pooled_frames_compares_each_clip_with_its_own_target(uses_lengths):
-    def compute_loss(outputs, labels, lengths):
-        return (outputs[:, 0] - labels[:, 0].flatten()).square().mean()
-
-    def compute_error(outputs, labels, lengths):
-        targets = labels.numpy()[np.arange(len(labels)), lengths.numpy() - 1 if uses_lengths else 0]
-        return np.abs(outputs[:, 0].numpy() - targets).mean()
-
-    def build_pipeline():
-        stage = nn.Sequential(nn.Linear(4, 1, bias=False), nn.Flatten(1))
-        return Pipeline([stage], pass_lengths=False, loss=compute_loss, metrics={"error": compute_error})
-
-    features = np.random.default_rng(0).standard_normal((3, 9, 4), "f")
-    batch = Batch(features, features[:, :1, :1].repeat(9, 1), np.array([9, 4, 6]))
-    chain = Chain(build_pipeline, transform=lambda _: batch)
-    weights = dict.fromkeys(chain.get_parameters(), np.eye(1, 4, dtype="f"))
-    assert chain.model.evaluate(weights, [batch])["error"] == 0

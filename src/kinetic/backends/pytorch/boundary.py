@@ -14,6 +14,7 @@ from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
 
 FORMAT_VERSION = 2
+ALL_INPUTS = "*"  # among the names of requested inputs, it stands for every extra input
 _DTYPES = {
     name: getattr(torch, name)
     for name in ("float64", "float32", "float16", "bfloat16", "int64", "int32", "int16", "int8", "uint8", "bool")
@@ -32,6 +33,7 @@ class Targets:
     extras: Mapping[str, Tensor] = field(default_factory=dict)
     label_count: float = math.nan  # the denominator of the batch's loss, which `Loss.prepare_targets` sets
     is_time_last: bool = False  # of the features; only the dry run reads it, so it does not travel
+    collated_labels: Tensor | None = None  # see `Batch`; only metrics and the dry run read it, so it does not travel
 
     @property
     def row_lengths(self) -> Tensor | None:
@@ -112,7 +114,11 @@ def encode_payload(
         None if tensor is None else encode_tensor(tensor) for tensor in (targets.lengths, targets.label_lengths)
     )
     encoded_targets = (encode_tensor(targets.labels), lengths, label_lengths)
-    extras = {name: encode_tensor(tensor) for name, tensor in targets.extras.items() if name in extra_names}
+    extras = {
+        name: encode_tensor(tensor)
+        for name, tensor in targets.extras.items()
+        if name in extra_names or ALL_INPUTS in extra_names
+    }
     payload = _Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count)
     return msgspec.msgpack.encode(payload)
 
@@ -174,6 +180,7 @@ def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> 
         get_input_time(batch),
         extras,
         is_time_last=batch.time_axis != 1,
+        collated_labels=None if batch.collated_labels is None else torch.tensor(batch.collated_labels),
     )
     return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets
 

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
+from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.boundary import (
     Targets,
     convert_batch,
@@ -144,9 +145,9 @@ def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tenso
     run.gradient_norms.append(torch.tensor(norms))
 
 
-def _list_detached_outputs(run: DryRun) -> list[list[int]]:
+def _list_detached_outputs(run: DryRun, pipeline: Pipeline) -> list[list[int]]:
     detached: list[list[int]] = []
-    used = {0}  # the loss reads only the first output of the last stage
+    used = set(range(len(run.dependencies[-1]) if takes_batch(pipeline.loss) else 1))  # of the last stage's outputs
     for dependencies in reversed(run.dependencies):
         detached.insert(0, [index for index in range(len(dependencies)) if index not in used])
         used = {item for index, items in enumerate(dependencies) if index in used for item in items}
@@ -179,7 +180,7 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
         no_grad_stages=[
             stage for stage, outputs in enumerate(runs[0].outputs) if not any(item.requires_grad for item in outputs)
         ],
-        detached_outputs=_list_detached_outputs(runs[0]),
+        detached_outputs=_list_detached_outputs(runs[0], pipeline),
     )
     return profile, list(runs)
 

@@ -8,16 +8,18 @@ from torch import Tensor
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
+from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.frames import create_frame_mask
+from kinetic.interfaces import IGNORED_LABEL
 
 
-def compute_ctc_loss(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor) -> Tensor:
-    """Return the CTC loss per token of `logits` (clips, time, tokens), where token 0 is the blank.
+def compute_ctc_loss(logits: Tensor, labels: Tensor, lengths: Tensor, label_lengths: Tensor, blank: int = 0) -> Tensor:
+    """Return the CTC loss per token of `logits` (clips, time, tokens), where `blank` is the id of the blank.
 
     A clip with too few output frames for its transcript has an infinite loss, which is counted as 0.
     """
     log_probabilities = logits.float().log_softmax(-1).transpose(0, 1)
-    total = functional.ctc_loss(log_probabilities, labels, lengths, label_lengths, reduction="sum", zero_infinity=True)
+    total = functional.ctc_loss(log_probabilities, labels, lengths, label_lengths, blank, "sum", zero_infinity=True)
     return total / max(int(label_lengths.sum()), 1)
 
 
@@ -63,6 +65,15 @@ def list_targets(call: dict[str, Any]) -> list[list[int]]:
     targets, lengths = call["targets"], list(map(int, call["target_lengths"]))
     rows = targets if targets.ndim == 2 else targets.split(lengths)
     return [row[:length].long().tolist() for row, length in zip(rows, lengths, strict=True)]
+
+
+def list_transcripts(targets: Targets) -> list[list[int]] | None:
+    """Return each clip's labels without padding, or None if they are no token ids."""
+    labels, lengths = targets.labels, targets.label_lengths
+    if labels.ndim != 2 or labels.is_floating_point():
+        return None
+    rows = labels if lengths is None else [row[:length] for row, length in zip(labels, lengths, strict=True)]
+    return [row[row != IGNORED_LABEL].tolist() for row in rows]
 
 
 def find_token_offset(targets: Sequence[list[int]], transcripts: Sequence[list[int]]) -> int | None:

@@ -8,11 +8,12 @@ the gradient of the original rows by N / (N + the N of the appended rows).
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.nn import functional
 
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.frames import create_frame_mask
@@ -22,8 +23,9 @@ from kinetic.interfaces import IGNORED_LABEL
 
 EMPTY_COUNT = 1e-6  # the denominator of a batch without labels, whose loss sum is 0
 UNKNOWN_DENOMINATOR_REMEDY = (
-    "so the losses of a step's microbatches cannot be combined into the step's loss. Set Pipeline.count_labels to its "
-    "denominator, or to `lambda *_: 1` to average the microbatches' losses as gradient accumulation does"
+    "so the losses of a step's microbatches cannot be combined into the step's loss. Write it as "
+    "`loss(outputs, batch)` and return (sum, count). Or set Pipeline.count_labels to its denominator, or to "
+    "`lambda *_: 1` to average the microbatches' losses as gradient accumulation does"
 )
 _WEIGHT_MIN = 1e-6  # a measured class weight below it is a rounding error
 
@@ -37,12 +39,32 @@ class Arguments:
     named: dict[str, Tensor] = field(default_factory=dict)
     lengths: tuple[Any, ...] = ()  # with transcripts: those of the outputs (None if unknown) and of the labels
     clip_axis: int | None = None  # of `outputs`, if the rows are padded clips
+    # For a function that takes the batch, the last stage's further outputs. `named` is then the rest of the batch.
+    other_outputs: tuple[Tensor, ...] | None = None
 
     def apply_function(self, function: Callable[..., Any], *, is_flat: bool) -> Any:
         """`is_flat` removes the targets' axis of size 1, which is the second one if they are channel-first."""
+        if self.other_outputs is not None:
+            outputs = (self.outputs, *self.other_outputs) if self.other_outputs else self.outputs
+            return function(outputs, batch={"labels": self.labels, **self.named})
         labels = self.labels.squeeze(-1 if self.labels.shape[-1] == 1 else 1) if is_flat else self.labels
         lengths = (None if values is None else values.to(self.outputs.device) for values in self.lengths)
         return function(self.outputs, labels, *lengths, **self.named)
+
+    def copy_to(self, device: torch.device) -> "Arguments":
+        """Return copies of all tensors, which a function may modify."""
+
+        def copy_tensor(values: Any) -> Any:
+            return None if values is None else values.to(device, copy=True)
+
+        return Arguments(
+            copy_tensor(self.outputs),
+            copy_tensor(self.labels),
+            {name: copy_tensor(values) for name, values in self.named.items()},
+            tuple(map(copy_tensor, self.lengths)),
+            self.clip_axis,
+            self.other_outputs and tuple(map(copy_tensor, self.other_outputs)),
+        )
 
     def select_rows(self, indices: Tensor) -> "Arguments":
         def select(values: Tensor, axis: int = 0) -> Tensor:
@@ -58,6 +80,32 @@ class Arguments:
 
 
 MeanFunction = Callable[[Arguments], Tensor]
+
+
+def join_arguments(parts: Sequence[Arguments], label_padding: int) -> Arguments:
+    """Return the rows of all `parts`, padded to one shape."""
+    first = parts[0]
+    return Arguments(
+        _join_tensors([part.outputs for part in parts], 0.5, first.clip_axis or 0),
+        _join_tensors([part.labels for part in parts], label_padding),
+        {name: _join_tensors([part.named[name] for part in parts]) for name in first.named},
+        tuple(
+            None if any(values is None for values in items) else _join_tensors(items)
+            for items in zip(*(part.lengths for part in parts), strict=True)
+        ),
+        first.clip_axis,
+    )
+
+
+def _join_tensors(tensors: Sequence[Tensor], padding: float = 0, axis: int = 0) -> Tensor:
+    shape = [max(sizes) for sizes in zip(*(values.shape for values in tensors), strict=True)]
+
+    def pad_tensor(values: Tensor) -> Tensor:
+        sizes = [(shape[index] - values.shape[index]) * (index != axis) for index in range(values.ndim)]
+        widths = [width for size in reversed(sizes) for width in (0, size)]
+        return functional.pad(values, widths, value=padding) if any(sizes) else values
+
+    return torch.cat(list(map(pad_tensor, tensors)), axis)
 
 
 def draw_values(shape: Sequence[int], device: torch.device) -> Tensor:
@@ -183,9 +231,7 @@ def compute_output_gradient(compute_mean: MeanFunction, arguments: Arguments) ->
     """Return the gradient of the outputs with the rows first. The loss gets copies, which it may modify."""
     outputs = arguments.outputs.detach().requires_grad_()
     with torch.enable_grad():
-        named = {name: values.clone() for name, values in arguments.named.items()}
-        lengths = tuple(None if values is None else values.clone() for values in arguments.lengths)
-        mean = compute_mean(Arguments(outputs.clone(), arguments.labels.clone(), named, lengths))
+        mean = compute_mean(replace(arguments, outputs=outputs).copy_to(outputs.device))
         # A loss may return a constant if it masks every row.
         gradients = torch.autograd.grad(mean, outputs, materialize_grads=True) if mean.requires_grad else None
     return (gradients[0] if gradients else torch.zeros_like(outputs)).movedim(arguments.clip_axis or 0, 0)

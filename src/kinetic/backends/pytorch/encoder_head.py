@@ -11,6 +11,7 @@ from kinetic.backends.pytorch.frame_head import FrameHead
 from kinetic.backends.pytorch.frames import create_frame_mask
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.profile import ChainProfile, HeadInput
+from kinetic.interfaces import IGNORED_LABEL
 
 _WIDTHS, _ATTENTION_HEAD_COUNT = range(8, 65, 8), 4
 _TOKENS_PER_WIDTH = 4  # token ids count modulo this times the width, so that the head does not grow with the vocabulary
@@ -48,9 +49,10 @@ class EncoderHead(FrameHead):
 
 class EncoderHeadLoss(Loss):
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
-        assert targets.label_lengths is not None
         logits, tokens = tensors[0][:, :-1], _reduce_tokens(targets, tensors[0].shape[-1], tensors[0].device)
-        is_valid = create_frame_mask(targets.label_lengths, tokens)
+        is_valid = targets.labels.to(tokens.device) != IGNORED_LABEL
+        if targets.label_lengths is not None:
+            is_valid &= create_frame_mask(targets.label_lengths, tokens)
         return functional.cross_entropy(logits[is_valid], tokens[is_valid], reduction="sum")
 
 

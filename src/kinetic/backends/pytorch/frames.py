@@ -32,7 +32,7 @@ def find_frame_axes(samples: Sequence[Sample]) -> FrameAxes:
 
 def _list_times(tensors: Sequence[Tensor], targets: Targets) -> list[int]:
     lengths = get_returned_lengths(tensors, targets)
-    return [targets.input_time, targets.labels.shape[1], *([] if lengths is None else [int(lengths.max())])]
+    return [targets.input_time, *targets.labels.shape[1:2], *([] if lengths is None else [int(lengths.max())])]
 
 
 def arrange_frames(values: Tensor, axes: FrameAxes, targets: Targets) -> Tensor:

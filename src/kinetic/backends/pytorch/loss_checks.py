@@ -1,5 +1,6 @@
 """The part of the dry run that checks the loss, and measures how it must be weighted."""
 
+import dataclasses
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
@@ -9,8 +10,16 @@ from msgspec.structs import replace
 from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch import denominators
+from kinetic.backends.pytorch.batch_functions import BATCH_REMEDY, fit_count_estimate
+from kinetic.backends.pytorch.batch_head import find_output_layouts
 from kinetic.backends.pytorch.checks import describe_tensors, iterate_graph, require_own_parameters
-from kinetic.backends.pytorch.ctc import CtcRecorder, list_unalignable_clips
+from kinetic.backends.pytorch.ctc import (
+    CtcRecorder,
+    find_token_offset,
+    list_targets,
+    list_transcripts,
+    list_unalignable_clips,
+)
 from kinetic.backends.pytorch.denominators import UNKNOWN_DENOMINATOR_REMEDY, Arguments
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frames import Sample
@@ -19,6 +28,9 @@ from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.profile import ChainProfile, Denominator
 from kinetic.backends.pytorch.reference_rows import select_reference_rows
+from kinetic.backends.pytorch.target_axis import Evaluate, needs_flat_targets
+from kinetic.backends.pytorch.target_layouts import reject_mask_of_last_axis
+from kinetic.backends.pytorch.user_metrics import create_user_metrics
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 
@@ -37,12 +49,14 @@ def check_loss(
     is_accumulated: bool,
 ) -> ChainProfile:
     """Return `profile` with the fields that describe the loss. `is_accumulated`: a step has several microbatches."""
-    loss, recorder, precision = Loss(pipeline, profile), CtcRecorder(), _PrecisionRecorder()
     description = f"the loss, given the last stage's {describe_tensors(samples[range(1)][0])},"
+    profile = replace(profile, flat_target_names=_check_layouts(pipeline, profile, samples[range(1)], description))
+    loss, recorder, precision = Loss(pipeline, profile), CtcRecorder(), _PrecisionRecorder()
     with report_user_errors(description):
         batches = [loss.create_arguments(loss.signature, *sample) for sample in samples.values()]
-    has_lengths = loss.kind == "ctc" and all(arguments.lengths[0] is not None for arguments in batches)
-    if loss.kind == "ctc" and not has_lengths:
+    has_transcripts = loss.kind == "ctc" and not loss.takes_batch
+    has_lengths = has_transcripts and all(arguments.lengths[0] is not None for arguments in batches)
+    if has_transcripts and not has_lengths:
         description += " and lengths=None (return the new lengths after the activations to get them),"
     input_names = loss.list_input_names(loss.signature, samples[range(1)][1])
     profile = replace(profile, input_names=[*profile.input_names, input_names])
@@ -55,10 +69,17 @@ def check_loss(
                     if _check_function(pipeline, loss, arguments):
                         profile = replace(profile, uses_stage_tensors=True)
         if not callable(pipeline.loss):
-            return profile
+            return replace(profile, has_blank=has_transcripts)
         profile = replace(profile, uses_ctc=has_lengths and bool(recorder.calls))
+        profile = replace(profile, has_blank=has_transcripts and 0 in _list_blank_ids(loss, samples[range(1)]))
         profile = replace(profile, loss_tolerance=max(profile.loss_tolerance, 4 * precision.epsilon))
         profile = replace(profile, head_activation=select_head_activation(loss, samples[range(1)]))
+        if loss.takes_batch:
+            if pipeline.count_labels is not None:
+                raise ConfigError("it takes the batch and returns its own count, so remove Pipeline.count_labels")
+            counts = [loss.compute_total(item.copy_to(item.outputs.device))[1] for item in batches]
+            estimate = fit_count_estimate([targets for _, targets in samples.values()], counts)
+            return replace(profile, count_estimate=estimate, output_layouts=find_output_layouts([*samples.values()]))
         if pipeline.count_labels is not None:
             return profile
     description = "the loss, called on repeated rows to measure its denominator (Pipeline.count_labels omits that),"
@@ -68,6 +89,45 @@ def check_loss(
             return measured or profile
         references = (select_reference_rows(Loss(pipeline, measured), *item) for item in samples.items())
         return replace(measured, reference_rows=next(filter(None, references), None))
+
+
+def _check_layouts(pipeline: Pipeline, profile: ChainProfile, sample: Sample, loss_description: str) -> list[str]:
+    """Refuse a loss or a metric that could misread its targets, and return `ChainProfile.flat_target_names`."""
+    loss, names = Loss(pipeline, profile), []
+
+    def check_function(name: str, evaluate: Evaluate, arguments: Arguments) -> None:
+        is_loss = name == "loss"
+        if arguments.other_outputs is None and needs_flat_targets(evaluate, arguments, sample[1], is_loss=is_loss):
+            names.append(name)
+        if not profile.is_time_last:
+            reject_mask_of_last_axis(evaluate, arguments, is_flat=name in names)
+
+    def evaluate_loss(arguments: Arguments, is_flat: bool) -> Any:
+        return arguments.apply_function(loss.function, is_flat=is_flat)
+
+    if callable(pipeline.loss):
+        with report_user_errors(loss_description), denominators.prepare_measurement(loss.module):
+            check_function("loss", evaluate_loss, loss.create_arguments(loss.signature, *sample))
+    for metric in create_user_metrics(pipeline, loss):
+        with report_user_errors(f"Pipeline.metrics[{metric.name!r}]"):
+            check_function(metric.name, metric.evaluate_alone, metric.create_arguments(*sample))
+    return names
+
+
+def _list_blank_ids(loss: Loss, sample: Sample) -> list[int]:
+    """Return the label that each CTC call of the loss takes for its blank."""
+    with (recorder := CtcRecorder()), denominators.prepare_measurement(loss.module):
+        loss.call_function(loss.create_arguments(loss.signature, *sample).copy_to(sample[0][0].device))
+    transcripts, blank_ids = list_transcripts(sample[1]) or [], []
+    for call in recorder.calls:
+        rows = list_targets(call) if call["log_probs"].shape[1:-1] == (len(transcripts),) else None
+        if rows and (offset := find_token_offset(rows, transcripts)) is not None:
+            blank_ids.append(call["blank"] + offset)
+            if blank_ids[-1] and any(call["blank"] in row for row in rows):  # the data set reports a label 0
+                raise ConfigError(
+                    f"a transcript has the CTC blank, id {blank_ids[-1]}; pad with -100, or return label_lengths"
+                )
+    return blank_ids
 
 
 def _is_pytorch_loss(function: object) -> bool:
@@ -125,9 +185,11 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
     unsaved = {} if loss.module in saved_layers else loss.module.state_dict()
     unsaved = {name: values.to("cpu", copy=True) for name, values in unsaved.items()}
     outputs = arguments.outputs.detach().requires_grad_()
-    copy = outputs.clone()
-    first_node_number = next(iterate_graph([copy]))._sequence_nr()
-    mean = loss.call_function(Arguments(copy, arguments.labels, arguments.named, arguments.lengths))
+    others = tuple(item.detach().requires_grad_(item.is_floating_point()) for item in arguments.other_outputs or ())
+    copy = dataclasses.replace(arguments, outputs=outputs, other_outputs=arguments.other_outputs and others)
+    copy = copy.copy_to(outputs.device)
+    first_node_number = next(iterate_graph([copy.outputs]))._sequence_nr()
+    mean = loss.call_function(copy)
     if not mean.requires_grad:
         raise ConfigError("its result has no gradient")
     remedy = "make the loss an nn.Module that holds it. A loss cannot use the weights or activations of earlier stages"
@@ -140,7 +202,8 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
     if any(node._sequence_nr() < first_node_number for node in iterate_graph([mean])):
         return True
     leaves = [node.variable for node in iterate_graph([mean]) if hasattr(node, "variable")]
-    return any(leaf is not outputs and not isinstance(leaf, torch.nn.Parameter) for leaf in leaves)
+    output_ids = set(map(id, (outputs, *others)))
+    return any(id(leaf) not in output_ids and not isinstance(leaf, torch.nn.Parameter) for leaf in leaves)
 
 
 def _refers_to_layers(loss: Loss, layers: set[torch.nn.Module]) -> bool:
@@ -166,7 +229,7 @@ def _measure_denominator(
             continue
         ratio = denominators.measure_ratio(loss.call_function, arguments, rows, rows[::3], profile.loss_tolerance)
         if abs(denominators.measure_ratio(loss.call_function, arguments, rows, rows, profile.loss_tolerance)) < 1e-3:
-            raise ConfigError("Pipeline.loss must return a mean, not a sum")
+            raise ConfigError(f"Pipeline.loss must return a mean, not a sum. {BATCH_REMEDY}")
         candidates = denominators.list_candidates(arguments, targets, is_pooled=profile.denominator == "clips")
         if loss.kind == "cross_entropy" and arguments.clip_axis is None and not arguments.named and ratio >= 0:
             profile = replace(profile, reference_class=int(arguments.labels[norms.argmax()]))

@@ -4,12 +4,21 @@ import inspect
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.batch_functions import (
+    BATCH_REMEDY,
+    add_lengths,
+    list_batch_sizes,
+    list_batch_tensors,
+    split_result,
+    takes_batch,
+)
+from kinetic.backends.pytorch.boundary import ALL_INPUTS, Targets
 from kinetic.backends.pytorch.ctc import compute_ctc_loss
 from kinetic.backends.pytorch.denominators import EMPTY_COUNT, Arguments, ClassWeights, count_rows
 from kinetic.backends.pytorch.frames import (
@@ -26,7 +35,7 @@ from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL
 
-_BUILT_IN_LOSSES: dict[str, LossFunction] = {
+_BUILT_IN_LOSSES: dict[str, Callable[..., Tensor]] = {
     "cross_entropy": lambda outputs, labels: functional.cross_entropy(outputs, labels),
     "regression": lambda outputs, labels: functional.mse_loss(outputs, labels),
     "ctc": compute_ctc_loss,
@@ -92,32 +101,39 @@ class Loss:
         self.function = pipeline.loss if callable(pipeline.loss) else _BUILT_IN_LOSSES[self.kind]
         self.module = pipeline.loss if isinstance(pipeline.loss, nn.Module) else nn.Module()
         self.signature, self._count_labels = get_signature(self.function), pipeline.count_labels
+        self.takes_batch = takes_batch(self.function)
         self._class_weights = ClassWeights(self.call_function, self.module, profile)
         self._used_modules = collect_loss_modules(pipeline)
 
     def prepare_targets(self, targets: Targets, device: torch.device) -> Targets:
-        """Complete the targets of a new batch with the loss's denominator."""
+        """Complete the targets of a new batch with the loss's denominator, or with its estimate."""
+        if self.takes_batch:
+            targets = add_lengths(targets) if self.profile.has_clips else targets
+            name, ratio = self.profile.count_estimate
+            return replace(targets, label_count=ratio * list_batch_sizes(targets).get(name, len(targets.labels)))
         if targets.lengths is None and self.profile.has_clips:
             targets = convert_to_clips(targets, has_frame_values=self.profile.has_frame_values)
         if self._count_labels is not None:
             labels = targets.labels if targets.labels.is_floating_point() else targets.labels.long()
-            lengths = targets.lengths if self.counts_input_frames(self.signature) else targets.row_lengths
-            count = float(self._count_labels(labels, lengths))
+            count = float(self._count_labels(labels, targets.row_lengths))
         elif self.profile.denominator == "class_weights":
             count = self._class_weights.sum_weights(targets, device)
         else:
             count = count_rows(self.profile.denominator, targets, is_transcript=self.kind == "ctc")
         return replace(targets, label_count=max(count, EMPTY_COUNT))
 
-    def counts_input_frames(self, signature: inspect.Signature) -> bool:
-        """Return whether the loss or the metric that has `signature` gets the lengths of the features."""
-        return self.profile.has_source_targets and "lengths" in signature.parameters
-
     def compute_sum(self, tensors: Sequence[Tensor], targets: Targets) -> Tensor:
         """Return the loss times its denominator, so that the gradients of a step's batches can be added."""
+        if self.takes_batch:
+            return self.compute_total(self.create_arguments(self.signature, tensors, targets))[0]
         if targets.label_count == EMPTY_COUNT:
             return 0 * tensors[0].sum(dtype=torch.float32)
         return self.call_function(self.create_arguments(self.signature, tensors, targets)) * targets.label_count
+
+    def compute_total(self, arguments: Arguments) -> tuple[Tensor, float]:
+        """Return the sum and the count of a loss that takes the batch."""
+        total, count = split_result(self._apply_function(arguments))
+        return (_require_scalar(total), count) if count else (0 * arguments.outputs.sum(), EMPTY_COUNT)
 
     def find_scored_labels(self, labels: Tensor) -> Tensor:
         """Return a mask of the class labels that the loss does not ignore."""
@@ -137,18 +153,25 @@ class Loss:
         return is_defined and math.isclose(_BUILT_IN_LOSSES[self.kind](outputs, labels), mean_loss, rel_tol=1e-3)
 
     def call_function(self, arguments: Arguments) -> Tensor:
+        """Return the mean loss."""
+        if self.takes_batch:
+            total, count = self.compute_total(arguments)
+            return total / count
+        return _require_scalar(self._apply_function(arguments))
+
+    def _apply_function(self, arguments: Arguments) -> Any:
         move_module(self._used_modules, arguments.outputs.device)
-        mean = arguments.apply_function(self.function, is_flat="loss" in self.profile.flat_target_names)
-        if not isinstance(mean, Tensor) or mean.ndim:
-            found = tuple(mean.shape) if isinstance(mean, Tensor) else type(mean).__name__
-            raise ConfigError(f"Pipeline.loss must return a scalar tensor, got {found}")
-        return _widen_floats(mean)
+        return arguments.apply_function(self.function, is_flat="loss" in self.profile.flat_target_names)
 
     def list_input_names(self, signature: inspect.Signature, targets: Targets) -> list[str]:
+        if "batch" in signature.parameters:
+            return [ALL_INPUTS, *targets.extras]
         return list_requested_names(signature, 4 if self.kind == "ctc" else 2, targets)
 
     def create_arguments(self, signature: inspect.Signature, tensors: Sequence[Tensor], targets: Targets) -> Arguments:
         """Return the arguments of the loss or the metric that has `signature`."""
+        if "batch" in signature.parameters:
+            return self._create_batch_arguments(tensors, targets)
         outputs, labels = _widen_floats(tensors[0]), targets.labels.to(tensors[0].device)
         labels = labels if labels.is_floating_point() else labels.long()
         named = copy_named_inputs(self.list_input_names(signature, targets), targets, outputs.device)
@@ -177,15 +200,21 @@ class Loss:
         if "lengths" in signature.parameters:
             if self.profile.is_time_last and labels.ndim == outputs.ndim == 3 and self._axes == (0, 2):
                 labels = labels.transpose(1, 2).contiguous()  # a `Batch` has time-major targets
-            if self.counts_input_frames(signature) and targets.lengths is not None:
-                row_lengths = targets.lengths
             return Arguments(outputs, labels, named | {"lengths": row_lengths.to(outputs.device)}, (), clip_axis)
         if frames.shape[1] != labels.shape[1]:
             raise ConfigError(
-                f"frame labels need one output for each of the {labels.shape[1]} frames, got {frames.shape[1]}"
+                f"frame labels need one output for each of the {labels.shape[1]} frames, got {frames.shape[1]}. "
+                f"A loss or a metric that aligns them needs the batch. {BATCH_REMEDY}"
             )
         named = {name: _select_frames(name, value, is_valid) for name, value in named.items()}
         return _remove_ignored_rows(Arguments(frames[is_valid], labels[is_valid], named), targets)
+
+    def _create_batch_arguments(self, tensors: Sequence[Tensor], targets: Targets) -> Arguments:
+        device, batch = tensors[0].device, list_batch_tensors(targets)
+        named = copy_named_inputs(batch, replace(targets, extras=batch), device)
+        outputs, *others = (_widen_floats(item) if item.is_floating_point() else item for item in tensors)
+        clip_axis = self._axes[0] if self._axes else None
+        return Arguments(outputs, named.pop("labels"), named, (), clip_axis, tuple(item.to(device) for item in others))
 
 
 class FrameHeadLoss(Loss):
@@ -209,7 +238,15 @@ def convert_to_clips(targets: Targets, *, has_frame_values: bool = False) -> Tar
     labels = (
         labels[..., None] if has_frame_values else labels[:, None].expand(-1, targets.input_time, *labels.shape[1:])
     )
-    return replace(targets, labels=labels, lengths=targets.extras["lengths"].long())
+    collated_labels = targets.labels if targets.collated_labels is None else targets.collated_labels
+    return replace(targets, labels=labels, lengths=targets.extras["lengths"].long(), collated_labels=collated_labels)
+
+
+def _require_scalar(value: object) -> Tensor:
+    if not isinstance(value, Tensor) or value.ndim:
+        found = tuple(value.shape) if isinstance(value, Tensor) else type(value).__name__
+        raise ConfigError(f"Pipeline.loss must return a scalar tensor, got {found}")
+    return _widen_floats(value)
 
 
 def _widen_floats(values: Tensor) -> Tensor:
@@ -228,6 +265,6 @@ def _select_frames(name: str, values: Tensor, is_valid: Tensor) -> Tensor:
     if values.shape[:2] != is_valid.shape:
         raise ConfigError(
             f"{name} has shape {tuple(values.shape)}; a function of frames needs a value for each clip or each frame. "
-            "Add a `lengths` parameter to get padded clips"
+            f"Other inputs need the batch. {BATCH_REMEDY}"
         )
     return values[is_valid]

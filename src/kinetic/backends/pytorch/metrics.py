@@ -2,13 +2,12 @@
 
 import inspect
 import re
-from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Sequence
+from functools import cache
 from typing import Any
 
-import torch
 from rapidfuzz.distance import Levenshtein
-from torch import Tensor, nn
+from torch import Tensor
 
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.ctc import (
@@ -16,17 +15,17 @@ from kinetic.backends.pytorch.ctc import (
     decode_greedily,
     find_token_offset,
     list_targets,
+    list_transcripts,
     list_unalignable_clips,
 )
-from kinetic.backends.pytorch.denominators import count_rows
+from kinetic.backends.pytorch.denominators import EMPTY_COUNT, count_rows
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frames import arrange_frames
-from kinetic.backends.pytorch.losses import Loss, move_module
-from kinetic.backends.pytorch.named_inputs import get_signature
+from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.pipeline import Pipeline, TokenDecoder
+from kinetic.backends.pytorch.profile import Denominator
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
-from kinetic.backends.pytorch.target_axis import prefers_flat_targets, select_target_shape
-from kinetic.errors import ConfigError
+from kinetic.backends.pytorch.user_metrics import check_result, create_user_metrics
 from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.predictions import PredictionSummary
 
@@ -48,50 +47,39 @@ class MetricTotals:
         dataset: Dataset,
         predictions: PredictionSummary | None = None,
     ) -> None:
-        if not isinstance(pipeline.metrics, Mapping) or "loss" in pipeline.metrics:
-            raise ConfigError('Pipeline.metrics must map names other than "loss" to functions')
-        self._functions, self._loss, self._meter = pipeline.metrics, loss, meter
+        self._loss, self._meter = loss, meter
+        self._user_metrics = create_user_metrics(pipeline, loss, getattr(dataset, "label_padding", 0))
         shape = loss.profile.output_shape
         self._has_class_scores = loss.kind == "cross_entropy" and len(shape) == 1 and shape[0] >= dataset.class_count
         if any(parameter.ndim > 1 for parameter in loss.module.parameters()):
             self._has_class_scores = False  # the loss is the classifier, as in a margin loss or a CRF
-        if "lengths" in loss.signature.parameters and loss.profile.frame_axes[-1]:
+        if loss.takes_batch or ("lengths" in loss.signature.parameters and loss.profile.frame_axes[-1]):
             self._has_class_scores = False  # a loss of padded clips aligns them itself, and may shift them
-        self._decode_tokens = pipeline.decode_tokens or _create_decoder(
-            getattr(dataset, "tokens", None),
-            getattr(dataset, "token_unit", None),
-            getattr(dataset, "encode_text", None),
-        )
+        self._has_token_texts = bool(pipeline.decode_tokens or getattr(dataset, "tokens", None))
+        self._get_decoder = cache(lambda blank_id: pipeline.decode_tokens or _create_decoder(dataset, blank_id))
         self._totals: Totals = {}
-        self._unalignable_count, self._predictions = 0, predictions
+        self._unalignable_count, self._predictions, self._has_labels = 0, predictions, False
 
     def add_batch(self, outputs: Sequence[Tensor], targets: Targets, batch: Batch | None = None) -> None:
         loss, recorder, is_transcript = self._loss, CtcRecorder(), self._loss.kind == "ctc"
-        has_label_rows = is_transcript or loss.profile.frame_axes[-1]
-        label_count = count_rows("labels" if has_label_rows else "clips", targets, is_transcript=is_transcript)
+        unit: Denominator = "labels" if is_transcript or loss.profile.frame_axes[-1] else "clips"
+        label_count = 1 if loss.takes_batch else count_rows(unit, targets, is_transcript=is_transcript)
         if not label_count:
             return
         # A loss may modify its input, as one that subtracts a margin does.
-        loss_sum, loss_count = self._meter.compute_sum([outputs[0].clone(), *outputs[1:]], targets, recorder)
+        loss_sum, loss_count = self._meter.compute_sum([item.clone() for item in outputs], targets, recorder)
         results: Totals = {"loss": (loss_sum.item(), loss_count or targets.label_count)}
+        self._has_labels |= not loss.takes_batch or loss_count != EMPTY_COUNT
         if self._predictions:
             mean_loss = results["loss"][0] / results["loss"][1]
             self._add_predictions(self._predictions, outputs, targets, recorder.calls, batch=batch, mean_loss=mean_loss)
         if self._has_class_scores:
             results |= self._count_correct_labels(outputs, targets)
-        if is_transcript and len(recorder.calls) == 1:
+        if (is_transcript or loss.takes_batch) and len(recorder.calls) == 1:
             results |= self._count_transcript_errors(recorder.calls[0], targets)
-        for name, function in self._functions.items():
-            with report_user_errors(f"Pipeline.metrics[{name!r}]"):
-                if isinstance(function, nn.Module):
-                    move_module(function, outputs[0].device)
-                arguments = loss.create_arguments(get_signature(function), outputs, targets)
-                result = arguments.apply_function(function, is_flat=name in loss.profile.flat_target_names)
-                count: float = label_count
-                if loss.counts_input_frames(get_signature(function)):
-                    count = count_rows("input_frames", targets, is_transcript=False)
-                total, count = result if isinstance(result, tuple) else (float(result) * count, count)
-                results[name] = float(total), float(count)
+        for metric in self._user_metrics:
+            with report_user_errors(f"Pipeline.metrics[{metric.name!r}]"):
+                metric.add_batch(outputs, targets, label_count)
         if loss.profile.uses_ctc:
             lengths = loss.create_arguments(loss.signature, outputs, targets).lengths
             self._unalignable_count += len(list_unalignable_clips(targets.labels, *lengths))
@@ -99,8 +87,19 @@ class MetricTotals:
             previous_total, previous_count = self._totals.get(name, (0.0, 0.0))
             self._totals[name] = previous_total + total, previous_count + count
 
+    def check_results(self) -> None:
+        for metric in self._user_metrics:
+            with report_user_errors(f"Pipeline.metrics[{metric.name!r}]"):
+                check_result(metric)
+
     def compute_means(self) -> dict[str, float]:
+        """Return no metric if the batches had no labels."""
+        if not self._has_labels:
+            return {}
         means = {name: total / (count or 1) for name, (total, count) in self._totals.items()}
+        for metric in self._user_metrics:
+            with report_user_errors(f"Pipeline.metrics[{metric.name!r}]"):
+                means |= metric.compute_values()
         return means | ({"unalignable_clips": self._unalignable_count} if self._unalignable_count else {})
 
     def _add_predictions(
@@ -120,7 +119,9 @@ class MetricTotals:
         predictions.add_outputs(rows.float().numpy(force=True), arguments.labels.numpy(force=True))
         if batch and self._loss.is_built_in_value(arguments, mean_loss):
             predictions.baselines.add_batch(batch, arguments.labels.numpy(force=True), mean_loss)
-        if self._loss.kind == "ctc" and all(call["log_probs"].ndim == 3 for call in ctc_calls):
+        if (self._loss.kind == "ctc" or self._loss.takes_batch) and all(
+            call["log_probs"].ndim == 3 for call in ctc_calls
+        ):
             for index, call in enumerate(ctc_calls):
                 predictions.add_transcripts(index, zip(decode_greedily(call), list_targets(call), strict=True))
 
@@ -131,19 +132,18 @@ class MetricTotals:
 
     def _count_transcript_errors(self, ctc_call: dict[str, Any], targets: Targets) -> Totals:
         """Count the edits from the greedy CTC output to each target of the call, in tokens and in words."""
-        assert targets.label_lengths is not None
-        transcripts = [row[:length].tolist() for row, length in zip(targets.labels, targets.label_lengths, strict=True)]
-        if ctc_call["log_probs"].shape[1:-1] != (len(transcripts),):
+        if ctc_call["log_probs"].shape[1:-1] != (len(targets.labels),):
             return {}
         references = list_targets(ctc_call)
         pairs: dict[str, list[tuple[list[Any], list[Any]]]] = {
             "error_rate": list(zip(decode_greedily(ctc_call), references, strict=True))
         }
-        offset = find_token_offset(references, transcripts) if self._decode_tokens else None
+        transcripts = list_transcripts(targets) if self._has_token_texts else None
+        offset = find_token_offset(references, transcripts) if transcripts else None
         if offset is None:  # the ids of the call have no texts
-            self._decode_tokens = None
+            self._has_token_texts = False
             self._totals.pop("word_error_rate", None)
-        elif decode := self._decode_tokens:
+        elif decode := self._get_decoder(ctc_call["blank"] + offset):
             with report_user_errors("Pipeline.decode_tokens"):
                 pairs["word_error_rate"] = [
                     (
@@ -158,42 +158,25 @@ class MetricTotals:
         }
 
 
-def list_flat_target_names(pipeline: Pipeline, loss: Loss, outputs: Sequence[Tensor], targets: Targets) -> list[str]:
-    """Return `ChainProfile.flat_target_names` with those of the metrics added."""
-
-    def call_metric(function: Callable[..., Any], is_flat: bool) -> bool:
-        arguments = loss.create_arguments(get_signature(function), [item.clone() for item in outputs], targets)
-        arguments.apply_function(function, is_flat=is_flat)
-        return is_flat
-
-    names = list(loss.profile.flat_target_names)
-    for name, function in pipeline.metrics.items() if isinstance(pipeline.metrics, Mapping) else ():
-        if isinstance(function, nn.Module):
-            move_module(function, outputs[0].device)
-        with report_user_errors(f"Pipeline.metrics[{name!r}]"), torch.no_grad():
-            arguments = loss.create_arguments(get_signature(function), outputs, targets)
-            prefers_flat = prefers_flat_targets(function, arguments, default="loss" in names)
-            if select_target_shape(partial(call_metric, function), targets, prefers_flat=prefers_flat):
-                names.append(name)
-    return names
+def _list_ordinary_tokens(texts: list[str], blank_id: int) -> dict[int, str]:
+    return {index: text for index, text in enumerate(texts) if index != blank_id and not _SPECIAL_TOKEN.fullmatch(text)}
 
 
-def _has_marked_pieces(texts: list[str], encode_text: Callable[[str], list[int]]) -> bool:
+def _has_marked_pieces(texts: list[str], blank_id: int, encode_text: Callable[[str], list[int]]) -> bool:
     """Return whether a word is encoded to a token with a symbol that the word lacks, as `_the` or `+ing` has."""
-    ordinary = {index: text for index, text in enumerate(texts) if index and not _SPECIAL_TOKEN.fullmatch(text)}
+    ordinary = _list_ordinary_tokens(texts, blank_id)
     marked_ids = {index for index, text in ordinary.items() if _SYMBOL.search(text)} - set(encode_text("\U0010fffd"))
     words = (_SYMBOL.sub("", ordinary[index]) for index in marked_ids)
     return any(marked_ids.intersection(encode_text(word) + encode_text(2 * word)) for word in words)
 
 
-def _create_decoder(
-    tokens: Sequence[str] | None, token_unit: str | None, encode_text: Callable[[str], list[int]] | None
-) -> TokenDecoder | None:
+def _create_decoder(dataset: Dataset, blank_id: int) -> TokenDecoder | None:
     """Return a decoder for characters, for subwords with a word separator or a continuation mark, or for words."""
+    tokens, token_unit, encode_text = (getattr(dataset, name, None) for name in ("tokens", "token_unit", "encode_text"))
     if not tokens:
         return None
     texts = [" " if _SPACE_TOKEN.fullmatch(text) else text for text in tokens]
-    ordinary = [text for text in texts[1:] if not _SPECIAL_TOKEN.fullmatch(text)]
+    ordinary = list(_list_ordinary_tokens(texts, blank_id).values())
     has_characters = all(len(text) == 1 for text in ordinary)
     is_digits = token_unit is None and "".join(ordinary).isdecimal()
     separator = next((item for item in _WORD_SEPARATORS if any(item in text for text in ordinary)), None)
@@ -203,7 +186,7 @@ def _create_decoder(
         texts = [text[2:] if text.startswith("##") else f" {text}" for text in texts]
     elif separator or (has_characters and not is_digits and (token_unit != "words" or "_" in ordinary)):
         texts = [text.replace(separator or "_", " ") for text in texts]
-    elif encode_text and _has_marked_pieces(texts, encode_text):
+    elif encode_text and _has_marked_pieces(texts, blank_id, encode_text):
         return None
     else:
         texts = [f" {text}" for text in texts]

@@ -21,6 +21,8 @@ from kinetic.backends.factory_files import (
     snapshots,
 )
 from kinetic.backends.pytorch import checks
+from kinetic.backends.pytorch.batch_functions import takes_batch
+from kinetic.backends.pytorch.batch_head import BatchHead
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.buffer_changes import BufferRule
 from kinetic.backends.pytorch.buffer_policy import BufferPolicy
@@ -29,7 +31,6 @@ from kinetic.backends.pytorch.cached_modules import list_stateful_layers, move_i
 from kinetic.backends.pytorch.checks import DryRun, limit_threads, measure_layers, run_chain
 from kinetic.backends.pytorch.constant_loss import measure_constant_loss
 from kinetic.backends.pytorch.definition import StageDefinition, create_signature
-from kinetic.backends.pytorch.denominators import prepare_measurement
 from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import (
@@ -48,7 +49,7 @@ from kinetic.backends.pytorch.heads import Head, load_fixed_tensors
 from kinetic.backends.pytorch.loss_checks import check_loss
 from kinetic.backends.pytorch.losses import FrameHeadLoss, Loss, collect_loss_modules
 from kinetic.backends.pytorch.memory import convert_memory_errors
-from kinetic.backends.pytorch.metrics import MetricTotals, list_flat_target_names
+from kinetic.backends.pytorch.metrics import MetricTotals
 from kinetic.backends.pytorch.named_inputs import reject_dropped_inputs
 from kinetic.backends.pytorch.naming import select_trainable, sort_names
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
@@ -64,10 +65,10 @@ from kinetic.backends.pytorch.seeding import CPU, derive_seed, lock_generators, 
 from kinetic.backends.pytorch.splitting import split_by_time
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.state_checks import StateChecker
-from kinetic.backends.pytorch.target_axis import prefers_flat_targets, select_target_shape
-from kinetic.backends.pytorch.target_layouts import reject_mask_of_last_axis, resolve_target_layout
+from kinetic.backends.pytorch.target_layouts import resolve_target_layout
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.backends.signature import decode_signatures, describe_model_changes, encode_signatures
+from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.divergence import select_scale_range
@@ -125,6 +126,8 @@ class PytorchModel:
         self._optimizer_options, self._average_decay = read_optimizer_options(pipeline), pipeline.average_decay
         is_standard = pipeline.loss is nn.functional.cross_entropy or type(pipeline.loss) is nn.CrossEntropyLoss
         self._has_own_loss = callable(pipeline.loss) and not is_standard
+        if isinstance(dataset, FactoryDataset):
+            dataset.keeps_labels = takes_batch(pipeline.loss)
         self._devices = _select_devices(model.device, self.stage_count)
         self._is_validated, self._renewer = is_validated, PipelineRenewer(read_paths, files)
         if is_validated and is_lazy(pipeline):
@@ -133,7 +136,9 @@ class PytorchModel:
         if is_validated:
             return
         is_cached = any(layer in first_layers for layer in list_stateful_layers(get_unsplit_model(self._unused)))
-        batches = checks.read_sample_batches(dataset, needs_two_clips=callable(pipeline.loss))
+        batches = checks.read_sample_batches(
+            dataset, needs_two_clips=callable(pipeline.loss) and not takes_batch(pipeline.loss)
+        )
         reject_dropped_inputs(self._unused.stages[0], getattr(dataset, "dropped_keys", ()))
         self._state_checker = StateChecker(self._devices, dataset.microbatch_count)
         with seed_generators(training.seed, CPU):
@@ -333,6 +338,8 @@ class PytorchModel:
                 return create_head(module, Loss(pipeline, chain))
             if is_encoder_stage(chain, stage):
                 return create_head(EncoderHead(chain.head_inputs[stage], **options), EncoderHeadLoss(pipeline, chain))
+            if takes_batch(pipeline.loss):
+                return create_head(BatchHead(chain, stage, **options), Loss(pipeline, chain))
             module = FrameHead(chain.head_inputs[stage], chain.output_shape, **options)
             return create_head(module, FrameHeadLoss(pipeline, chain))
 
@@ -392,25 +399,7 @@ class PytorchModel:
             ids: ([tensor.detach().to(device) for tensor in run.outputs[-1]], run.targets)
             for ids, run in zip(batches, runs, strict=True)
         }
-
-        def check_with_targets(is_flat: bool) -> ChainProfile:
-            profile = replace(chain, flat_target_names=["loss"] if is_flat and callable(pipeline.loss) else [])
-            return check_loss(pipeline, profile, samples, self._dataset.class_count, is_accumulated=is_accumulated)
-
-        chain = select_target_shape(check_with_targets, runs[0].targets, needs_gradient=True)
-        if runs[0].targets.labels.is_floating_point():
-            if callable(pipeline.loss) and not chain.flat_target_names:
-                loss = Loss(pipeline, chain)
-                arguments = loss.create_arguments(loss.signature, *samples[range(1)])
-                with prepare_measurement(loss.module):
-                    prefers_flat = prefers_flat_targets(pipeline.loss, arguments, default=False)
-                if prefers_flat:
-                    chain = select_target_shape(
-                        check_with_targets, runs[0].targets, prefers_flat=True, needs_gradient=True
-                    )
-            names = list_flat_target_names(pipeline, Loss(pipeline, chain), *samples[range(1)])
-            chain = replace(chain, flat_target_names=names)
-            reject_mask_of_last_axis(pipeline, Loss(pipeline, chain), samples[range(1)])
+        chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
         stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(self.stage_count)]
         budgets = self._chain.head_budgets if self.profile.chain else []
         if len(budgets) != self.stage_count:
@@ -423,9 +412,9 @@ class PytorchModel:
             pairs = sorted(zip(runs, batches.values(), strict=True), key=lambda pair: pair[0].targets.label_count)
             self._state_checker.check_loss(pipeline, loss, pairs[-1][1], pairs[0][1])
         with torch.no_grad():
-            MetricTotals(pipeline, loss, DenominatorMeter(loss, self._dataset, device), self._dataset).add_batch(
-                samples[range(1)][0], targets
-            )
+            totals = MetricTotals(pipeline, loss, DenominatorMeter(loss, self._dataset, device), self._dataset)
+            totals.add_batch(samples[range(1)][0], targets)
+            totals.check_results()
         if self._has_own_loss:
             self._update_chain(constant_loss=measure_constant_loss(loss, samples.values(), self._dataset.class_count))
         # These two reach the model as its lengths.

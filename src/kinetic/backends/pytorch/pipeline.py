@@ -14,7 +14,7 @@ from kinetic.backends.pytorch.splitting import split_by_parameters
 from kinetic.errors import ConfigError
 
 LossName = Literal["cross_entropy", "regression", "ctc"]
-LossFunction = Callable[..., Tensor]
+LossFunction = Callable[..., Tensor | tuple[Tensor, Tensor | float]]
 OptimizerFactory = Callable[..., torch.optim.Optimizer | Sequence[torch.optim.Optimizer | LRScheduler]]
 SchedulerFactory = Callable[[torch.optim.Optimizer, int], LRScheduler]
 HeadFactory = Callable[[int], nn.Module]
@@ -31,12 +31,14 @@ class Pipeline:
             If they are functions that each return a module, a worker calls only that of its own stage.
         model: The unsplit model that owns the stages' parameters. Its `state_dict` keys name the tensors in
             checkpoints. The default is the `nn.Sequential` that was split, or else `nn.Sequential(*stages)`.
-        loss: A built-in loss, or a function that returns a batch's mean loss. It is called as `loss(outputs, labels)`
-            on unpadded frames, on padded clips if it has a `lengths` parameter, and as
-            `loss(outputs, labels, lengths, label_lengths)` with transcripts. The parameters of a module are trained
-            with the last stage. The default is the built-in loss that fits the labels.
-        count_labels: Returns the denominator of `loss` as `count_labels(padded_labels, label_lengths)`. It is needed
-            only if `loss` is not a mean over labels, clips or weighted classes.
+        loss: A built-in loss, or a function. One with a parameter `batch` gets the last stage's outputs and a dict of
+            the labels, lengths and extra inputs as collated, and returns a sum and a count. Any other returns a
+            batch's mean loss. It is called as `loss(outputs, labels)` on unpadded frames, on padded clips if it has a
+            `lengths` parameter, and as `loss(outputs, labels, lengths, label_lengths)` with transcripts. The
+            parameters of a module are trained with the last stage. The default is the built-in loss that fits the
+            labels.
+        count_labels: Returns the denominator of a mean `loss` as `count_labels(padded_labels, label_lengths)`. It is
+            needed only if `loss` is not a mean over labels, clips or weighted classes.
         create_optimizer: Called for each stage as `create_optimizer(parameters_by_name, learning_rate)`, with
             the job's `step_count` too if it has a parameter of that name. It returns an optimizer or a list of them,
             and a scheduler that it attaches is used. The default is AdamW with the settings of `[training]`. If it
@@ -52,8 +54,8 @@ class Pipeline:
         create_head: Called as `create_head(stage)` for every stage but the last. The module is a small substitute for
             all later stages: it takes the stage's outputs and returns outputs that `loss` accepts.
         pass_lengths: Whether the first stage gets `(features, lengths)` or only `features` when the data is clips.
-        metrics: Held-out metrics by name. Each is called like `loss`, and returns its mean per label or a tuple of a
-            sum and a count.
+        metrics: Held-out metrics by name. Each is called like `loss`, and returns its value for the given rows or a
+            tuple of a sum and a count. An object with `reset`, `update` and `compute` gets each batch in `update`.
         decode_tokens: Converts token ids to text, for `word_error_rate`. The default joins the data set's tokens.
     """
 

@@ -9,6 +9,7 @@ from kinetic.backends.pytorch.pipeline import LossName
 
 FrameAxes = tuple[int, int] | None  # the axes of clips and of time; None for frame data and for pooled clips
 Denominator = Literal["labels", "clips", "labels_and_end", "labels_after_first", "input_frames", "class_weights"]
+OutputRole = Literal["values", "lengths", "mask", "padding_mask", "zeros"]
 
 
 class HeadInput(Struct, frozen=True):
@@ -17,6 +18,18 @@ class HeadInput(Struct, frozen=True):
     index: int
     axes: FrameAxes
     frame_shape: tuple[int, ...]
+
+
+class OutputLayout(Struct, frozen=True):
+    """An output of the last stage, which a `BatchHead` imitates."""
+
+    role: OutputRole  # "zeros" for one without a row for each example, such as an auxiliary loss
+    dtype: str
+    shape: tuple[int, ...]  # of one frame of "values", and otherwise of the whole tensor
+    axes: FrameAxes
+    time_source: str | None  # the axis of the batch that always had the size of its time axis
+    constant_time: int | None
+    activation: str  # a key of `HEAD_ACTIVATIONS`
 
 
 class ReferenceRows(Struct, frozen=True):
@@ -45,7 +58,9 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     uses_float16: bool = False  # whether a backward pass computes in it
     head_inputs: list[list[HeadInput]] = []  # of each stage
     is_time_last: bool = False  # whether the features are channel-first
-    has_source_targets: bool = False  # whether waveforms have targets of shape (clips, sources, time)
+    has_blank: bool = False  # whether the loss takes the label 0 for the blank of CTC
+    count_estimate: tuple[str, float] = ("examples", 1.0)  # for a loss that takes the batch; see `fit_count_estimate`
+    output_layouts: list[OutputLayout] = []  # for such a loss, of each output of the last stage
     has_frame_values: bool = False  # whether the target vector of an example holds one float for each frame
     head_activation: str = "identity"  # a key of `HEAD_ACTIVATIONS`
     detached_outputs: list[list[int]] = []  # of each stage: indices in `get_differentiable` that get no true gradient

@@ -14,7 +14,6 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from kinetic.backends.pytorch.boundary import Targets, convert_batch
 from kinetic.backends.pytorch.denominators import (
@@ -24,6 +23,7 @@ from kinetic.backends.pytorch.denominators import (
     compute_output_gradient,
     compute_row_gradients,
     draw_values,
+    join_arguments,
     measure_ratio,
     prepare_measurement,
 )
@@ -73,6 +73,9 @@ class DenominatorMeter:
         None means that the loss has no denominator on this batch, and was multiplied by `targets.label_count`.
         """
         loss = self._loss
+        if loss.takes_batch:
+            with context or nullcontext():
+                return loss.compute_total(loss.create_arguments(loss.signature, outputs, targets))
         # This call is first, because a loss may consume the auxiliary terms that the stage has stored for it.
         with context or nullcontext():
             loss_sum = loss.compute_sum([outputs[0].clone(), *outputs[1:]] if self._reference else outputs, targets)
@@ -92,7 +95,7 @@ class DenominatorMeter:
             ratio, common_ratio = map(self._measure_row_ratio, (arguments, common))
             is_same = math.isclose(1 + ratio, 1 + common_ratio, rel_tol=self._tolerance)
             return self._measure_count(reference, common, expected_count) if is_same else math.nan
-        joined = _join_arguments(fixed, arguments, getattr(self._dataset, "label_padding", 0))
+        joined = join_arguments([fixed, arguments], getattr(self._dataset, "label_padding", 0))
         gradient = _compute_gradient(loss, joined)
         ratio = _measure_growth(loss, fixed, gradient)
         if math.isclose(ratio * reference.label_count, expected_count, rel_tol=self._tolerance):
@@ -152,25 +155,3 @@ def _measure_padded_growth(loss: Loss, joined: Arguments, joined_gradient: Tenso
 
 def _select_inputs(arguments: Arguments, names: Container[str]) -> Arguments:
     return replace(arguments, named={name: values for name, values in arguments.named.items() if name in names})
-
-
-def _join_arguments(first: Arguments, second: Arguments, label_padding: int) -> Arguments:
-    return Arguments(
-        _join_tensors(first.outputs, second.outputs, 0.5, first.clip_axis or 0),
-        _join_tensors(first.labels, second.labels, label_padding),
-        {name: _join_tensors(values, second.named[name]) for name, values in first.named.items()},
-        tuple(
-            None if values is None or other is None else _join_tensors(values, other)
-            for values, other in zip(first.lengths, second.lengths, strict=True)
-        ),
-        first.clip_axis,
-    )
-
-
-def _join_tensors(first: Tensor, second: Tensor, padding: float = 0, axis: int = 0) -> Tensor:
-    def pad_tensor(values: Tensor, other: Tensor) -> Tensor:
-        sizes = [max(0, other.shape[index] - values.shape[index]) * (index != axis) for index in range(values.ndim)]
-        widths = [width for size in reversed(sizes) for width in (0, size)]
-        return functional.pad(values, widths, value=padding) if any(sizes) else values
-
-    return torch.cat([pad_tensor(first, second), pad_tensor(second, first)], axis)

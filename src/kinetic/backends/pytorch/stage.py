@@ -280,7 +280,7 @@ class PytorchStage:
 
     def _compute_loss(self, ids: range, outputs: list[Tensor], targets: Targets) -> tuple[Tensor, float]:
         """Return `ForwardPass.loss_sum` and `count_ratio`. The denominator of a step's only batch cancels."""
-        if len(ids) == self._step_microbatches:
+        if len(ids) == self._step_microbatches and not self._loss.takes_batch:
             return self._loss.compute_sum(outputs, targets), 1.0
         loss_sum, count = self._meter.compute_sum(outputs, targets)
         if count is None:

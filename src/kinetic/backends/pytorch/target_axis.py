@@ -1,28 +1,29 @@
 """Decides whether a loss or a metric gets its float targets with or without their axis of size 1.
 
 A `Batch` has that axis whether or not the user's data had it. Against outputs without it, PyTorch would compare every
-output with every target.
+output with every target. So the function is called with both shapes, and is refused if that leaves two answers.
 """
 
 import re
 import warnings
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 from itertools import permutations, product
-from typing import Any, TypeVar
+from typing import Any
 
 import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
+from kinetic.backends.pytorch.batch_functions import BATCH_REMEDY
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.denominators import Arguments, draw_values
+from kinetic.backends.pytorch.seeding import seed_generators
+from kinetic.errors import ConfigError
 
-T = TypeVar("T")
+Evaluate = Callable[[Arguments, bool], Any]  # calls a loss or a metric; the flag removes the targets' axis of size 1
 _PROBE_ROW_COUNT = 11
-_METRIC_TOLERANCE = 1e-4
+_TOLERANCE = 1e-4
 _BROADCASTING_FUNCTION = re.compile(
     r"_*[ri]?(add|sub(tract)?|mul(tiply)?|(true_?)?div(ide)?|pow|eq|ne|[lg][te]|(min|max)(imum)?|where|isclose|dist)_*"
     r"|(_*[ri]?|logical_|bitwise_)(and|x?or)_*|(not_equal|greater|less)(_equal)?"
@@ -30,63 +31,52 @@ _BROADCASTING_FUNCTION = re.compile(
 )
 
 
-def select_target_shape(
-    run_check: Callable[[bool], T], targets: Targets, *, prefers_flat: bool = False, needs_gradient: bool = False
-) -> T:
-    """Return the result of `run_check(is_flat)` for the first shape with which it neither broadcasts nor raises.
-
-    With `needs_gradient`, only an operation between a differentiable tensor and a constant one counts.
-    """
-    if targets.labels.is_floating_point() and targets.labels.shape[1:][-1:] == (1,):
-        for is_flat in (prefers_flat, not prefers_flat):
-            with suppress(Exception), _BroadcastGuard(needs_gradient):
-                return run_check(is_flat)
-    return run_check(False)
-
-
-def prefers_flat_targets(metric: Callable[..., Any], arguments: Arguments, *, default: bool) -> bool:
-    """Return `default`, unless only the other shape makes `metric` compare each output with its own target.
-
-    Unlike `_BroadcastGuard`, this also covers a metric that computes outside PyTorch.
-    """
-    if not len(arguments.labels) or 1 not in arguments.labels.shape[1:]:
-        return default
+def needs_flat_targets(evaluate: Evaluate, arguments: Arguments, targets: Targets, *, is_loss: bool) -> bool:
+    """Return whether the function must get `arguments.labels` without their axis of size 1."""
+    if not (targets.labels.is_floating_point() and targets.labels.shape[1:][-1:] == (1,) and len(arguments.labels)):
+        return False
     rows = arguments.select_rows(torch.arange(_PROBE_ROW_COUNT) % len(arguments.labels))
-    rotations: list[Callable[[Tensor], Tensor]] = [lambda labels: labels.roll(1, 0)]
-    if rows.clip_axis is not None and "lengths" in rows.named:  # A loop over the clips can broadcast within each.
-        rotations.insert(0, partial(_rotate_frames, lengths=rows.named["lengths"].tolist()))
-    results = [_depends_on_pairs(metric, rows, default, rotation) for rotation in rotations]
-    if all(results):
-        return default
-    other_results = [_depends_on_pairs(metric, rows, not default, rotation) for rotation in rotations]
-    return not default if other_results > results else default
+    is_collated_flat = None if targets.collated_labels is None else 1 not in targets.collated_labels.shape[1:]
+    outputs, labels = (draw_values(item.shape, item.device) for item in (rows.outputs, rows.labels))
+    # Drawn values cross the usual thresholds, which an untrained model's outputs may not.
+    pairs = product((rows.outputs, outputs, 2 * outputs - 1), (rows.labels, labels.flip(0), labels.flip(0).round()))
+    probes = [arguments, *(replace(rows, outputs=first, labels=second) for first, second in pairs)]
+    with_axis, flat = (
+        [_evaluate_probe(evaluate, probe, is_flat, is_loss) for probe in probes] for is_flat in (False, True)
+    )
+    for index in (1, 0):  # One row hides a broadcast, and repeated rows do not fit what a stage has stored.
+        if (with_axis[index] is None) != (flat[index] is None):
+            return with_axis[index] is None
+    if not any(map(_is_different, with_axis, flat)):
+        return bool(is_collated_flat)
+    if is_collated_flat == (rows.outputs.ndim < rows.labels.ndim):  # as collated, the targets match the outputs
+        return bool(is_collated_flat)
+    raise ConfigError(
+        f"for outputs of shape {tuple(arguments.outputs.shape)}, its result differs between targets of shape "
+        f"{tuple(arguments.labels.shape)} and the same targets without their axis of size 1. {BATCH_REMEDY}"
+    )
 
 
-def _rotate_frames(labels: Tensor, lengths: list[int]) -> Tensor:
-    """Rotate the one value a frame of each clip, without moving its padding."""
-    frames = labels.flatten(1).clone()
-    for clip, length in zip(frames, lengths, strict=True):
-        clip[:length] = clip[:length].roll(1)
-    return frames.view(labels.shape)
+def get_value(result: Any) -> float:
+    """Return the value of a loss or a metric, or its sum if it also has a count."""
+    return float(torch.as_tensor(result[0] if isinstance(result, tuple) else result).detach())
 
 
-def _depends_on_pairs(
-    metric: Callable[..., Any], rows: Arguments, is_flat: bool, rotate_labels: Callable[[Tensor], Tensor]
-) -> bool:
-    """A metric that broadcasts ignores the order of the targets. Drawn values cross the usual thresholds."""
+def _evaluate_probe(evaluate: Evaluate, probe: Arguments, is_flat: bool, is_loss: bool) -> float | None:
+    """Return None if the function raises or broadcasts. In a loss, only operations with one gradient count."""
+    device = probe.outputs.device
+    probe = replace(probe, outputs=probe.outputs.detach().requires_grad_(is_loss))
+    try:
+        with seed_generators(0, device), warnings.catch_warnings(action="ignore"), torch.set_grad_enabled(is_loss):
+            probe = probe.copy_to(device)
+            with _BroadcastGuard(needs_gradient=is_loss):
+                return get_value(evaluate(probe, is_flat))
+    except Exception:
+        return None
 
-    def compute_metric(outputs: Tensor, labels: Tensor) -> float:
-        result = replace(rows, outputs=outputs.clone(), labels=labels.clone()).apply_function(metric, is_flat=is_flat)
-        return float(result[0] if isinstance(result, tuple) else result)
 
-    outputs = draw_values(rows.outputs.shape, rows.outputs.device)
-    labels = draw_values(rows.labels.shape, rows.labels.device)
-    for item, targets in product((outputs, 2 * outputs - 1, rows.outputs), (labels.round(), labels, rows.labels)):
-        with suppress(Exception), warnings.catch_warnings(action="ignore"):
-            first, second = compute_metric(item, targets), compute_metric(item, rotate_labels(targets))
-            if abs(first - second) > _METRIC_TOLERANCE * max(1, abs(first)):
-                return True
-    return False
+def _is_different(first: float | None, second: float | None) -> bool:
+    return first is not None and second is not None and abs(first - second) > _TOLERANCE * max(abs(first), _TOLERANCE)
 
 
 class _BroadcastGuard(TorchFunctionMode):
