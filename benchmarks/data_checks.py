@@ -114,10 +114,14 @@ def main() -> None:
     parser.add_argument("recordings_directory", type=Path)
     directory = str(parser.parse_args().recordings_directory.absolute())
     torch.set_num_threads(1)
-    print("Corpus | ms a microbatch: unchecked | checked | plain | checks | start of job + worker, s: unchecked | checked")
+    print(
+        "Corpus | ms a microbatch: unchecked | checked | plain | checks | start of job + worker, s: unchecked | checked"
+    )
     for source, counts in EXAMPLE_COUNTS.items():
         for count, is_augmented in itertools.product(counts, (False, True)):
-            row = measure_corpus({"source": source, "count": count, "directory": directory, "is_augmented": is_augmented})
+            row = measure_corpus(
+                {"source": source, "count": count, "directory": directory, "is_augmented": is_augmented}
+            )
             print(f"{source}, {count:,}{', augmented' * is_augmented} | {row}", flush=True)
 
 

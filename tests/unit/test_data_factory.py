@@ -12,6 +12,7 @@ import soundfile
 
 from kinetic.data import Corpus
 from kinetic.data.datasets import open_dataset, pin_dataset, sample_dataset
+from kinetic.data.factory.purity import reject_impure_sample
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError, KineticError, NonFiniteError
 from tests.audio_support import create_sweep
@@ -244,7 +245,7 @@ def test_set_epoch_that_cannot_be_repeated_is_refused(open_corpus, change, messa
 
     examples = [(np.full(2, float(index)), 0) for index in range(9)]
     with pytest.raises(KineticError, match=message):
-        pin_dataset(DataSettings(), open_corpus(Corpus(Examples(examples), examples)), is_dense_model=False)
+        reject_impure_sample(open_corpus(Corpus(Examples(examples), examples)), 1)
 
 
 @pytest.mark.parametrize("length_item", [{"lengths": 3}, {"attention_mask": [1, 1, 1, 0, 0]}])

@@ -10,16 +10,16 @@ import pytest
 
 SCRIPT = """
 import os, signal, sys, time
-from kinetic.data import digest
+from kinetic.runtime import digest_pool
 
 def read_block(dataset, ids):
     if ids[0]:
         os.write(1, b"reading\\n")
         time.sleep(60)
 
-digest._SERIAL_SECONDS_MAX, digest.count_cores = 0, lambda: 2
+digest_pool._SERIAL_SECONDS_MAX, digest_pool.count_cores = 0, lambda: 2
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-digest.map_blocks(read_block, range(3), list, None)
+digest_pool.map_blocks(list, read_block, None, [[0], [1], [2]])
 """
 
 

@@ -1,13 +1,8 @@
 """The meaning of a factory's labels does not depend on one example or on one microbatch."""
 
 import collections
-import functools
-import importlib
 import json
 import random
-import sqlite3
-import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -16,11 +11,9 @@ import pytest
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, DataError
-from kinetic.runtime import user_modules
 from kinetic.runtime.evaluation import create_initial_parameters, evaluate_model
 from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.registration import resolve_job
-from kinetic.runtime.user_modules import reserve_import_paths
 from tests.unit import test_data_factory
 from tests.unit.test_data_factory import EpochExamples, list_transcripts, pad_tensors, read_all, torch
 
@@ -233,102 +226,6 @@ def test_epoch_with_fewer_cuts_than_microbatches_gives_each_cut_once(cuts_path, 
         assert actual_ids[:-1] == expected_ids[:-1] and job.plan.microbatch_count == 1600
 
 
-def test_data_set_in_sqlite_is_read_from_any_thread(open_corpus):
-    def build_corpus():
-        connection = sqlite3.connect(":memory:")
-        return Corpus([0], [0], collate=lambda items: (connection.execute("select 0.5").fetchall(), items))
-
-    dataset = open_corpus(build_corpus)
-    with ThreadPoolExecutor(1) as executor:
-        assert executor.submit(read_all, dataset).result()[0].features == 0.5
-        assert executor.submit(next, dataset.iterate_validation()).result().features == 0.5
-    assert read_all(dataset)[0].features == 0.5
-
-
-DATABASE_SOURCE = """
-import functools, sqlite3
-
-connection = sqlite3.connect(":memory:")
-get_connection = functools.cache(lambda: sqlite3.connect(":memory:"))
-
-class Rows:
-    def __init__(self, connection, first_index=0):
-        self.connection, self.first_index = connection, first_index
-
-    def __len__(self):
-        return 2
-
-    def __getitem__(self, index):
-        return self.connection.execute("select 0.5").fetchone() if index >= self.first_index else [0.5], index
-"""
-
-
-@pytest.mark.parametrize("is_imported_by_other_thread", [False, True])
-@pytest.mark.parametrize(
-    "splits",
-    [
-        "Rows(connection), Rows(connection)",
-        "Rows(get_connection()), Rows(get_connection())",
-        "Rows(None, 2), Rows(sqlite3.connect(':memory:'))",
-        "Rows(sqlite3.connect(':memory:'), 1), Rows(None, 2)",
-    ],
-)
-def test_any_sqlite_connection_is_read_from_any_thread(tmp_path, splits, is_imported_by_other_thread):
-    (tmp_path / "database.py").write_text(DATABASE_SOURCE)
-    source = f"from database import *\nfrom kinetic.data import Corpus\nbuild = lambda: Corpus({splits}, class_count=2)"
-    (tmp_path / "database_recipe.py").write_text(source)
-    with reserve_import_paths([str(tmp_path)]), ThreadPoolExecutor(1) as executor:
-        import_database = functools.partial(importlib.import_module, "database")
-        module = executor.submit(import_database).result() if is_imported_by_other_thread else import_database()
-        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
-        for read_batches in (functools.partial(read_all, dataset), lambda: list(dataset.iterate_validation())):
-            for batches in (read_batches(), executor.submit(read_batches).result()):
-                assert batches[0].features.tolist() == [[0.5], [0.5]]
-        assert import_database() is module
-
-
-@pytest.mark.parametrize(
-    ("is_installed", "source"),
-    [
-        (False, "from database import connection"),
-        (False, "from database_client import rows; connection = rows.connection"),
-        (True, "from database import connection"),
-        (True, "import database; connection = database.get_connection()"),
-        (True, "import sqlite3; connection = sqlite3.connect(':memory:')"),
-        (True, "from database_client import rows; connection = rows.connection"),
-    ],
-)
-def test_sqlite_connection_may_come_from_another_package(tmp_path, monkeypatch, request, is_installed, source):
-    (library_directory := tmp_path / "library").mkdir()
-    (library_directory / "database.py").write_text(DATABASE_SOURCE)
-    (library_directory / "database_client.py").write_text("import database\nrows = database.Rows(database.connection)")
-    ((library_directory if is_installed else tmp_path) / "database_recipe.py").write_text(
-        f"{source}\nfrom database import Rows\nfrom kinetic.data import Corpus\n"
-        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
-    )
-    for name in ("database", "database_client", "database_recipe"):
-        sys.modules.pop(name, None)
-        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
-    if is_installed:
-        prefixes = (*user_modules._LIBRARY_PREFIXES, f"{library_directory}/")
-        monkeypatch.setattr(user_modules, "_LIBRARY_PREFIXES", prefixes)
-    with reserve_import_paths([str(tmp_path), str(library_directory)]), ThreadPoolExecutor(1) as executor:
-        module = importlib.import_module("database")
-        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
-        for batches in (read_all(dataset), executor.submit(read_all, dataset).result()):
-            assert batches[0].features.tolist() == [[0.5], [0.5]]
-        assert importlib.import_module("database") is module
-
-
-def test_connection_that_only_the_caller_has_is_refused_with_its_cause(tmp_path):
-    source = "connection = None\nbuild = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
-    (tmp_path / "database_recipe.py").write_text(f"from kinetic.data import Corpus\n{DATABASE_SOURCE}{source}")
-    with reserve_import_paths([str(tmp_path)]):
-        importlib.import_module("database_recipe").connection = sqlite3.connect(":memory:")
-        with pytest.raises(ConfigError, match="workers are other processes"):
-            read_all(open_job_dataset(load_config(None, ["data.factory=database_recipe:build"])))
-
-
 STRIDED_LABELS = [[0, 1, 1, 0], [1, 0, 0], [1, 1, 0, 1, 0]]
 
 
@@ -528,14 +425,6 @@ def test_lengths_do_not_replace_a_required_input_that_is_no_array():
         resolve_job(load_config(None, [*FRAME_VALUE_SETTINGS, "model.arguments.needs_speaker=true"]), [], None, None)
 
 
-@pytest.mark.xfail(strict=True, raises=(ConfigError, DataError), reason="bug 90: the connection belongs to the caller")
-def test_connection_that_the_caller_has_opened_is_read_from_any_thread(open_corpus):
-    connection = sqlite3.connect(":memory:")
-    dataset = open_corpus(Corpus([0], [0], collate=lambda items: (connection.execute("select 0.5").fetchall(), items)))
-    with ThreadPoolExecutor(1) as executor:
-        assert executor.submit(read_all, dataset).result()[0].features == 0.5
-
-
 class ByteLevelTokenizer(list):
     def encode(self, text):
         return [1, 2]
@@ -588,44 +477,6 @@ def test_whole_clips_are_held_out_beside_fixed_crops(open_corpus, source_shape):
     dataset = open_corpus(Corpus(create_examples([8] * 20), create_examples([9, 12, 7])), microbatch_frames=100)
     for batches in (dataset.iterate_validation(), (read_batch() for read_batch in dataset.iterate_held_out_readers())):
         assert sorted(batch.labels.shape for batch in batches) == [(1, *source_shape, time) for time in (7, 9, 12)]
-
-
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="bug 458: every sibling is imported again")
-def test_second_import_leaves_out_a_sibling_that_can_be_imported_only_once(tmp_path, request):
-    (library_directory := tmp_path / "library").mkdir()
-    (library_directory / "database.py").write_text(DATABASE_SOURCE)
-    (tmp_path / "operators.py").write_text(f"open({str(tmp_path / 'registry')!r}, 'x').close()")
-    (tmp_path / "database_recipe.py").write_text(
-        "import operators\nfrom database import Rows, connection\nfrom kinetic.data import Corpus\n"
-        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
-    )
-    for name in ("database", "operators", "database_recipe"):
-        sys.modules.pop(name, None)
-        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
-    with reserve_import_paths([str(tmp_path), str(library_directory)]):
-        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
-        assert read_all(dataset)[0].features.tolist() == [[0.5], [0.5]]
-
-
-@pytest.mark.parametrize("settings_directory", [".", "library"])
-def test_second_import_keeps_the_configuration_of_a_database_package(tmp_path, request, settings_directory):
-    (library_directory := tmp_path / "library").mkdir()
-    (library_directory / "database.py").write_text(
-        DATABASE_SOURCE.replace('"select 0.5"', "query") + "query = 'select 0.5'"
-    )
-    (tmp_path / settings_directory / "database_settings.py").write_text(
-        "import database\ndatabase.query = 'select 2.5'"
-    )
-    (tmp_path / "database_recipe.py").write_text(
-        "import database_settings\nfrom database import Rows, connection\nfrom kinetic.data import Corpus\n"
-        "build = lambda: Corpus(Rows(connection), Rows(connection), class_count=2)"
-    )
-    for name in ("database", "database_settings", "database_recipe"):
-        sys.modules.pop(name, None)
-        request.addfinalizer(functools.partial(sys.modules.pop, name, None))
-    with reserve_import_paths([str(tmp_path), str(library_directory)]):
-        dataset = open_job_dataset(load_config(None, ["data.factory=database_recipe:build"]))
-        assert read_all(dataset)[0].features.tolist() == [[2.5], [2.5]]
 
 
 @pytest.mark.parametrize("is_closure", [False, True])

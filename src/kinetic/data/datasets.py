@@ -1,7 +1,7 @@
 """Open the data set of a job. Every worker imports this module, so it loads no audio library."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from kinetic.data.digest import Exclusion
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.generator import VALIDATION_BATCH_FRAMES, GeneratedDataset
 from kinetic.data.metadata import METADATA_NAME, read_metadata
-from kinetic.data.sample import DataSample, sample_microbatches
+from kinetic.data.sample import DataSample, ReadWatcher, read_unwatched, sample_microbatches
 from kinetic.data.schedules import (
     BucketedSchedule,
     Schedule,
@@ -95,7 +95,6 @@ def pin_dataset(
             dataset.validate_shards()
     if not isinstance(dataset, FactoryDataset):
         return settings
-    dataset.reject_impure_epochs()
     batch = dataset.read_microbatches(range(1))
     if keys := ", ".join(sorted(map(repr, dataset.dropped_keys))):
         print(f"No stage gets {keys} of a batch; expected numeric arrays with a row for each example.", file=sys.stderr)
@@ -139,7 +138,7 @@ class ShardDataset:
         if not directory.is_dir():
             raise DataError(f"the data set {directory} is not a directory; `kinetic prepare` creates one")
         self._settings, self._seed = settings, seed
-        self.check_files: Callable[[], None] = lambda: None  # called after each read of training data
+        self.watch_read: ReadWatcher = read_unwatched
         self._metadata = read_metadata(directory)
         self._train, self._validation = (self._open_split(directory / name) for name in SPLIT_NAMES)
         self._validation.shards[0].require_same_layout(self._train.shards[0])
@@ -217,9 +216,7 @@ class ShardDataset:
         )
 
     def read_microbatches(self, ids: range) -> Batch:
-        batch = self._read_examples(self._train, self._schedule.map_ids(ids))
-        self.check_files()
-        return batch
+        return self.watch_read(ids.start, lambda: self._read_examples(self._train, self._schedule.map_ids(ids)))
 
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         split = self._validation

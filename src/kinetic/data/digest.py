@@ -5,35 +5,28 @@ example is excluded. A job records its exclusions, so that a user can repair tho
 """
 
 import math
-import os
-import sys
-import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
-from itertools import chain, cycle, pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
-import psutil
 from msgspec import Struct
 
 from kinetic.data.factory.dataset import FactoryDataset
+from kinetic.data.factory.reader import retry_read
 from kinetic.data.shards import map_array
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
-from kinetic.resources import count_cores, read_memory_limit
-from kinetic.runtime.process.forks import die_with_parent
+from kinetic.resources import count_cores
 
 _BLOCK_COUNT_MAX = 128
 _CHUNK_BYTES_MAX = 1 << 24
 _PROJECTION_COUNT = 3
-TOLERANCE = 1e-4  # relative to a block's norm: feature extraction rounds differently on different processors
-_RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0)
-_SERIAL_SECONDS_MAX = 20.0  # about the time that new processes need to import PyTorch and call the factory
+_TOLERANCE = 1e-4  # relative to a block's norm: feature extraction rounds differently on different processors
 
 T = TypeVar("T")
 
@@ -44,13 +37,15 @@ class BlockDigest(Struct, frozen=True, array_like=True):
 
     def is_close(self, other: "BlockDigest") -> bool:
         return self.checksum == other.checksum and all(
-            np.allclose(sums, other.projections[name][1], rtol=0, atol=TOLERANCE * norm)
+            np.allclose(sums, other.projections[name][1], rtol=0, atol=_TOLERANCE * norm)
             for name, (norm, sums) in self.projections.items()
         )
 
 
 DataDigest = list[BlockDigest | None]
 Exclusion = tuple[int, int, int]  # a range of rows after a file's index, or of examples after a microbatch id
+BlockFunction = Callable[[FactoryDataset, Sequence[int]], BlockDigest | None]  # gets the block's microbatch ids
+BlockMapper = Callable[[BlockFunction, FactoryDataset, list[Sequence[int]]], DataDigest]  # may use other processes
 
 
 def count_changed_blocks(previous: DataDigest, current: DataDigest) -> int:
@@ -75,10 +70,10 @@ def digest_arrays(paths: Sequence[Path], exclusions: Sequence[Exclusion]) -> Dat
     chunks = [
         (map_file, slice(rows[0], rows[-1] + 1), excluded_rows.get(index, []))
         for index, (map_file, (row_count, byte_count)) in enumerate(zip(map(_create_mapper, paths), sizes, strict=True))
-        for rows in _split_items(range(row_count), byte_count // chunk_bytes + 1)
+        for rows in split_items(range(row_count), byte_count // chunk_bytes + 1)
     ]
     with ThreadPoolExecutor(count_cores()) as executor:
-        return list(executor.map(_digest_chunks, _split_items(chunks, _BLOCK_COUNT_MAX)))
+        return list(executor.map(_digest_chunks, split_items(chunks, _BLOCK_COUNT_MAX)))
 
 
 def _create_mapper(path: Path) -> Callable[[], np.ndarray]:
@@ -88,109 +83,44 @@ def _create_mapper(path: Path) -> Callable[[], np.ndarray]:
 
 
 def digest_microbatches(
-    open_dataset: Callable[[], FactoryDataset] | None,
-    dataset: FactoryDataset,
-    exclusions: Sequence[Exclusion],
-    expected: DataDigest | None,
-    *,
-    checks_purity: bool,
+    dataset: FactoryDataset, map_blocks: BlockMapper, exclusions: Sequence[Exclusion], expected: DataDigest | None
 ) -> DataDigest:
-    """Return the digest of the first epoch of `dataset`. Other processes open it with `open_dataset`, if given.
+    """Return the digest of the first epoch of `dataset`.
 
     A block that is valid in `expected` is read again after an error, which is raised if it persists.
     """
-    ids, excluded_examples = range(dataset.epoch_microbatches), _group_exclusions(exclusions)
-    digest = map_blocks(partial(_digest_block, excluded_examples, checks_purity), ids, open_dataset, dataset)
-    for index, (block_ids, block) in enumerate(zip(_split_items(ids, _BLOCK_COUNT_MAX), expected or (), strict=False)):
+    blocks = split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
+    excluded_examples = _group_exclusions(exclusions)
+    digest = map_blocks(partial(_digest_block, excluded_examples), dataset, blocks)
+    for index, (ids, block) in enumerate(zip(blocks, expected or (), strict=False)):
         if block and not digest[index]:
-            readers = _iterate_readers(excluded_examples, False, dataset, block_ids)
-            digest[index] = digest_batches((partial(read_valid_batch, item) for item in readers), block_ids[0])
+            readers = _iterate_readers(excluded_examples, dataset, ids)
+            digest[index] = digest_batches((partial(_read_valid_batch, item) for item in readers), ids[0])
     return digest
 
 
-def iterate_block_matches(
-    dataset: FactoryDataset, exclusions: Sequence[Exclusion], expected: DataDigest
-) -> Iterator[bool]:
-    """Compare one block for each item, without end. A read error is left to the pass that trains on that example."""
-    excluded_examples = _group_exclusions(exclusions)
-    blocks = _split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
-    for ids, block in cycle(zip(blocks, expected, strict=True)):
-        actual = _digest_block(excluded_examples, False, dataset, ids)
-        yield not (block and actual) or block.is_close(actual)
-
-
-def matches_changed_blocks(
-    dataset: FactoryDataset, exclusions: Sequence[Exclusion], expected: DataDigest, actual: DataDigest
-) -> bool:
-    """Return whether `dataset` gives the `expected` digest for each block in which `actual` differs."""
-    blocks = _split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
-    return len(expected) == len(actual) and not any(
-        count_changed_blocks([block], [_digest_block(_group_exclusions(exclusions), False, dataset, ids)])
-        for ids, block, actual_block in zip(blocks, expected, actual, strict=False)
-        if count_changed_blocks([block], [actual_block])
-    )
-
-
-def read_valid_batch(read_batch: Callable[[], Batch]) -> Batch:
+def _read_valid_batch(read_batch: Callable[[], Batch]) -> Batch:
     """Read examples that were valid before, so that an error is either transient or the sign of an edit."""
     try:
-        for delay_seconds in _RETRY_DELAYS_SECONDS:
-            with suppress(DataError):
-                return read_batch()
-            time.sleep(delay_seconds)
-        return read_batch()
+        return retry_read(read_batch)
     except (DataError, NonFiniteError) as error:
         raise ConfigError(
             f"the training data cannot be read, or differs from the data with which the job started: {error}"
         ) from error
 
 
-def map_blocks(
-    digest_block: Callable[[FactoryDataset, Sequence[int]], T],
-    items: range,
-    open_dataset: Callable[[], FactoryDataset] | None,
-    dataset: FactoryDataset,
-) -> list[T]:
-    """Call `digest_block` for each block of `items`: with `open_dataset`, in other processes if that is faster."""
-    blocks, start_time = _split_items(items, _BLOCK_COUNT_MAX), time.monotonic()
-    digest = [digest_block(dataset, blocks.pop(0))]
-    remaining_seconds = (time.monotonic() - start_time) * len(blocks)
-    process_count = max(1, min(count_cores(), read_memory_limit() // (2 * psutil.Process().memory_info().rss)))
-    if remaining_seconds > _SERIAL_SECONDS_MAX:
-        print(
-            f"Reading one epoch, in about {remaining_seconds / process_count:,.0f} s, to detect changed data on a "
-            "resume. Set data.verify_values = false to skip this.",
-            file=sys.stderr,
-        )
-    if remaining_seconds <= _SERIAL_SECONDS_MAX or process_count == 1 or not open_dataset:
-        return digest + [digest_block(dataset, ids) for ids in blocks]
-    from joblib.externals import loky  # unlike `multiprocessing`, it does not run the caller's script again
-
-    executor = loky.ProcessPoolExecutor(
-        process_count, initializer=die_with_parent, initargs=(os.getpid(),), env={"OMP_NUM_THREADS": "1"}
-    )
-    try:
-        parts = executor.map(partial(_digest_blocks, open_dataset, digest_block), _split_items(blocks, process_count))
-        digest.extend(chain(*parts))
-    except BaseException:  # also a signal, which must not wait for the rest of the epoch
-        executor.shutdown(kill_workers=True)
-        raise
-    executor.shutdown()
-    return digest
-
-
 def find_invalid_examples(dataset: FactoryDataset, digest: DataDigest) -> Iterator[Exclusion]:
     """Search the blocks that have no digest. A microbatch that is invalid only as a whole is excluded as a whole."""
-    blocks = _split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
+    blocks = split_items(range(dataset.epoch_microbatches), _BLOCK_COUNT_MAX)
     for microbatch_id in chain(*(ids for ids, block in zip(blocks, digest, strict=True) if not block)):
-        if _digest_block({}, False, dataset, [microbatch_id]):
+        if _digest_block({}, dataset, [microbatch_id]):
             continue
         readers = dataset.list_example_readers(microbatch_id)
         indices = [index for index, read_example in enumerate(readers) if not digest_batches([read_example], 0)]
         yield from [(microbatch_id, index, index + 1) for index in indices] or [(microbatch_id, 0, len(readers))]
 
 
-def _split_items(items: Sequence[T], part_count: int) -> list[Sequence[T]]:
+def split_items(items: Sequence[T], part_count: int) -> list[Sequence[T]]:
     bounds = sorted({len(items) * index // part_count for index in range(part_count + 1)})
     return [items[start:stop] for start, stop in pairwise(bounds)]
 
@@ -207,32 +137,21 @@ def _digest_chunks(chunks: Sequence[tuple[Callable[[], np.ndarray], slice, list[
     return BlockDigest(checksum)
 
 
-def _digest_blocks(
-    open_dataset: Callable[[], FactoryDataset],
-    digest_block: Callable[[FactoryDataset, Sequence[int]], T],
-    blocks: Sequence[Sequence[int]],
-) -> list[T]:
-    dataset = open_dataset()
-    return [digest_block(dataset, ids) for ids in blocks]
-
-
 def _iterate_readers(
-    excluded_examples: dict[int, list[range]], checks_purity: bool, dataset: FactoryDataset, ids: Sequence[int]
+    excluded_examples: dict[int, list[range]], dataset: FactoryDataset, ids: Sequence[int]
 ) -> Iterator[Callable[[], Batch]]:
     for microbatch_id in ids:
         if excluded_indices := set(chain(*excluded_examples.get(microbatch_id, ()))):
             readers = dataset.list_example_readers(microbatch_id)
             yield from (reader for index, reader in enumerate(readers) if index not in excluded_indices)
-        elif checks_purity:
-            yield partial(dataset.read_pure_microbatch, microbatch_id)
         else:
-            yield partial(dataset.read_microbatches, range(microbatch_id, microbatch_id + 1))
+            yield partial(dataset.read_microbatch, microbatch_id)
 
 
 def _digest_block(
-    excluded_examples: dict[int, list[range]], checks_purity: bool, dataset: FactoryDataset, ids: Sequence[int]
+    excluded_examples: dict[int, list[range]], dataset: FactoryDataset, ids: Sequence[int]
 ) -> BlockDigest | None:
-    return digest_batches(_iterate_readers(excluded_examples, checks_purity, dataset, ids), ids[0])
+    return digest_batches(_iterate_readers(excluded_examples, dataset, ids), ids[0])
 
 
 def digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDigest | None:

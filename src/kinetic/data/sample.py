@@ -1,23 +1,27 @@
 """A summary of the values in a job's first microbatches, with which every machine quickly detects other data.
 
 Unlike a fingerprint it is compared with a tolerance: features round differently on different processors, and a user
-may repair the example on which a job has failed. All values are compared too; see `digest`.
+may repair the example on which a job has failed. A resume compares all values too; see `digest`.
 """
 
 import zlib
+from collections.abc import Callable
 
 import numpy as np
 from msgspec import Struct
 
+from kinetic.data.settings import DataSettings
 from kinetic.data.shuffle import generate_integers
-from kinetic.errors import DataError, NonFiniteError
+from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch, Dataset
 
-_MICROBATCH_COUNT_MAX, _VALUE_COUNT_MAX = 128, 1 << 23
+MICROBATCH_COUNT_MAX, VALUE_COUNT_MAX = 128, 1 << 23
 _SIGNS = 1 - 2 * (generate_integers(4099, "sample") & 1)  # a prime count, so that rows get different signs
 _TOLERANCE = 0.01  # relative to an array's norm
 _REPAIRED_SHARE_MAX = 0.05
 _VARIANCE_MICROBATCH_COUNT = 16
+
+ReadWatcher = Callable[[int, Callable[[], Batch]], Batch]  # gets the first id of a read, and a function that makes it
 
 
 class _Summary(Struct, frozen=True, array_like=True):
@@ -43,6 +47,20 @@ class DataSample(Struct, frozen=True):
         return matches.count(False) <= max(int(any(matches)), _REPAIRED_SHARE_MAX * len(matches))
 
 
+def read_unwatched(_microbatch_id: int, read_batch: Callable[[], Batch]) -> Batch:
+    return read_batch()
+
+
+def create_mismatch_error(settings: DataSettings) -> ConfigError:
+    if settings.factory:
+        return ConfigError(
+            f"data.factory {settings.factory!r} returned other examples or tokens in this process than when the job "
+            "started; sort file lists and sets, seed every shuffle, and restore any edited example. Copy a stored "
+            "array before augmenting it in place"
+        )
+    return ConfigError(f"the data at {settings.path} differs from the data with which the job started; restore it")
+
+
 def summarize_batch(batch: Batch) -> _Summary:
     checksum, projections = 0, []
     for array in (batch.features, batch.labels):
@@ -59,7 +77,7 @@ def summarize_batch(batch: Batch) -> _Summary:
 def sample_microbatches(dataset: Dataset, epoch_microbatches: int) -> DataSample:
     summaries: list[_Summary | None] = []
     value_count = 0
-    while len(summaries) < min(epoch_microbatches, _MICROBATCH_COUNT_MAX) and value_count < _VALUE_COUNT_MAX:
+    while len(summaries) < min(epoch_microbatches, MICROBATCH_COUNT_MAX) and value_count < VALUE_COUNT_MAX:
         try:
             batch = dataset.read_microbatches(range(len(summaries), len(summaries) + 1))
         except (DataError, NonFiniteError):  # the worker that trains on it reports it

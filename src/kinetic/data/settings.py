@@ -23,8 +23,8 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     time_axis: Literal[1, -1] | None = None
     # For shards without metadata.json. None reads the training labels and takes the largest plus one.
     class_count: Annotated[int, Meta(gt=0, le=CLASS_COUNT_MAX)] | None = None
-    # Whether each start reads all training data once, so that a resume detects any edit. Turning it off saves the time
-    # of loading one epoch, and lets a job continue on a few edited examples (journal/recipes.md).
+    # Whether the process that creates or resumes a job reads one epoch to detect any edit, and running workers compare
+    # a sample. Turning it off saves that epoch, and lets a job continue on a few edits (journal/data-contract.md).
     verify_values: bool = True
     # Filled in when a job with `factory` starts. Each worker calls the factory, and refuses any other result.
     fingerprint: str | None = None

@@ -28,9 +28,11 @@ from kinetic.data.digest import DataDigest, Exclusion
 from kinetic.data.encoding import ShardEncoding, read_encoding
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.data.factory.measurement import UNRECORDED_DIGEST
+from kinetic.data.factory.purity import reject_impure_sample
 from kinetic.data.sample import DataSample, measure_target_variance
 from kinetic.data.settings import DataSettings
 from kinetic.data.verification import DataVerifier, VerifiedData
+from kinetic.data.watcher import DataWatcher, require_same_sample
 from kinetic.errors import ConfigError, DataConfigError, DataError
 from kinetic.interfaces import Dataset, Model, ModelProfile, SumReducer, Tensors
 from kinetic.learning.reduction import FlatReducer
@@ -38,6 +40,7 @@ from kinetic.learning.settings import resolve_optimizer
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import FORMAT_VERSION, JOB_KEY, READABLE_FORMAT_VERSIONS
 from kinetic.resources import count_cores
+from kinetic.runtime.digest_pool import map_blocks
 from kinetic.runtime.initial_weights import FileIdentity, identify_file
 from kinetic.runtime.model_sources import compute_source_digests
 from kinetic.runtime.network.credentials import compute_authority_digest
@@ -102,10 +105,8 @@ class Job(Struct, frozen=True, kw_only=True):
     data_sample: DataSample | None = None
     data_digest: DataDigest | None = None
     data_exclusions: list[Exclusion] = []
-    data_file_signature: str | None = None
     data_layout_fingerprint: str | None = None
     held_out_digest: DataDigest | None = None
-    example_table_digest: str | None = None  # each machine has its own
     shard_encoding: ShardEncoding | None = None
     import_paths: list[str]  # where `model.factory` and `data.factory` are looked up
     source_digests: dict[str, str] = {}  # by module of the model, as of the start or the last resume
@@ -293,7 +294,6 @@ def create_job(
         data_sample=sample_dataset(dataset),
         data_digest=previous.data_digest if previous and data.verify_values else None,
         data_exclusions=previous.data_exclusions if previous and data.verify_values else [],
-        data_file_signature=previous.data_file_signature if previous and data.verify_values else None,
         data_layout_fingerprint=get_layout_fingerprint(dataset),
         shard_encoding=read_encoding(Path(data.path)) if data.path else None,
         import_paths=import_paths,
@@ -305,47 +305,48 @@ def create_job(
     )
 
 
-def _create_verifier(job: Job, dataset: Dataset) -> DataVerifier | None:
-    """Return None for the generator, whose fingerprint determines its values."""
-    if not isinstance(dataset, ShardDataset | FactoryDataset):
-        return None
-    expected = VerifiedData(
-        job.data_digest, job.data_exclusions, job.data_file_signature, job.held_out_digest, job.example_table_digest
-    )
-    return DataVerifier(dataset, job.config.data, expected)
+def _create_verifier(job: Job, dataset: ShardDataset | FactoryDataset, settings: DataSettings) -> DataVerifier:
+    expected = VerifiedData(job.data_digest, job.data_exclusions, job.held_out_digest)
+    open_factory = partial(FactoryDataset, settings, job.config.training.seed, None, 1)
+    return DataVerifier(dataset, settings, expected, partial(map_blocks, open_factory))
 
 
 @_mark_data_errors()
-def verify_data(job: Job, *, is_new_job: bool, skips_verified_files: bool = False) -> Job:
-    """Read all training data, compare it with `job.data_digest`, and return the job with the present digest."""
-    config = job.config
-    verifier = _create_verifier(job, open_job_dataset(config)) if config.data.verify_values else None
-    if not verifier or (skips_verified_files and verifier.has_verified_files):
-        return job
-    open_factory = partial(FactoryDataset, config.data, config.training.seed, None, 1)
-    verified = verifier.verify_values(open_factory, is_new_job=is_new_job)
-    return replace(
-        job,
-        data_digest=verified.digest,
-        data_exclusions=verified.exclusions,
-        data_file_signature=verified.file_signature,
-        held_out_digest=verified.held_out_digest,
-        example_table_digest=verified.example_table_digest,
-    )
+def verify_data(job: Job, *, is_new_job: bool) -> Job:
+    """Read all training data, compare it with `job.data_digest`, and return the job with the present digest.
+
+    The generator needs no check, because its fingerprint determines its values.
+    """
+    settings, dataset = job.config.data, open_job_dataset(job.config)
+    if is_new_job and isinstance(dataset, FactoryDataset) and settings.verify_values:
+        dataset.reject_ambiguous_time_axis()
+    if isinstance(dataset, ShardDataset | FactoryDataset) and settings.verify_values:
+        digest, exclusions, held_out_digest = _create_verifier(job, dataset, settings).verify_values()
+        job = replace(job, data_digest=digest, data_exclusions=exclusions, held_out_digest=held_out_digest)
+    checks_purity = settings.mapping_version > 1 and (is_new_job or settings.verify_values)
+    if isinstance(dataset, FactoryDataset) and job.data_sample and checks_purity:
+        reject_impure_sample(dataset, len(job.data_sample.summaries))
+    return job
+
+
+@_mark_data_errors()
+def verify_machine_data(stored: Job, job: Job) -> None:
+    """A machine that joins a running job compares only the sample, which `create_job` has read."""
+    if stored.data_sample and job.data_sample:
+        require_same_sample(job.config.data, stored.data_sample, job.data_sample)
 
 
 def is_held_out_untrained(job: Job, dataset: Dataset, settings: DataSettings) -> bool:
     """Return whether `dataset`, which was opened with `settings`, holds out no example that `job` has trained on."""
-    if not (job.data_sample and (verifier := _create_verifier(job, dataset))):
+    if not (job.data_sample and isinstance(dataset, ShardDataset | FactoryDataset)):
         return True
-    open_factory = partial(FactoryDataset, settings, job.config.training.seed, None, 1)
-    return verifier.is_held_out_untrained(job.data_layout_fingerprint, job.data_sample, open_factory)
+    return _create_verifier(job, dataset, settings).is_held_out_untrained(job.data_layout_fingerprint, job.data_sample)
 
 
 def verify_worker_data(job: Job, dataset: Dataset) -> None:
-    """Refuse a data set that has changed since this machine verified it, or that differs between processes."""
-    if job.data_sample and (verifier := _create_verifier(job, dataset)):
-        verifier.verify_worker(job.data_layout_fingerprint, job.data_sample)
+    """Refuse a data set whose sample differs from the job's, now or during later reads."""
+    if job.data_sample and isinstance(dataset, ShardDataset | FactoryDataset):
+        DataWatcher(dataset, job.config.data, job.data_sample).start_watching(job.data_layout_fingerprint)
 
 
 def _has_other_data(previous: Job, job: Job) -> bool:

@@ -29,6 +29,7 @@ from kinetic.runtime.job import (
     require_compatible,
     require_same_credentials,
     verify_data,
+    verify_machine_data,
 )
 from kinetic.runtime.model_sources import list_changed_modules, require_same_sources
 from kinetic.runtime.run import is_plan_complete
@@ -318,5 +319,5 @@ def join_job(
             "`kinetic stop`, then `kinetic resume` with the new job file."
         )
     require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
-    job = replace(job, plan=stored.plan, resume_id=stored.resume_id)
-    return verify_data(job, is_new_job=False, skips_verified_files=True)
+    verify_machine_data(stored, job)
+    return replace(job, plan=stored.plan, resume_id=stored.resume_id)

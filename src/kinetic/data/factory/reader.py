@@ -1,13 +1,12 @@
 """Read a batch from one split of a `Corpus`, as a pure function of the example indices, the epoch and a seed."""
 
-import math
 import sys
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from copy import deepcopy
 from dataclasses import replace
-from functools import partial
 from typing import Any
 
 from kinetic.data.factory.collation import TargetKind, convert_collated, convert_targets
@@ -15,12 +14,12 @@ from kinetic.data.factory.cuts import LhotseSource
 from kinetic.data.factory.manifest_commands import block_commands
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import HuggingFaceSource, Source
-from kinetic.data.factory.threads import CorpusThread
 from kinetic.data.factory.tokenizers import Tokenizer
 from kinetic.errors import DataError, KineticError
 from kinetic.interfaces import Batch
 
 _NAMED_EXAMPLES_MAX = 32
+_RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0)
 
 
 @contextmanager
@@ -33,6 +32,18 @@ def report_errors(description: str) -> Iterator[None]:
     except Exception as error:
         lines = "".join(traceback.format_exception(error))
         raise DataError(f"{description} raised {type(error).__name__}: {error}\n{lines}") from error
+
+
+def retry_read(read_batch: Callable[[], Batch]) -> Batch:
+    """An exception of the user's code may be transient, as on a network file system."""
+    for delay_seconds in _RETRY_DELAYS_SECONDS:
+        try:
+            return read_batch()
+        except DataError as error:
+            if isinstance(error.__cause__, KineticError | None):
+                raise
+        time.sleep(delay_seconds)
+    return read_batch()
 
 
 def _create_source(examples: Any, name: str) -> Source:
@@ -82,22 +93,20 @@ class SplitReader:
         collate: Any,
         tokenizer: Tokenizer | None,
         epochs_by_id: dict[int, int],
-        thread: CorpusThread,
         mapping_version: int,
     ) -> None:
         """`epochs_by_id` holds the last argument of each object's `set_epoch`. The splits may share such objects."""
-        self._tokenizer, self._epochs_by_id, self._thread = tokenizer, epochs_by_id, thread
+        self._tokenizer, self._epochs_by_id = tokenizer, epochs_by_id
         # Lhotse's data sets are indexed by cuts.
         self._collate = collate if collate is None or callable(collate) else collate.__getitem__
         if mapping_version > 1:
-            thread.call_function(partial(self._initialize_cut_filters, examples, mapping_version))
-        self.source = thread.call_function(partial(_create_source, examples, name))
+            self._initialize_cut_filters(examples, mapping_version)
+        self.source = _create_source(examples, name)
         self._roots = {"collate": self._collate, "examples": self.source.examples}
         self.epoch_receivers = _find_epoch_receivers(self._roots, mapping_version)
         self.has_collate, self.is_time_last = collate is not None, False
         self.target_kind: TargetKind = None
         self.dropped_keys: set[str] = set()
-        self.set_epoch_seconds = math.inf  # of the fastest change to an epoch other than 0
         self._generators: dict[str, Any] = {}
         self.read_batch([0], "first use")  # Lhotse's transforms create their generators on first use
         self._generators = find_generators(self._roots)
@@ -114,13 +123,6 @@ class SplitReader:
 
     def set_epoch(self, epoch: int, seed: int) -> None:
         """Call `set_epoch` of the data set, of those that it wraps, and of the collate function."""
-        is_changed = any(self._epochs_by_id.get(id(receiver)) != epoch for receiver in self.epoch_receivers)
-        started_at = time.monotonic()
-        self._thread.call_function(partial(self._set_epoch, epoch, seed))
-        if epoch and is_changed:
-            self.set_epoch_seconds = min(self.set_epoch_seconds, time.monotonic() - started_at)
-
-    def _set_epoch(self, epoch: int, seed: int) -> None:
         for receiver in self.epoch_receivers:
             if self._epochs_by_id.get(id(receiver)) == epoch:
                 continue
@@ -131,11 +133,8 @@ class SplitReader:
             self._epochs_by_id[id(receiver)] = epoch
             self._generators = find_generators(self._roots)  # `set_epoch` may have replaced one
 
-    def read_batch(self, indices: list[int], *key: int | str) -> Batch:
-        return self._thread.call_function(partial(self._read_batch, indices, *key))
-
     @block_commands()
-    def _read_batch(self, indices: list[int], *key: int | str) -> Batch:
+    def read_batch(self, indices: list[int], *key: int | str) -> Batch:
         with report_errors(f"reading {self.describe_examples(indices)}"), seed_generators(self._generators, *key):
             examples = self.source.fetch_examples(indices)
             if self._collate is None:
@@ -146,6 +145,8 @@ class SplitReader:
                 result = self._collate(examples)
             batch, dropped_keys = convert_collated(result, self._tokenizer, is_time_last=self.is_time_last)
         self.dropped_keys |= dropped_keys
+        if self._collate is not None:  # It may return a stored array, or reuse its output buffer in the next read.
+            batch = deepcopy(batch)
         return replace(batch, labels=convert_targets(batch.labels, self.target_kind, 2), collated_labels=batch.labels)
 
     def describe_examples(self, indices: list[int]) -> str:

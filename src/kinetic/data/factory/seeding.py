@@ -12,7 +12,6 @@ from typing import Any
 
 import numpy as np
 
-from kinetic.data.factory.thread_limits import limit_threads
 from kinetic.data.shuffle import generate_integers
 
 # These bound the search, which would otherwise visit every example and every library.
@@ -97,12 +96,9 @@ def list_global_names(code: Any) -> Iterator[str]:
 
 @contextmanager
 def seed_generators(generators: Mapping[str, Any], *key: int | str) -> Iterator[list[Any]]:
-    """Seed `generators`, and for the block the global ones of `random`, NumPy and PyTorch. Yield them all.
-
-    The block uses one thread.
-    """
+    """Seed `generators`, and for the block the global ones of `random`, NumPy and PyTorch. Yield them all."""
     seeded = {"random": random, "numpy": np.random}
-    with limit_threads(), ExitStack() as stack:
+    with ExitStack() as stack:
         stack.callback(random.setstate, random.getstate())
         stack.callback(np.random.set_state, np.random.get_state(legacy=False))
         if torch := sys.modules.get("torch"):
