@@ -63,7 +63,7 @@ def measure_admission_bytes(run: Run) -> list[int] | None:
         weights = model.create_optimizer(stage, None).dump_weights()
         handle, ids = stage_model.load_weights(weights), run.plan.get_microbatch_ids(0)
         output, stash = stage_model.forward(handle, ids, payload, accumulate=True, is_backlogged=False)
-        byte_counts.append(count_attempt_bytes(run.plan, payload, output, stash.nbytes) + len(weights))
+        byte_counts.append(count_attempt_bytes(payload, output, stash.nbytes) + len(weights))
         payload = output
     return byte_counts
 

@@ -343,7 +343,8 @@ class PushbackChecker:
     def __init__(self, cluster, histories):
         self._cluster, self._histories = cluster, histories
         self._scenario, self._plan = scenario, plan = cluster.scenario, cluster.plan
-        self._output_count = 2 if plan.interim_backlog_steps is None else 3  # an output and its gradients
+        has_interim = plan.interim_backlog_steps is not None
+        self._interim_count = has_interim * plan.window_steps * plan.get_share(plan.replica_count)  # reserved gradients
         self._link_batches = max(_LINK_BATCHES_MIN, plan.window_steps * plan.batches_per_step) + 1
         self._link_gradients = max(self._link_batches, 8 * plan.window_bytes // scenario.activation_bytes + 1)
         self._link_messages = plan.window_bytes // scenario.weights_bytes + 2  # one crosses the window, one is urgent
@@ -423,12 +424,13 @@ class PushbackChecker:
         return not self._scenario.trust and bool(held & unapplied)
 
     def _get_batch_bytes(self, stage):
-        return STASH_BYTES + (bool(stage) + self._output_count) * self._scenario.activation_bytes
+        return STASH_BYTES + (bool(stage) + 1) * self._scenario.activation_bytes
 
     def _is_buffer_full(self, host):
         """Return whether the buffer lacks space for one more batch and its version."""
         byte_count = (host.model.usage["stashes"] + 1) * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
         byte_count += host.model.usage["stash bytes"] - host.model.usage["stashes"] * STASH_BYTES
+        byte_count += min(host.model.usage["stashes"] + 1, self._interim_count) * self._scenario.activation_bytes
         byte_count += (len(host.model.stashed_versions) + 1) * self._scenario.weights_bytes
         return host.model.usage["stashes"] and byte_count > self._plan.buffer_bytes
 

@@ -303,7 +303,7 @@ def check_audit(cluster):
     """The checkers have accepted the run, so `kinetic audit` must too. Only a resumed run lacks records."""
     scenario, plan = cluster.scenario, cluster.plan
     output = Blob(None, scenario.activation_bytes)
-    footprint = Footprint(count_attempt_bytes(plan, output, output, STASH_BYTES), scenario.weights_bytes)
+    footprint = Footprint(count_attempt_bytes(output, output, STASH_BYTES), scenario.weights_bytes)
     segments = [encode_segment(cluster.checkers.durability.list_blocks())]
     report = audit_records("", plan, cluster.commit_records, {}, segments, lambda: [footprint] * plan.stage_count)
     if report.violations or report.unverified_checks or (report.unverified_ranges and not cluster.is_resumed):

@@ -33,6 +33,18 @@ def create_cluster_with_a_large_batch(monkeypatch, large_batch, large_bytes):
     )
 
 
+def test_buffered_batch_takes_the_bytes_of_its_input_its_output_and_its_stash():
+    activation_bytes = 10 * model.STASH_BYTES
+    batch_bytes = 2 * activation_bytes + model.STASH_BYTES
+    limits = {"buffer_bytes": 100 * batch_bytes, "interim_backlog_steps": 1, "microbatch_count": 600}
+    cluster = start_training(create_cluster(replica_count=1, activation_bytes=activation_bytes, **limits))
+    faults = Faults(cluster)
+    faults.inject_stage_cutoff(20, stage=2)
+    cluster.scheduler.run_for(19)
+    assert 95 <= cluster.get_hosts(1)[0].model.usage["stashes"] <= 100
+    finish_job(cluster, faults)
+
+
 @pytest.mark.parametrize("large_batch", [0, 5])
 @pytest.mark.usefixtures("check_memory_between_passes")
 def test_large_batch_does_not_shrink_the_buffer_afterwards(monkeypatch, large_batch):

@@ -176,13 +176,24 @@ def test_replica_behind_a_slow_stage_holds_few_sums_of_a_large_step(rule):
     assert cluster.commit_records[2].step >= 1 and 0 < max(counts) <= 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 414: a sum waits for at most 16 failure timeouts")
 def test_replica_holds_few_sums_of_batches_that_are_far_apart():
     cluster = create_cluster(stage_count=2, replica_count=2, batches_per_step=64, **ENDLESS)
     set_slowdown(cluster, 0, 1000)
     for _ in range(100):
         cluster.scheduler.run_for(5)
         assert all(len(host.node.replica._contributor._pending) <= 6 for host in cluster.get_hosts(1))
+
+
+def test_handover_replays_the_batches_of_released_sums():
+    cluster = create_cluster(stage_count=2, replica_count=2, batches_per_step=32, microbatch_count=128)
+    set_slowdown(cluster, 0, 1000)
+    cluster.scheduler.run_for(180)
+    assert cluster.checkers.forward_counts[1] > 12 and not cluster.commit_records[1].step
+    faults, leader = Faults(cluster), cluster.get_leader(1)
+    faults.stop_gracefully(leader, lambda: faults.restart_machine(leader, 0.1, is_power_loss=False))
+    set_slowdown(cluster, 0, 1)
+    cluster.scheduler.run_for(40)
+    finish_job(cluster, faults)
 
 
 @pytest.mark.parametrize("stage", [2, 3])

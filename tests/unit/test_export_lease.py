@@ -40,11 +40,11 @@ def test_lease_blocks_only_while_it_is_renewed(tmp_path, monkeypatch):
         assert read_control(store)[0].checkpoint_request == 3
 
 
-def test_only_the_cut_of_an_abandoned_request_is_reused(tmp_path):
+def test_request_excludes_only_a_cut_that_an_exporter_has_rejected(tmp_path):
     store = open_embedded_store(tmp_path)
-    for _ in range(3):
-        with closing(ExportLease(store, 60)) as lease:
-            assert lease.issue_request(40) and read_control(store)[0].rejected_cut == 0
     with closing(ExportLease(store, 60)) as first, closing(ExportLease(store, 60)) as second:
-        assert first.issue_request(40) and second.issue_request(40)
+        assert first.issue_request() and second.issue_request()
+        assert read_control(store)[0].rejected_cut == 0
+        first.reject_cut(40)
+        assert first.issue_request()
     assert read_control(store)[0].rejected_cut == 40

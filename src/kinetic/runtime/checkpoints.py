@@ -81,7 +81,6 @@ def _fetch_cut(
                 saved_count = _count_saved_batches(commit_records)
             if first_record and first_record.commit and not is_final:
                 lease.skip_served_requests(first_record.commit.state.checkpoint_request)
-            served_cut = first_record.commit.state.requested_cut if first_record and first_record.commit else 0
             if run.is_complete(commit_records):
                 selected = {
                     stage: commit_record.commit
@@ -91,7 +90,7 @@ def _fetch_cut(
             elif not is_final and revision == first_revision and time.monotonic() - started_at < _REVISION_WAIT_SECONDS:
                 time.sleep(_POLL_SECONDS)  # `wait_for` may block, which must not delay the request
                 continue
-            elif is_final or revision == first_revision or (is_queued := not lease.issue_request(served_cut)):
+            elif is_final or revision == first_revision or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
                 selected, has_requested = _select_pins(commit_records, lease.request), True

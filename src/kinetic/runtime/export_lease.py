@@ -44,11 +44,8 @@ class ExportLease:
         self._thread = threading.Thread(target=self._renew_periodically, name="export lease", daemon=True)
         self._thread.start()
 
-    def issue_request(self, served_cut: int = 0) -> bool:
-        """Return whether the first stage has been asked for `request`. Call it again until it has.
-
-        `served_cut`, the previous request's, is reused only if no other exporter has a lease.
-        """
+    def issue_request(self) -> bool:
+        """Return whether the first stage has been asked for `request`. Call it again until it has."""
         issued_request = read_control(self._store)[0].checkpoint_request
         self.request = request = self.request or issued_request + 1
         if issued_request >= request:
@@ -60,8 +57,6 @@ class ExportLease:
             return False
         if blocking:
             self._write_entry(removed_ids=dict(blocking))
-        if len(entries) > 1:
-            self._rejected_cut = max(self._rejected_cut, served_cut)
         self._raise_request(request)
         return True
 

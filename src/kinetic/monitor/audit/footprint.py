@@ -27,6 +27,9 @@ def measure_footprints(job: Job, import_paths: list[str], *, is_backlogged: bool
             if job.config.model.factory:  # a stash keeps the module's buffers that earlier passes have changed
                 stage_model.forward(*arguments, accumulate=True, is_backlogged=True, is_shedding=True)
             output, stash = stage_model.forward(*arguments, accumulate=False, is_backlogged=is_backlogged)
-            footprints.append(Footprint(count_attempt_bytes(plan, payload, output, stash.nbytes), len(weights)))
+            # Only releases up to 0.3.1 record an excess, and they reserved space for each gradient.
+            gradient_bytes = (1 if plan.interim_backlog_steps is None else 2) * len(output)
+            batch_bytes = count_attempt_bytes(payload, output, stash.nbytes) + gradient_bytes
+            footprints.append(Footprint(batch_bytes, len(weights)))
             payload = output
     return footprints

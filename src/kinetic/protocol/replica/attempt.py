@@ -35,7 +35,8 @@ class Attempt:
     # From the end of the forward pass until the backward pass.
     version: Version | None = None
     stash: Any = None
-    output: bytes = b""
+    output: bytes = b""  # until the true gradient arrives
+    interim_gradient: bytes = b""  # until its backward pass has ended
     byte_count: int = 0
     forwarded_at: float = 0.0
     ticket: int = -1  # with `receiver`, the outbox's record of its destination

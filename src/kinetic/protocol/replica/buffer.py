@@ -4,6 +4,8 @@ An attempt is admitted if the buffer has space for the largest recent one, outli
 crosses `buffer_bytes` is given up and waits for its space, so only a batch that exceeds the limit by itself is held
 above it. The oldest incomplete step always gets through: a full buffer either holds an attempt of that step, whose
 gradient will free some space, or gives up attempts of later steps.
+
+Interim gradients are optional and wait only briefly, so space is reserved for a window of them, not for each attempt.
 """
 
 import math
@@ -27,10 +29,9 @@ _SPILL_RETRY_TIMEOUTS = 4
 _OUTLIER_RATIO = 4  # no space is reserved for an attempt of more than this many times the median size
 
 
-def count_attempt_bytes(plan: Plan, payload: bytes, output: bytes, stash_bytes: int) -> int:
-    """Gradients need no credit, so the output's size is also reserved for the true and for an interim gradient."""
-    output_count = 2 if plan.interim_backlog_steps is None else 3
-    return len(payload) + output_count * len(output) + stash_bytes + _ATTEMPT_OVERHEAD_BYTES
+def count_attempt_bytes(payload: bytes, output: bytes, stash_bytes: int) -> int:
+    """The true gradient is no larger than the output, and replaces it."""
+    return len(payload) + len(output) + stash_bytes + _ATTEMPT_OVERHEAD_BYTES
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +64,11 @@ class Buffer:
         self._largest_bytes = {False: 0, True: 0}
         self._overflow: _Overflow | None = None
         self._is_admitted_backlogged = False
+        self._interim_count_max = 0
+        if plan.interim_backlog_steps is not None:
+            self._interim_count_max = plan.window_steps * plan.get_share(plan.replica_count)
+        self._interim_attempts: set[Attempt] = set()  # those that hold an interim gradient
+        self._output_bytes = 0  # of the newest attempt
 
     @property
     def is_overfull(self) -> bool:
@@ -109,7 +115,26 @@ class Buffer:
         attempt_bytes = self._largest_bytes[self.is_backlogged] or self._largest_bytes[False]
         attempt_bytes = max(attempt_bytes, self._overflow.byte_count if self._overflow else 0)
         version_bytes = len(version.message.data) if version and not version.reference_count else 0
-        return not self.attempts or self.byte_count + attempt_count * attempt_bytes + version_bytes <= self._limit_bytes
+        interim_bytes = min(len(self.attempts) + attempt_count, self._interim_count_max) * self._output_bytes
+        added_bytes = attempt_count * attempt_bytes + version_bytes + interim_bytes
+        return not self.attempts or self.byte_count + added_bytes <= self._limit_bytes
+
+    def add_interim(self, attempt: Attempt, gradient: bytes) -> bool:
+        """Hold the attempt's interim gradient if it fits, and return whether it did."""
+        byte_count = len(gradient)
+        if len(self._interim_attempts) >= self._interim_count_max and attempt.version:
+            byte_count += attempt.byte_count + len(attempt.version.message.data)  # for a forward pass that is running
+        if len(self.attempts) > 1 and byte_count > self.free_bytes:
+            return False
+        self._interim_attempts.add(attempt)
+        attempt.interim_gradient = gradient
+        self._resize_attempt(attempt, len(gradient))
+        return True
+
+    def release_interim(self, attempt: Attempt) -> None:
+        self._interim_attempts.discard(attempt)
+        self._resize_attempt(attempt, -len(attempt.interim_gradient))
+        attempt.interim_gradient = b""
 
     def admit_attempt(self) -> bool:
         """Return whether the forward pass that starts must keep the smallest stash."""
@@ -146,8 +171,8 @@ class Buffer:
     def add_attempt(self, attempt: Attempt, version: Version | None) -> None:
         """Hold an attempt after its forward pass. `version` is None if no backward pass needs the weights."""
         stash_bytes = attempt.stash.nbytes if version else 0
-        attempt.version = version
-        attempt.byte_count = count_attempt_bytes(self._plan, attempt.payload, attempt.output, stash_bytes)
+        attempt.version, self._output_bytes = version, len(attempt.output)
+        attempt.byte_count = count_attempt_bytes(attempt.payload, attempt.output, stash_bytes)
         self.byte_count += attempt.byte_count
         self._record_size(attempt)
         if version:
@@ -160,6 +185,7 @@ class Buffer:
     def release_attempt(self, attempt: Attempt) -> None:
         """Free the attempt's bytes, if it has any."""
         if attempt in self.attempts:
+            self.release_interim(attempt)
             if self.is_overfull:
                 optional_bytes = attempt.stash.nbytes if attempt.version and not self._is_admitted_backlogged else 0
                 self._overflow = _Overflow(attempt.batch, attempt.byte_count - optional_bytes)
@@ -183,6 +209,10 @@ class Buffer:
         weights_bytes = sum(len(version.message.data) for version in versions)
         require_equal("byte_count", self.byte_count, weights_bytes + sum(item.byte_count for item in self.attempts))
         require_equal("buffered steps", self._steps, BitMap(attempt.step for attempt in self.attempts))
+
+    def _resize_attempt(self, attempt: Attempt, byte_count: int) -> None:
+        attempt.byte_count += byte_count
+        self.byte_count += byte_count
 
     def _record_size(self, attempt: Attempt) -> None:
         self._recent_bytes[self._is_admitted_backlogged].append(attempt.byte_count)

@@ -4,7 +4,8 @@ The view may lag behind the leader's. That costs a refusal and a restart, but no
 
 A sum is *pending* until the leader has counted it, and an update until its step is made. A leader that hands over saves
 exactly that much. Pending sums are sent again on the next subscription unless their weights were rolled back, so a
-handover, a lost link or another replica's refused part of a relay's sum repeats no pass.
+handover, a lost link or another replica's refused part of a relay's sum repeats no pass. Only the newest few updates
+that the leader has accepted stay pending, and a handover replays the batches of the others.
 """
 
 import math
@@ -26,6 +27,7 @@ from kinetic.protocol.subscription import Subscription, count_bytes
 _LATE_PERIOD_STEPS_MAX = 4
 _PROMPT_UPDATES_MAX = 3  # pending updates, from which an incomplete share waits longer
 _GAP_TIMEOUTS_MAX = 16  # bounds that wait, in failure timeouts
+_ACCEPTED_UPDATES_MAX = 5  # that stay pending, so that a handover need not repeat their passes
 
 
 @dataclass(slots=True, eq=False)
@@ -113,6 +115,7 @@ class Contributor:
         self._is_stalled = step == self._synced_step or not self._has_new_update
         self._synced_step, self._has_new_update = step, False
         self._settle_sums([decode_ids(message.saved_updates), *ledgers[1:]])
+        self._release_accepted_updates()
         if not self._subscription:
             self._claimed = [self._list_held_batches(kind) for kind in Kind]
             self._on_loss()
@@ -202,6 +205,13 @@ class Contributor:
         self._pending = [
             item for item in self._pending if not BitMap(item.message.batches) <= ledgers[item.message.kind]
         ]
+
+    def _release_accepted_updates(self) -> None:
+        """Each has the size of the weights, and a step whose batches arrive far apart has one for each batch."""
+        accepted = self._accepted[Kind.UPDATE]
+        updates = [item for item in self._pending if item.message.kind == Kind.UPDATE]
+        for item in [item for item in updates if BitMap(item.message.batches) <= accepted][:-_ACCEPTED_UPDATES_MAX]:
+            self._pending.remove(item)
 
     def _is_remote(self) -> bool:
         return self._leader_address != self._context.member.address

@@ -12,15 +12,14 @@ class GradientQueue:
 
     def __init__(self, has_credit: Callable[[Attempt], bool]) -> None:
         self._has_credit = has_credit
-        self._queues: dict[object, deque[tuple[int, Attempt, bytes]]] = {}  # by sender; none is empty
+        self._queues: dict[object, deque[tuple[int, Attempt]]] = {}  # by sender; none is empty
         self._arrival_numbers = itertools.count()
 
     def __bool__(self) -> bool:
         return bool(self._queues)
 
-    def add_attempt(self, attempt: Attempt, interim_gradient: bytes = b"") -> None:
-        entry = next(self._arrival_numbers), attempt, interim_gradient
-        self._queues.setdefault(attempt.sender, deque()).append(entry)
+    def add_attempt(self, attempt: Attempt) -> None:
+        self._queues.setdefault(attempt.sender, deque()).append((next(self._arrival_numbers), attempt))
 
     def find_next(self) -> Attempt | None:
         """A dropped attempt needs no credit, which a closed link would never return."""
@@ -28,9 +27,9 @@ class GradientQueue:
         entry = min((head for head in heads if head[1].is_dropped or self._has_credit(head[1])), default=None)
         return entry[1] if entry else None
 
-    def pop_attempt(self, attempt: Attempt) -> bytes:
-        """Remove a result of `find_next`, and return its interim gradient."""
+    def pop_attempt(self, attempt: Attempt) -> None:
+        """Remove a result of `find_next`."""
         queue = self._queues[attempt.sender]
         if len(queue) == 1:
             del self._queues[attempt.sender]
-        return queue.popleft()[2]
+        queue.popleft()

@@ -386,20 +386,21 @@ class Replica:
 
     def _handle_gradient(self, attempt: Attempt, message: Backward) -> None:
         if message.tags is not None:
-            attempt.gradient = message.gradient
+            attempt.gradient, attempt.output = message.gradient, b""
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
             if self._returnable and self._buffer.is_spilling:
                 self._passes.spill_gradient(attempt)
             self._returnable.add_attempt(attempt)
-        elif not attempt.has_interim:  # an interim gradient stops at the previous backlogged boundary
+        # An interim gradient stops at the previous backlogged boundary.
+        elif not attempt.has_interim and self._buffer.add_interim(attempt, message.gradient):
             attempt.has_interim = True
-            self._interim.add_attempt(attempt, message.gradient)
+            self._interim.add_attempt(attempt)
 
     def _start_backward(self) -> None:
         while attempt := (interim := self._interim.find_next()) or self._returnable.find_next():
             if is_interim := interim is not None:
-                gradient = self._interim.pop_attempt(attempt)
-                kind, is_obsolete = Kind.INTERIM, attempt.gradient is not None
+                self._interim.pop_attempt(attempt)
+                gradient, kind, is_obsolete = attempt.interim_gradient, Kind.INTERIM, attempt.gradient is not None
             else:
                 self._returnable.pop_attempt(attempt)
                 gradient, is_obsolete = attempt.gradient or b"", False
@@ -411,6 +412,7 @@ class Replica:
                 on_result = partial(self._finish_backward, attempt, kind, accumulate)
                 self._passes.run_backward(attempt, gradient, accumulate, is_interim, on_result)
                 return
+            self._buffer.release_interim(attempt)
         self.start_work()
 
     def _finish_backward(self, attempt: Attempt, kind: Kind, is_whole: bool, gradient: bytes) -> None:
@@ -420,6 +422,7 @@ class Replica:
         if attempt.is_dropped:
             return
         if kind == Kind.INTERIM:
+            self._buffer.release_interim(attempt)
             self._return_gradient(attempt, gradient, None)
         else:
             self._release_gradient(attempt, gradient)
