@@ -185,7 +185,7 @@ def test_replica_holds_few_sums_of_batches_that_are_far_apart():
 
 
 def test_handover_replays_the_batches_of_released_sums():
-    cluster = create_cluster(stage_count=2, replica_count=2, batches_per_step=32, microbatch_count=128)
+    cluster = create_cluster(stage_count=2, replica_count=2, batches_per_step=64, microbatch_count=256)
     set_slowdown(cluster, 0, 1000)
     cluster.scheduler.run_for(180)
     assert cluster.checkers.forward_counts[1] > 12 and not cluster.commit_records[1].step
