@@ -18,7 +18,7 @@ from kinetic.backends.pytorch.ctc import (
     list_transcripts,
     list_unalignable_clips,
 )
-from kinetic.backends.pytorch.denominators import EMPTY_COUNT, count_rows
+from kinetic.backends.pytorch.denominators import count_rows
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frames import arrange_frames
 from kinetic.backends.pytorch.losses import Loss
@@ -58,7 +58,7 @@ class MetricTotals:
         self._has_token_texts = bool(pipeline.decode_tokens or getattr(dataset, "tokens", None))
         self._get_decoder = cache(lambda blank_id: pipeline.decode_tokens or _create_decoder(dataset, blank_id))
         self._totals: Totals = {}
-        self._unalignable_count, self._predictions, self._has_labels = 0, predictions, False
+        self._unalignable_count, self._predictions = 0, predictions
 
     def add_batch(self, outputs: Sequence[Tensor], targets: Targets, batch: Batch | None = None) -> None:
         loss, recorder, is_transcript = self._loss, CtcRecorder(), self._loss.kind == "ctc"
@@ -69,7 +69,6 @@ class MetricTotals:
         # A loss may modify its input, as one that subtracts a margin does.
         loss_sum, loss_count = self._meter.compute_sum([item.clone() for item in outputs], targets, recorder)
         results: Totals = {"loss": (loss_sum.item(), loss_count or targets.label_count)}
-        self._has_labels |= not loss.takes_batch or loss_count != EMPTY_COUNT
         if self._predictions:
             mean_loss = results["loss"][0] / results["loss"][1]
             self._add_predictions(self._predictions, outputs, targets, recorder.calls, batch=batch, mean_loss=mean_loss)
@@ -94,7 +93,7 @@ class MetricTotals:
 
     def compute_means(self) -> dict[str, float]:
         """Return no metric if the batches had no labels."""
-        if not self._has_labels:
+        if not self._totals:
             return {}
         means = {name: total / (count or 1) for name, (total, count) in self._totals.items()}
         for metric in self._user_metrics:
