@@ -55,14 +55,14 @@ class FlatAdamW:
     def __init__(self, module: nn.Module, training: TrainingSettings, group: dist.ProcessGroup | None) -> None:
         parameters = list(module.parameters())
         self._module_weights = nn.utils.parameters_to_vector(parameters).detach()
-        self._weights = self._module_weights.clone() if training.lookahead_steps else self._module_weights
-        self.gradient = self._weights.grad = torch.zeros_like(self._weights)
+        self.weights = self._module_weights.clone() if training.lookahead_steps else self._module_weights
+        self.gradient = self.weights.grad = torch.zeros_like(self.weights)
         sizes = [parameter.numel() for parameter in parameters]
         views = zip(parameters, self._module_weights.split(sizes), self.gradient.split(sizes), strict=True)
         for parameter, weights, gradient in views:
             parameter.data, parameter.grad = weights.view_as(parameter), gradient.view_as(parameter)
-        self._adamw = torch.optim.AdamW(
-            [self._weights], betas=training.betas, weight_decay=training.weight_decay, fused=True
+        self.adamw = torch.optim.AdamW(
+            [self.weights], betas=training.betas, weight_decay=training.weight_decay, fused=True
         )
         self._training, self._group, self._mean_norm = training, group, 0.0
 
@@ -77,18 +77,18 @@ class FlatAdamW:
             norm = limit
         self._mean_norm += max(0.02, 1 / (step + 1)) * (norm - self._mean_norm)
         factor = compute_schedule_factor(self._training, step, progress)
-        self._adamw.param_groups[0]["lr"] = self._training.learning_rate * factor
+        self.adamw.param_groups[0]["lr"] = self._training.learning_rate * factor
         if lookahead_steps := self._training.lookahead_steps:
-            self._module_weights.copy_(self._weights)
-        self._adamw.step()
+            self._module_weights.copy_(self.weights)
+        self.adamw.step()
         if lookahead_steps:
-            self._module_weights.lerp_(self._weights, 1 + lookahead_steps)
+            self._module_weights.lerp_(self.weights, 1 + lookahead_steps)
         self.gradient.zero_()
 
     @contextlib.contextmanager
     def suspend_lookahead(self) -> Iterator[None]:
         """Give the module the trained weights while the context is open."""
         module_weights = self._module_weights.clone()
-        self._module_weights.copy_(self._weights)
+        self._module_weights.copy_(self.weights)
         yield
         self._module_weights.copy_(module_weights)

@@ -1,8 +1,10 @@
 """Run one PyTorch trial: `python -m benchmarks.torch_trial TRIAL_JSON DIRECTORY` writes DIRECTORY/result.json."""
 
+import contextlib
 import multiprocessing
 import os
 import time
+from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Any
@@ -33,27 +35,42 @@ def receive_messages(pipes: list[Connection], processes: list[Any]) -> list[Any]
     return [pipe.recv() for pipe in pipes]
 
 
-def run_trial(trial: Trial, directory: Path) -> Result:
+@contextlib.contextmanager
+def start_ranks(
+    trial: Trial, target: Callable[..., None], directory: Path
+) -> Iterator[tuple[list[Connection], list[Any]]]:
+    """Yield a pipe to each process that runs `target`, and the processes. They are killed on exit."""
     reader = StepReader(trial)
     context = multiprocessing.get_context("fork")  # the ranks share the imported modules and the preloaded data
     pipes, processes = [], []
     try:
         for rank in range(trial.process_count):
             pipe, child_pipe = context.Pipe()
-            process = context.Process(target=train_rank, args=(trial, rank, reader, directory, child_pipe))
+            process = context.Process(target=target, args=(trial, rank, reader, directory, child_pipe))
             process.start()
             pipes.append(pipe)
             processes.append(process)
-        receive_messages(pipes, processes)
-        start_time = time.time() + START_DELAY_S
-        pids = {divmod(rank, trial.replicas): process.pid for rank, process in enumerate(processes)}
-        with run_injector(trial, pids, start_time):
-            for pipe in pipes:
-                pipe.send(start_time)
-            reports = receive_messages(pipes, processes)
+        yield pipes, processes
     finally:
         for process in processes:
             process.kill()
+
+
+@contextlib.contextmanager
+def start_clock(trial: Trial, pipes: list[Connection], processes: list[Any]) -> Iterator[None]:
+    """Wait until every rank is ready, send them the start time, and inject the lag while the context is open."""
+    receive_messages(pipes, processes)
+    start_time = time.time() + START_DELAY_S
+    pids = {divmod(rank, trial.replicas): process.pid for rank, process in enumerate(processes)}
+    with run_injector(trial, pids, start_time):
+        for pipe in pipes:
+            pipe.send(start_time)
+        yield
+
+
+def run_trial(trial: Trial, directory: Path) -> Result:
+    with start_ranks(trial, train_rank, directory) as (pipes, processes), start_clock(trial, pipes, processes):
+        reports = receive_messages(pipes, processes)
     return merge_reports(trial, reports)
 
 

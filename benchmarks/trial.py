@@ -32,9 +32,9 @@ Snapshot = tuple[float, Tensors]  # seconds since the start, and the whole model
 
 
 class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """`single_process` and `data_parallel` hold the whole model in each process; the others hold one stage."""
+    """`single_process`, `data_parallel` and `diloco` hold the whole model in each process, the others a stage."""
 
-    system: Literal["synthetic", "backprop", "delayed", "pipeline", "data_parallel", "single_process"]
+    system: Literal["synthetic", "backprop", "delayed", "pipeline", "data_parallel", "diloco", "single_process"]
     stages: int = 24
     replicas: int = 1
     width: int = 64
@@ -50,6 +50,10 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     snapshot_count: int = 40  # points of the held-out loss curve
     pipeline_schedule: str = "GPipe"  # a name that torch.distributed.pipelining.schedules.get_schedule_class accepts
     is_compiled: bool = False  # apply torch.compile to the PyTorch model
+    sync_steps: int = 8  # this and the next three configure `benchmarks.diloco_trial`
+    outer_learning_rate: float = 0.7
+    outer_momentum: float = 0.9
+    join_timeout_s: float = 1.0
     overrides: dict[str, Any] = {}  # job settings such as limits.max_staleness_steps; PyTorch reads only training.*
 
     def __post_init__(self) -> None:

@@ -133,3 +133,12 @@ def test_pipeline_on_cluster_has_same_losses_as_single_process():
     expected = run_trial(create_trial("single_process"))
     result = run_cluster_trial(create_trial("pipeline"))
     assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], abs=1e-3)
+
+
+def test_diloco_that_averages_every_step_without_momentum_learns_from_every_rank():
+    pytest.importorskip("torchft")
+    fields = {"sync_steps": 1, "outer_learning_rate": 1.0, "outer_momentum": 0.0, "join_timeout_s": 120.0}
+    expected, result = run_trial(create_trial("single_process")), run_trial(create_trial("diloco", **fields))
+    assert result.error is None
+    assert result.frame_count == expected.frame_count
+    assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], rel=0.05)
