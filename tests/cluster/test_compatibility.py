@@ -18,7 +18,27 @@ MODELS_BY_COMMIT = {
     "50aaeb8": ("dense", "pytorch", "user_optimizer"),
     "480e38d": ("dense", "scheduler", "data_factory"),
     "41aa943": ("dense", "scheduler", "averaged", "data_factory"),
+    "3c89303": ("dense", "soap", "rate_hook", "scheduler", "averaged", "data_factory"),
 }
+# The changelog's upgrade step for code that assigns `lr`.
+RATE_HOOK_UPGRADE = """
+
+def create_registered_optimizer(parameters, learning_rate, stateful):
+    optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+    stateful["counts"] = counts = {"step": 0}
+
+    def assign_rate(optimizer, *_):
+        counts["step"] += 1
+        optimizer.param_groups[0]["lr"] = 0.01 * 0.995 ** counts["step"]
+
+    optimizer.register_step_pre_hook(assign_rate)
+    return optimizer
+
+
+def build_with_rate_hook(feature_count, class_count):
+    stages = build_stages(feature_count, class_count)
+    return Pipeline(stages, create_optimizer=create_registered_optimizer, owns_learning_rate=True)
+"""
 FIXTURE_NAMES = [f"{commit}-{model}" for commit, models in MODELS_BY_COMMIT.items() for model in models]
 
 
@@ -30,6 +50,9 @@ def released_job(request, create_job, tmp_path, monkeypatch):
     with tarfile.open(FIXTURE_DIRECTORY / f"{commit}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     shutil.copytree(tmp_path / model, job.directory, dirs_exist_ok=True)
+    if model == "rate_hook":
+        path = job.directory / "release_model.py"
+        path.write_text(path.read_text() + RATE_HOOK_UPGRADE)
     monkeypatch.syspath_prepend(job.directory)
     yield job
     sys.modules.pop("release_model", None)  # each release has its own
@@ -94,3 +117,10 @@ def test_upgraded_run_refuses_a_changed_model_once_it_has_saved(released_job):
         file.write("\nfrom torch import nn, zeros\nreset = nn.Linear.reset_parameters\n")
         file.write("nn.Linear.reset_parameters = lambda self: reset(self) or self.register_buffer('new', zeros(1))\n")
     assert_refusal(released_job.run_training("--set=limits.max_unsaved_steps=1000"), "has a new tensor")
+
+
+@pytest.mark.parametrize("released_job", ["3c89303-rate_hook"], indirect=True)
+def test_run_whose_hook_assigns_the_rate_names_the_upgrade_step(released_job):
+    path = released_job.directory / "release_model.py"
+    path.write_text(path.read_text().removesuffix(RATE_HOOK_UPGRADE))
+    assert_refusal(released_job.run_training(), "owns_learning_rate=True")
