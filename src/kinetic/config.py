@@ -119,7 +119,11 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
     tables: dict[str, Any] = msgspec.to_builtins(base) if base else {}
     if path:
         try:
-            tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+            tables = tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
+        except tomllib.TOMLDecodeError as error:  # `!a` shows a no-break space or a typographic quotation mark
+            lines = [text.split("\n")[int(number) - 1] for number in re.findall(r"\(at line (\d+)", str(error))]
+            suffix = f" in {lines[-1][:200]!a}" if lines else ""
+            raise ConfigError(f"cannot read the job file {path}: {error}{suffix}") from error
         except (OSError, ValueError) as error:
             raise ConfigError(f"cannot read the job file {path}: {error}") from error
         if not tables:

@@ -170,3 +170,9 @@ def test_invalid_choice_lists_the_valid_ones():
 def test_the_error_for_removed_settings_says_to_delete_each():
     with pytest.raises(ConfigError, match=r"delete limits\.backlog_seconds, predictor\.kind, which this release"):
         load_config(None, ["limits.backlog_seconds=5", "predictor.kind=head"])
+
+
+def test_syntax_error_shows_the_invisible_characters_of_its_line(tmp_path):
+    (tmp_path / "job.toml").write_text("[model]\nstages =\u00a02\n", "utf-8")
+    with pytest.raises(ConfigError, match=r"line 2.* in 'stages =\\xa02'"):
+        load_config(tmp_path / "job.toml")

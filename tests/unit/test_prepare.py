@@ -259,6 +259,7 @@ def test_test_rows_are_held_out_only_without_validation_rows(corpus):
         ("audio,label\na.wav,x\nb.wav\n", ":3: the label is empty"),
         ("audio,label\na.wav,x\nb.wav,x\0\n", ":3: .* control character"),
         ("audio,label\na.wav,yes\nb.wav,Yes\n", "differs only in case"),
+        ("audio,label\na.wav,no\nb.wav,\uff4e\uff4f\n", "differs only in case or width"),
         ("audio,label\na.wav,1\nb.wav,0.5\n", ":3: .* --label-type regression"),
         ("audio,label\na.wav,1\nb.wav,#N/A\n", ":3: .* marks a missing value"),
         ("wav;start;stop;duration;label\na.wav;0;4.000;0,25;x\n", ":2: stop is '4.000' samples; remove any thousands"),
@@ -387,3 +388,18 @@ def test_nan_sample_is_named(corpus):
 def test_invalid_option_is_named(corpus, settings):
     with pytest.raises(ConfigError, match=next(iter(settings))):
         prepare_text(corpus, CLEAN_CSV, **settings)
+
+
+@pytest.mark.parametrize(
+    ("label", "expected_names"),
+    [
+        ("\uff15", ["5", "10"]),
+        ("5E+00", ["5", "10"]),
+        ("5.000000000000000000e+00", ["5", "10"]),
+        ("5e0", ["10", "5", "5e0"]),
+    ],
+)
+def test_spellings_of_an_integer_are_one_class(corpus, label, expected_names):
+    text = f"audio,label,split\na.wav,5,\uff44\uff45\uff56\nb.wav,{label},train\nc.wav,10,train\n"
+    summary = prepare_text(corpus, text)
+    assert (summary.metadata.class_names, summary.skipped_clips) == (expected_names, [])

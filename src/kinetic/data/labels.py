@@ -2,8 +2,10 @@
 
 import re
 import statistics
+import unicodedata
 from collections import Counter
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any, Literal
 
 import numpy as np
@@ -21,6 +23,7 @@ SENTENCE_WORDS_MIN = 3
 INFERENCE_CLIPS_MIN = 20  # fewer clips may well have a class each
 
 _INTEGER = re.compile(r"([+-]?[0-9]{1,18})(\.0*)?")
+_SCIENTIFIC = re.compile(r"[+-]?[0-9](\.[0-9]{1,20})?[eE]\+[01][0-9]")  # not an id such as 12e3
 _MISSING_VALUE = re.compile(r"nan|-?inf|n/?a|<na>|null|(?-i:None)|\\n|[-.?]|#[a-z/0]+[!?]?", re.IGNORECASE)
 _MISSING_NAMES = ("NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "None", "NULL", "null", "\\N")  # as programs write them
 _FRACTION = re.compile(r"[+-]?[0-9]*[.,][0-9]+([eE][+-]?[0-9]+)?")
@@ -136,8 +139,10 @@ class LabelEncoder:
 
 
 def _normalize_class(text: str) -> str:
-    """Spreadsheets and data frames rewrite the integer 3 as 3.0, or 03 as 3."""
-    return str(int(match[1])) if (match := _INTEGER.fullmatch(text)) else text
+    """Spreadsheets and `numpy.savetxt` write the integer 3 as 3.0 or 3e+00, and input methods in full width."""
+    number = unicodedata.normalize("NFKC", text)
+    number = f"{Decimal(number):f}" if _SCIENTIFIC.fullmatch(number) else number
+    return str(int(match[1])) if (match := _INTEGER.fullmatch(number)) else text
 
 
 def _reject_ambiguous_classes(sources: dict[str, str], label_type: LabelType, allows_missing_names: bool) -> None:
@@ -156,8 +161,8 @@ def _reject_ambiguous_classes(sources: dict[str, str], label_type: LabelType, al
     if label_type == "class":  # phone sets such as SAMPA distinguish case
         spellings: dict[str, str] = {}
         for name, source in sources.items():
-            if (other := spellings.setdefault(name.casefold(), name)) != name:
+            if (other := spellings.setdefault(unicodedata.normalize("NFKC", name).casefold(), name)) != name:
                 raise DataError(
-                    f"{source}: the label {name!r} differs only in case from {other!r} at {sources[other]}; "
+                    f"{source}: the label {name!r} differs only in case or width from {other!r} at {sources[other]}; "
                     "use one spelling for one class, or different names for two"
                 )

@@ -3,6 +3,7 @@
 import math
 import re
 import statistics
+import unicodedata
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -77,7 +78,7 @@ def parse_split(value: object) -> str | None:
 
     Kaldi's train_dev is held out. Any other name with a training and a held-out word gives `_MIXED_SPLIT`.
     """
-    text = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", str(value)).lower()
+    text = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", unicodedata.normalize("NFKC", str(value))).lower()
     text = re.sub(r"(?<![a-z])(held|hold)[-_. ]out", r"\1out", re.sub(r"^train[-_. ]dev(?![a-z])", "dev", text))
     text = re.sub(r"(?<![a-z])(dev|devel|development)[-_. ]test(set|ing)?(?![a-z])", "dev", text)  # LDC's dev-test
     splits, is_negated = list[str](), False
