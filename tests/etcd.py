@@ -180,6 +180,22 @@ class EtcdCluster:
         process.kill()
         process.wait()
 
+    def save_data(self, directory):
+        """Copy the data of a sole member, which is frozen meanwhile, so that the copy is like one after a crash."""
+        self.pause_member(0)
+        shutil.copytree(self.directory / "member0", directory, dirs_exist_ok=True)
+        self.resume_member(0)
+        return directory
+
+    def replace_data(self, directory):
+        """Restart a sole member with the data that `save_data` has copied to `directory`, or for None without data."""
+        self.stop_member(0)
+        shutil.rmtree(self.directory / "member0")
+        if directory:
+            shutil.copytree(directory, self.directory / "member0")
+        self.start_member(0)
+        self.wait_until_healthy()
+
     def pause_member(self, index):
         self.processes[index].send_signal(signal.SIGSTOP)
         os.waitpid(self.processes[index].pid, os.WUNTRACED)

@@ -34,7 +34,9 @@ from kinetic.runtime.evaluation import evaluate_model
 from kinetic.runtime.job import list_import_paths, read_job
 from kinetic.runtime.model_sources import require_same_sources
 from kinetic.runtime.network import credentials
-from kinetic.runtime.process.launcher import launch_local_run, read_stored_job, run_cluster_workers
+from kinetic.runtime.process.launcher import launch_local_run, run_cluster_workers
+from kinetic.runtime.recovery import operator
+from kinetic.runtime.recovery.operator import RecoveryReport, read_stored_job
 from kinetic.runtime.registration import require_finished_job, resolve_job, resume_job, verify_signatures
 from kinetic.runtime.run import Run, wait_for_run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
@@ -49,6 +51,7 @@ __all__ = [
     "AuditReport",
     "Entry",
     "JobConfig",
+    "RecoveryReport",
     "RunStatus",
     "audit_run",
     "create_credentials",
@@ -57,6 +60,7 @@ __all__ = [
     "get_status",
     "load_config",
     "monitor_run",
+    "recover_run",
     "resume_run",
     "run_workers",
     "serve_dashboard",
@@ -151,6 +155,16 @@ def stop_run(location: Path | str) -> None:
     """Ask every worker to save its steps and exit."""
     with Run(location) as run:
         update_control(run.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
+
+
+@guard_paths
+def recover_run(location: Path | str, *, accept_loss: bool = False, force: bool = False) -> RecoveryReport:
+    """Return what the rebuilding of a restored or lost store waits for. It runs by itself when that is safe.
+
+    With `accept_loss` it continues without the missing disks, which may discard saved steps. `force` rebuilds a
+    cluster's store although it seems intact. A run on one machine must not be running.
+    """
+    return operator.recover_run(Path(location), accepts_loss=accept_loss, is_forced=force)
 
 
 @guard_paths

@@ -41,6 +41,7 @@ app.command("worker")(cluster.worker_command)
 app.command("monitor")(monitoring.monitor_command)
 app.command("stop")(cluster.stop_command)
 app.command("resume")(cluster.resume_command)
+app.command("recover")(cluster.recover_command)
 
 
 @app.callback()

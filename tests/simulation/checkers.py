@@ -64,6 +64,23 @@ class DurabilityChecker:
             if any(pin.id == commit_id and disk.worker_id in pin.locations for pin in commit_record.pins):
                 raise Violation("P5", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which is pinned")
 
+    def has_damaged_file(self, disk):
+        return any(data != self._writes[key][0] for key, data in disk.files.items())
+
+    def find_adopted_commit(self, stage, commit):
+        """Return a recovery's `commit` under the id with which a leader wrote it."""
+        commit_id = commit.id
+        while commit_id.number == 0:
+            commit_id = decode_block(self._writes[stage, commit_id][1]).parent
+        return replace(commit, id=commit_id)
+
+    def check_late_commit(self, stage, commit):
+        """A store that was replaced may still acknowledge a commit, but only one that the recovery has kept."""
+        if commit:
+            state = self._cluster.registry.load_state(decode_version(self._writes[stage, commit.id][0])[1])
+            if state not in self._histories[stage].states:
+                raise Violation("P1", f"a replaced store saved {commit.id} of stage {stage}, which the recovery lost")
+
     def list_blocks(self):
         return [block for _, block, _ in self._writes.values() if block]
 
@@ -86,7 +103,6 @@ class DurabilityChecker:
 
     def check_commit(self, stage, parent, commit):
         """Add the commit's new states to the history. Return the step records, with the states of each."""
-        self.check_copies(stage, commit)
         data, block, _ = self._writes[stage, commit.id]
         protocol_state, tensors = decode_version(data)
         if protocol_state != commit.state or compute_checksum(data) != commit.sha256:
@@ -440,6 +456,11 @@ class ConsistencyChecker:
 
     def __init__(self, cluster, histories):
         self._cluster, self._histories = cluster, histories
+        self._checked_pins = set()
+
+    def check_recovered_pins(self, stage, pins):
+        if any((stage, pin.id, pin.sha256, pin.state) not in self._checked_pins for pin in pins):
+            raise Violation("P5", f"a recovery of stage {stage} lists a version that was never pinned")
 
     def check_pins(self, stage, previous_pins, commit_record):
         for pin in commit_record.pins:
@@ -448,6 +469,7 @@ class ConsistencyChecker:
             self._cluster.checkers.durability.check_copies(stage, pin)
             if any((old.id, old.sha256, old.state) == (pin.id, pin.sha256, pin.state) for old in previous_pins):
                 continue  # it has been copied again
+            self._checked_pins.add((stage, pin.id, pin.sha256, pin.state))
             cut, applied = pin.state.pinned_cut, self._histories[stage].applied
             if pin != commit_record.commit or applied != (1 << cut) - 1:
                 raise Violation("P5", f"stage {stage} pinned cut {cut} with batches {list_batches(applied)}")
@@ -514,17 +536,24 @@ class Checkers:
             )
         if not previous_commit_record:  # a first claim, or a commit record that an earlier release has left
             return
-        if parent and replace(commit_record.commit, locations=parent.locations) == parent:
-            if commit_record.commit != parent:  # it has been copied again
-                self.durability.check_copies(stage, commit_record.commit)
-        elif commit_record.commit:
-            records = self.durability.check_commit(stage, parent, commit_record.commit)
+        commit, is_recovery = commit_record.commit, commit_record.epoch > previous_commit_record.epoch
+        if commit and commit != parent:  # It is new, or has been copied again.
+            self.durability.check_copies(stage, commit)
+        if commit and is_recovery:
+            if parent and (commit.sha256, commit.state) == (parent.sha256, parent.state):
+                commit = parent
+            else:
+                commit = self.durability.find_adopted_commit(stage, commit)
+        if commit and not (parent and replace(commit, locations=parent.locations) == parent):
+            records = self.durability.check_commit(stage, parent, commit)
             self.feedback.check_commit(stage, commit_record.commit, records)
             if any(record.applied or record.fed_back for record, _ in records):
                 self.progressed_at = self._cluster.scheduler.now
             if stage == 0:
                 self._check_complete(decode_mask(commit_record.commit.state.complete))
-        if commit_record.pins != previous_commit_record.pins:
+        if is_recovery:
+            self.consistency.check_recovered_pins(stage, commit_record.pins)
+        elif commit_record.pins != previous_commit_record.pins:
             self.consistency.check_pins(stage, previous_commit_record.pins, commit_record)
 
     def check_finished(self):

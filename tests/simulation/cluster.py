@@ -11,17 +11,18 @@ from kinetic.protocol.messages import Backward, Contribution, Forward, Report, S
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
     CONTROL_KEY,
-    WORKER_PREFIX,
     CommitRecord,
     Control,
-    WorkerRecord,
 )
+from kinetic.protocol.recovery.state import STATE_KEY
+from kinetic.protocol.roster import ROSTER_KEY
 from kinetic.protocol.version_format import decode_version
 from tests.simulation.checkers import Checkers
 from tests.simulation.environment import Disk, Scheduler, Store
 from tests.simulation.model import Blob, Registry
 from tests.simulation.network import Network
 from tests.simulation.process import Process
+from tests.simulation.recovery import RosterChecker
 
 _RECORD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
 _COUNTED_BLOBS = {
@@ -72,11 +73,10 @@ class Cluster:
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
         self.store = Store(self.scheduler, random, self._handle_store_write)
         self.commit_records = {}  # by stage
-        self.terms_by_revision = {}
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
         self.checkpoint_request = self.served_request = 0
-        self.checkers = Checkers(self)
+        self.checkers, self.roster_checker = Checkers(self), RosterChecker(self)
         self.machines = []
         for stage in range(self.plan.stage_count):
             for slot in range(self.plan.replica_count):
@@ -122,8 +122,7 @@ class Cluster:
             return
         self.print_trace(machine.address, f"starts at stage {machine.stage} on {machine.disk.worker_id}")
         machine.process = self.network.processes[machine.address] = Process(self, machine)
-        record = WorkerRecord(machine.process.member, machine.stage, 0, "")
-        self.store.write_record(WORKER_PREFIX + machine.disk.worker_id, msgspec.msgpack.encode(record))
+        machine.process.join_job()
         self.network.refresh_links()
 
     def stop_process(self, machine, *, is_power_loss):
@@ -187,12 +186,27 @@ class Cluster:
             host = next(host for host in end.process.hosts if host.stage == end.stage)
             getattr(message, names[0]).count_in(host.model.usage, names[1])
 
-    def _handle_store_write(self, key, value):
-        if not key.startswith(COMMIT_RECORD_PREFIX):
-            return
-        stage, commit_record = int(key.removeprefix(COMMIT_RECORD_PREFIX)), _RECORD_DECODER.decode(value)
+    def _handle_store_write(self, server, key, value):
+        if key == ROSTER_KEY:
+            self.roster_checker.check_roster(server)
+        elif key == STATE_KEY:
+            self.print_trace("store", server.state)
+            if not server.state.coordinator:
+                self.statistics["recoveries"] += 1
+                if self.served_request < self.checkpoint_request:  # The exporter sees the new epoch.
+                    self.request_checkpoint()
+        elif key.startswith(COMMIT_RECORD_PREFIX):
+            stage, commit_record = int(key.removeprefix(COMMIT_RECORD_PREFIX)), _RECORD_DECODER.decode(value)
+            server.commit_records[stage] = commit_record
+            if server.is_trusted:
+                self.roster_checker.check_commit_record(server, stage, commit_record)
+            if stage in self.commit_records and commit_record.epoch < self.commit_records[stage].epoch:
+                self.checkers.durability.check_late_commit(stage, commit_record.commit)
+            else:
+                self._handle_commit_record(stage, commit_record)
+
+    def _handle_commit_record(self, stage, commit_record):
         previous_commit_record, self.commit_records[stage] = self.commit_records.get(stage), commit_record
-        self.terms_by_revision[self.store.records[key][1]] = commit_record.term
         if (
             self.plan.is_guest(commit_record.leader.slot)
             and previous_commit_record

@@ -3,6 +3,10 @@
 import heapq
 import itertools
 
+import msgspec
+
+from kinetic.protocol.records import Roster
+from kinetic.protocol.recovery.state import STATE_KEY, DiskState, RecoveryState, decode_state
 from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files
 
 STORE_TIMEOUT_SECONDS = 0.5
@@ -28,44 +32,99 @@ class Scheduler:
         self.now = end_time
 
 
+class Server:
+    """One process of the store. Like etcd after a restore, it reuses the revisions that its snapshot lacks."""
+
+    def __init__(self, records, *, is_trusted):
+        self.records, self.is_trusted, self.is_running = dict(records), is_trusted, True
+        self.revision = max((revision for _, revision in records.values()), default=0)
+        self.state = decode_state(records)[0] if STATE_KEY in records else None
+        self.roster, self.commit_records = Roster(), {}  # as the checkers have seen them written
+
+    def satisfies(self, guards):
+        return all(
+            self.is_trusted
+            if guard.is_per_process
+            else self.records.get(guard.key, (b"",))[0].startswith(guard.value_prefix)
+            for guard in guards
+        )
+
+    def serves_epoch(self, epoch):
+        return self.is_trusted and self.state == RecoveryState(epoch)
+
+
 class Store:
-    """Linearizable. A swap that times out may have been applied, may be applied later, or may never be."""
+    """Linearizable. A write that times out may have been applied, may be applied later, or may never be.
+
+    A client is a `Process`. Once it has an epoch, it restarts when a request finds the store untrusted or recovered.
+    """
 
     def __init__(self, scheduler, random, on_write):
         self._scheduler, self._random, self._on_write = scheduler, random, on_write
-        self.records = {}
+        self.server = Server({STATE_KEY: (msgspec.json.encode(RecoveryState()), 1)}, is_trusted=True)
+        self.old_servers = {}  # by the address of a client that still reaches one
         self.outages = []  # functions of the client's address that return whether its request times out
         self.extra_latencies = []
         self.read_count = self.read_key_count = self.swap_count = self.read_bytes = 0
-        self._revision = 0
+
+    @property
+    def records(self):
+        return self.server.records
+
+    def get_server(self, address):
+        return self.old_servers.get(address, self.server)
+
+    def replace_server(self, records):
+        for server in (self.server, *self.old_servers.values()):
+            self.stop_server(server)
+        self.server = Server(records, is_trusted=False)
+
+    def stop_server(self, server):
+        server.is_running = False
+        self.old_servers = {address: other for address, other in self.old_servers.items() if other is not server}
 
     def is_reachable(self, address):
         return not any(is_out(address) for is_out in self.outages)
 
-    def write_record(self, key, value):
-        self._revision += 1
-        self.records[key] = (value, self._revision)
-        self._on_write(key, value)
-        return self.records[key][1]
+    def write_record(self, key, value, server=None):
+        server = server or self.server
+        server.revision += 1
+        server.records[key] = value, server.revision
+        if key == STATE_KEY:
+            server.state = decode_state(server.records)[0]
+        elif not value:
+            del server.records[key]
+        revision = server.revision
+        self._on_write(server, key, value)
+        return revision
 
-    def start_read(self, address, keys, on_result):
+    def start_read(self, client, keys, on_result):
+        def read_records(server):
+            records = {key: server.records[key] for key in keys if key in server.records}
+            self.read_bytes += sum(len(value) for value, _ in records.values())
+            return records
+
         self.read_count += 1
         self.read_key_count += len(keys)
-        if self.is_reachable(address):
-            self._scheduler.call_later(self._draw_latency(), self._read, keys, on_result)
-        else:
-            self._scheduler.call_later(self._draw_timeout(), on_result, None)
+        self.start_request(client, read_records, on_result)
 
-    def start_swap(self, address, swap, on_result):
+    def start_swap(self, client, swap, on_result):
+        def swap_record(server):
+            key, expected_revision, value, guards = swap
+            is_allowed = server.records.get(key, (None, 0))[1] == expected_revision and server.satisfies(guards)
+            return self.write_record(key, value, server) if is_allowed else None
+
         self.swap_count += 1
-        if self.is_reachable(address):
-            self._scheduler.call_later(self._draw_latency(), self._swap, swap, on_result)
+        self.start_request(client, swap_record, on_result, is_write=True)
+
+    def start_request(self, client, request, on_result, *, is_write=False):
+        call = self._execute_request, self.get_server(client.address), client, client.epoch, request
+        if self.is_reachable(client.address):
+            self._scheduler.call_later(self._draw_latency(), *call, on_result)
             return
-        self._scheduler.call_later(self._draw_timeout(), on_result, None)
-        if self._random.random() < 0.7:
-            self._scheduler.call_later(
-                self._random.choice([0.01, 1, 4]) * self._random.random(), self._swap, swap, None
-            )
+        self._scheduler.call_later(self._draw_timeout(), client.queue_event, on_result, None)
+        if is_write and self._random.random() < 0.7:
+            self._scheduler.call_later(self._random.choice([0.01, 1, 4]) * self._random.random(), *call, None)
 
     def _draw_latency(self):
         return 0.001 + (0.01 + sum(self.extra_latencies)) * self._random.random()
@@ -73,16 +132,15 @@ class Store:
     def _draw_timeout(self):
         return STORE_TIMEOUT_SECONDS * self._random.choice([0.02, 1])
 
-    def _read(self, keys, on_result):
-        records = {key: self.records[key] for key in keys if key in self.records}
-        self.read_bytes += sum(len(value) for value, _ in records.values())
-        self._scheduler.call_later(self._draw_latency(), on_result, records)
-
-    def _swap(self, swap, on_result):
-        key, expected_revision, value = swap
-        revision = self.write_record(key, value) if self.records.get(key, (None, 0))[1] == expected_revision else None
+    def _execute_request(self, server, client, epoch, request, on_result):
+        if not server.is_running:
+            reply = on_result, None
+        elif epoch is None or server.serves_epoch(epoch):
+            reply = on_result, request(server)
+        else:
+            reply = (client.restart,)
         if on_result:
-            self._scheduler.call_later(self._draw_latency(), on_result, revision)
+            self._scheduler.call_later(self._draw_latency(), client.queue_event, *reply)
 
 
 class Disk:
@@ -91,7 +149,7 @@ class Disk:
     def __init__(self, worker_id, host):
         self.worker_id, self.host = worker_id, host
         self.files = {}  # version files by (stage, commit id)
-        self.commit_records, self.acknowledged_ids = {}, {}  # by stage
+        self.state = DiskState()
         self.is_full = False
 
     def write_version(self, request, data):
@@ -99,9 +157,8 @@ class Disk:
         stage = request.stage
         self.files[stage, request.id] = data
         commit_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
-        deleted_ids = select_abandoned_files(commit_ids, request.confirmed, request.id.term)
+        deleted_ids = [] if request.sources else select_abandoned_files(commit_ids, request.confirmed, request.id.term)
         if request.confirmed:
-            self.acknowledged_ids[stage] = max(request.confirmed, self.acknowledged_ids.get(stage, request.confirmed))
             deleted_ids += select_obsolete_files(commit_ids, request.confirmed, request.pins)
         keys = [(stage, commit_id) for commit_id in deleted_ids]
         for key in keys:

@@ -2,12 +2,15 @@
 
 from functools import partial
 
+import msgspec
+
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import StageState, get_commit_record_key
 from kinetic.protocol.replica.buffer import Spill
-from kinetic.protocol.rollback import NO_COMMIT_ID, get_position
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
 from tests.simulation.model import Blob, FakeOptimizer, FakeReducer, FakeStageModel, State
+
+_TERM_DECODER = msgspec.msgpack.Decoder(msgspec.defstruct("Term", ["term"]))
 
 
 class NodeHost:
@@ -19,6 +22,7 @@ class NodeHost:
         self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
         self.run_setup = process.passes.add_job
         self.copy_version, self.check_versions = process.files.copy_version, process.files.check_versions
+        self.write_roster = process.files.write_roster
         on_forward = partial(cluster.checkers.check_forward, self)
         self.model = FakeStageModel(cluster.scenario, stage, on_forward, process.passes.add_work)
         threshold_bytes = cluster.scenario.spill_threshold_bytes
@@ -55,23 +59,15 @@ class NodeHost:
         return link
 
     def read_records(self, keys, on_result):
-        self._cluster.store.start_read(self.address, keys, partial(self.process.queue_event, on_result))
+        self._cluster.store.start_read(self.process, keys, on_result)
 
-    def swap_record(self, key, revision, value, on_result):
+    def swap_record(self, key, revision, value, on_result, guards=()):
         def handle_swap(new_revision):
             if new_revision is not None and key == get_commit_record_key(self.stage):
-                self._claimed_term = self._cluster.terms_by_revision[new_revision]
+                self._claimed_term = _TERM_DECODER.decode(value).term
             on_result(new_revision)
 
-        swap = key, revision, value
-        self._cluster.store.start_swap(self.address, swap, partial(self.process.queue_event, handle_swap))
-
-    def save_commit_record(self, stage, commit_record):
-        commit_records = self.process.disk.commit_records
-        commit_records[stage] = max(commit_record, commit_records.get(stage), key=get_position)
-
-    def get_acknowledged_id(self, stage):
-        return self.process.disk.acknowledged_ids.get(stage, NO_COMMIT_ID)
+        self._cluster.store.start_swap(self.process, (key, revision, value, guards), handle_swap)
 
     def create_snapshot(self, commit_id, state, dump_state, on_result):
         def publish_snapshot(data):

@@ -16,6 +16,7 @@ from tests.simulation.model import State, create_mask, list_batches
 
 def install_legacy_commit_records(cluster):
     random, plan = cluster.random, cluster.plan
+    cluster.store.replace_server({})  # That release trusted no process, and had no roster.
     complete_count = random.randrange(plan.batch_count)
     spread = random.choice([2, 10, 40])
 

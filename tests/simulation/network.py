@@ -102,11 +102,11 @@ class LinkEnd:
         network, address = self._network, self.process.address
         is_blocked = network.is_blocked(self.remote_address, address)
         if not self.peer and not is_blocked and not network.is_blocked(address, self.remote_address):
-            if remote := network.processes.get(self.remote_address):
+            if (remote := network.processes.get(self.remote_address)) and remote.epoch == self.process.epoch:
                 self.peer = LinkEnd(network, remote, address)
                 self.peer.peer, self.peer.on_message = self, self.peer._accept_link
                 self._arrival_time = self._scheduler.now + 2 * network.draw_latency()
-            elif self.remote_address in network.refusing_addresses:
+            elif remote or self.remote_address in network.refusing_addresses:  # The handshake compares the epochs.
                 self._scheduler.call_later(2 * network.draw_latency(), self.break_link)
         if not self._can_transmit():
             self._stop_transfer()

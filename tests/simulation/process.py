@@ -2,11 +2,16 @@
 
 from collections import deque
 
+import msgspec
+
 from kinetic.protocol.lending.group import NodeGroup
-from kinetic.protocol.records import Member, ProcessLoad
+from kinetic.protocol.procedures import Procedure
+from kinetic.protocol.records import WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
+from kinetic.protocol.recovery.coordinator import Coordinator
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
+from tests.simulation.recovery import RecoveryHost
 from tests.simulation.transfers import FileService
 
 _INVARIANT_PERIOD_TICKS = 4
@@ -90,14 +95,44 @@ class Process:
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
-        self.node = NodeHost(cluster, self, machine.stage, self.member).node
-        self._group = NodeGroup(self.node, self._build_guest)
+        self.epoch = self.node = self._group = None  # until the store needs no recovery
         self._tick_seconds = cluster.plan.tick_seconds / machine.clock_rate
         self.scheduler.call_later(self._tick_seconds * cluster.random.random(), self._tick)
 
+    def join_job(self):
+        server = self._register_worker()
+        if server.state and server.serves_epoch(server.state.epoch):
+            self._start_node(server.state.epoch)
+        else:
+            host, has_checkpoint = RecoveryHost(self._cluster, self), self._cluster.checkpoint is not None
+            coordinator = Coordinator(self._cluster.plan, host, self.address, has_checkpoint=has_checkpoint)
+            Procedure(coordinator.await_epoch(), self._start_node)
+
+    def restart(self):
+        self._cluster.stop_process(self.machine, is_power_loss=False)
+        self.scheduler.call_later(0.2 * self._random.random(), self._cluster.start_process, self.machine)
+
+    def _register_worker(self):
+        store, key = self._cluster.store, WORKER_PREFIX + self.disk.worker_id
+        server, value = (
+            store.get_server(self.address),
+            msgspec.msgpack.encode(WorkerRecord(self.member, self.machine.stage, 0, "")),
+        )
+        if server.records.get(key, (None,))[0] != value:
+            store.write_record(key, value, server)
+        return server
+
+    def _start_node(self, epoch):
+        if self.disk.state.epoch > epoch:  # It has reached a store that was replaced.
+            self.scheduler.call_later(0.2, self.queue_event, self.restart)
+            return
+        self._register_worker()
+        self.epoch, self.node = epoch, NodeHost(self._cluster, self, self.machine.stage, self.member).node
+        self._group = NodeGroup(self.node, self._build_guest)
+
     @property
     def hosts(self):
-        return [node.context.host for node in self._group.nodes]
+        return [node.context.host for node in self._group.nodes] if self._group else []
 
     @property
     def now(self):
@@ -118,6 +153,8 @@ class Process:
     def accept_link(self, link, message):
         if type(message) is tuple:
             self.files.accept_link(link, message)
+        elif not self._group:
+            link.close()
         else:
             link.stage = message.stage
             self._group.accept_link(link, message)
@@ -154,7 +191,7 @@ class Process:
         self._can_start_pass = False
         if self.is_blocked:
             return False
-        is_ready = self._group.prepare_exit()
+        is_ready = not self._group or self._group.prepare_exit()
         self.queue_event(int)
         return is_ready
 
@@ -177,11 +214,12 @@ class Process:
         if count > _INSTANT_EVENTS_MAX:
             raise Violation("progress", f"{self.address} wakes up in a loop")
         while events and self.is_alive and not self.is_blocked:
-            while events:
+            while events and self.is_alive:
                 function, arguments = events.popleft()
                 function(*arguments)
             function = arguments = None
-            self._group.advance(can_start_pass=self._can_start_pass)
+            if self._group and self.is_alive:
+                self._group.advance(can_start_pass=self._can_start_pass)
         self._is_scheduled = False
 
     def _tick(self):
@@ -194,6 +232,10 @@ class Process:
     def _handle_tick(self):
         self._is_tick_queued = False
         self._tick_count += 1
+        if not self._group:
+            if self._cluster.store.is_reachable(self.address):
+                self._register_worker()
+            return
         if self._tick_count % _INVARIANT_PERIOD_TICKS == 0:
             self._group.check_invariants()
             self._check_memory()

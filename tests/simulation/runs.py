@@ -7,6 +7,7 @@ from random import Random
 
 from kinetic.monitor.audit.auditor import audit_records
 from kinetic.monitor.audit.footprint import Footprint
+from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
 from tests.simulation.checkers import has_overlap
@@ -15,7 +16,9 @@ from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.legacy import install_legacy_commit_records
 from tests.simulation.model import STASH_BYTES, Blob, Violation
 from tests.simulation.progress import await_recovery, describe_cluster, run_until
+from tests.simulation.recovery import Operator
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
+from tests.simulation.store_faults import STORE_FAULT_NAMES, StoreFaults
 
 REPLICA_FAULT_NAMES = [
     "cannot send",
@@ -39,6 +42,7 @@ def start_training(cluster):
 
 def finish_job(cluster, faults=None):
     if faults:
+        Operator(cluster, faults)
         run_until(cluster, lambda: cluster.is_finished() or cluster.scheduler.now > faults.ends_at, faults)
         await_checkpoint(cluster, faults)
     run_until(cluster, cluster.is_finished, faults)
@@ -59,9 +63,12 @@ def await_checkpoint(cluster, faults=None):
 
 def run_with_faults(cluster):
     """Inject faults from a random subset of the fault types, and request checkpoints among them."""
-    random, faults = cluster.random, Faults(cluster)
+    random, faults = cluster.random, StoreFaults(cluster)
     names = random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES))) + ["crash"] * random.randint(0, 2)
     names += ["loan"] * random.randint(0, 2) * cluster.plan.lends_workers
+    if random.random() < 0.5:  # A recovery takes a data directory from an old backup for complete.
+        names = [name for name in names if name != "stale_disk"]
+        names += random.choices(STORE_FAULT_NAMES, k=1 + len(names) // random.choice([2, 5]))
     scale = max(1.0, cluster.scenario.estimate_step_seconds())
     mean_gap_seconds, checkpoint_share = scale * random.choice([0.2, 0.6, 1.5]), random.choice([0, 0.3, 0.6])
     cluster.scheduler.run_for(random.choice([0, 1, 1.5]))
@@ -381,7 +388,9 @@ def _run_job_and_restores(random, is_tracing):
         statistics.update(cluster.statistics)
         statistics["guests"] += cluster.guest_counts.total()
         statistics["checkpoints"] += len(cluster.checkpoints)
-        statistics["failovers"] += sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
+        statistics["failovers"] += sum(
+            (item.term - 1) % UNCOMMITTED_TERMS_MAX for item in cluster.commit_records.values() if not item.is_vacant
+        )
         statistics["simulated seconds"] += round(cluster.scheduler.now)
         if not cluster.checkpoints or random.random() < 0.4:
             return statistics

@@ -3,11 +3,8 @@
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
 from kinetic.protocol.records import CONTROL_KEY
-from kinetic.protocol.rollback import create_restored_record
-from kinetic.runtime.access import read_control
 from kinetic.runtime.checkpoints import _fetch_cut
 from kinetic.runtime.export_lease import ExportLease
 from tests.simulation.runs import start_training
@@ -40,30 +37,19 @@ def test_checkpoint_has_every_step_that_was_saved_before_its_request(lost_reques
     assert export_step() >= saved_step
 
 
-def test_request_is_repeated_if_a_follower_has_claimed_a_term_before_the_store_is_repaired():
-    def read_commit_revisions():
-        nonlocal read_count
-        read_count += 1
-        if read_control(run)[0].checkpoint_request:  # The last leader returns after the request.
-            records = SimulatedRun.read_commit_revisions(run)
-            return records | {0: (create_restored_record(old_record, records[0][0]), records[0][1])}
-        return old_revisions | {0: (replace(old_record, term=old_record.term + (read_count > 1)), read_count)}
-
+@pytest.mark.parametrize("restore_poll", range(1, 7))
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_export_outlasts_a_recovery(has_snapshot, restore_poll):
     def wait_for(reason):
+        nonlocal poll_count
         assert cluster.scheduler.now < 60, f"still waiting for {reason}"
-        cluster.scheduler.run_for(0.2)
+        if (poll_count := poll_count + 1) == restore_poll:
+            cluster.store.replace_server(snapshot)
+        cluster.scheduler.run_for(0.1)
 
-    def export_step():
-        with closing(ExportLease(run, 1000)) as lease:
-            return _fetch_cut(run, lease, False, wait_for)[0][0].state.step
-
-    cluster = start_training(create_cluster(microbatch_count=10**5))
-    run, read_count = SimulatedRun(cluster), 0
-    old_revisions = run.read_commit_revisions()
-    old_record = old_revisions[0][0]
-    export_step()
+    cluster, poll_count = start_training(create_cluster(microbatch_count=10**5)), 0
+    snapshot = dict(cluster.store.records) if has_snapshot else {}
     cluster.scheduler.run_for(2)
-    saved_step = min(record.commit.state.step for record in cluster.commit_records.values())
-    del cluster.store.records[CONTROL_KEY]
-    run.read_commit_revisions = read_commit_revisions
-    assert export_step() >= saved_step
+    saved_step, run = min(record.commit.state.step for record in cluster.commit_records.values()), SimulatedRun(cluster)
+    with closing(ExportLease(run, 1000)) as lease:
+        assert _fetch_cut(run, lease, False, wait_for)[0][0].state.step >= saved_step

@@ -5,7 +5,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinetic.protocol.host import CheckResult, CopyResult
-from kinetic.protocol.version_format import compute_checksum
+from kinetic.protocol.recovery.state import DiskReport, VersionFile
+from kinetic.protocol.version_format import compute_checksum, verify_version
 from tests.simulation.model import Blob
 
 _FILE_WEIGHTS_RATIO = 6  # float32 weights and two moments, against bfloat16 weights
@@ -48,6 +49,37 @@ class FileService:
         ]
         self._call_later(0, on_result, CheckResult(disk.worker_id, disk.host, valid_ids))
 
+    def survey_disk(self, address, epoch, on_result):
+        self._call_service(address, ("serve_survey", epoch), on_result)
+
+    def serve_survey(self, epoch, on_result):
+        disk, previous = self._process.disk, self._process.disk.state
+        if disk.is_full and epoch > previous.epoch:
+            self._call_later(0, on_result, None)
+            return
+        disk.state = previous.raise_epoch(epoch)
+        versions = {
+            stage: VersionFile(stage, commit_id, compute_checksum(data), *result)
+            for (stage, commit_id), data in sorted(disk.files.items())
+            if (result := verify_version(data))
+        }
+        files = list(disk.files), list(versions.values())
+        report = DiskReport(disk.worker_id, disk.host, previous.epoch, previous.roster, False, *files)
+        self._call_later(self._process.machine.read_seconds, on_result, report)
+
+    def write_roster(self, address, roster, on_result):
+        self._call_service(address, ("serve_roster", roster), on_result)
+
+    def serve_roster(self, roster, on_result):
+        def finish_write():
+            disk = self._process.disk
+            if state := not disk.is_full and disk.state.add_roster(roster):
+                disk.state = state
+                self._cluster.roster_checker.record_write(disk, roster)
+            on_result(disk.worker_id if state else None)
+
+        self._call_later(self._cluster.scenario.fsync_seconds, finish_write)
+
     def fetch_file(self, key, sha256, addresses, on_data):
         def handle_reply(data):
             if data and compute_checksum(data) == sha256:
@@ -69,7 +101,8 @@ class FileService:
     def serve_copy(self, request, requester, on_result):
         key, on_data = (request.stage, request.id), partial(self.start_write, request, on_result)
         if request.sources:
-            self.fetch_file(key, request.sha256, request.sources, on_data)
+            sources = [self._process.address] * bool(request.source_id) + list(request.sources)
+            self.fetch_file((request.stage, request.source_id or request.id), request.sha256, sources, on_data)
         else:
             self._call_service(requester, ("serve_snapshot", key), on_data)
 
@@ -87,6 +120,9 @@ class FileService:
         disk = self._process.disk
         if disk.is_full:
             on_result(CopyResult(error="no space left on device"))
+            return
+        if disk.state.is_fenced(request):
+            on_result(CopyResult(error="a recovery has ended this term"))
             return
         self._cluster.checkers.durability.record_write(disk, request, data, disk.write_version(request, data))
         on_result(CopyResult(disk.worker_id, disk.host))

@@ -12,7 +12,6 @@ from kinetic.monitor.audit.report import UnverifiedRange
 from kinetic.monitor.outputs.terminal import describe_audit
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import TAG, CommitId
-from kinetic.protocol.rollback import create_restored_record
 from kinetic.protocol.version_format import decode_block, decode_stored_block, encode_block
 from kinetic.runtime.job import EarlierLimit
 from tests.monitor_support import BUFFER_BYTES, History, encode_segment
@@ -371,7 +370,7 @@ def test_violation_before_a_missing_range_is_found(history):
 def test_terms_that_a_restored_store_had_lost_keep_their_own_staleness_limit(history):
     history.get_record(0, 5).used_feedback_step = 0
     history.blocks[0][5].max_staleness_steps = 5
-    history.commit_records[0] = create_restored_record(None, history.commit_records[0])
+    history.commit_records[0] = replace(history.commit_records[0], restored_term=history.commit_records[0].term)
     assert history.run_audit().is_verified
 
 

@@ -6,12 +6,10 @@ import shutil
 import pytest
 
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.records import FORMAT_VERSION, CommitId, CommitRecord, Member
+from kinetic.protocol.records import FORMAT_VERSION, CommitId, Roster
 from kinetic.protocol.version_format import compute_checksum
-from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk, Identity, read_identity
 from kinetic.runtime.storage.files import open_directory
-from tests.cluster.support import wait_until
 
 
 def open_disk(directory):
@@ -70,10 +68,49 @@ def test_directory_that_is_emptied_under_its_worker_regains_its_identity(tmp_pat
     assert read_identity(tmp_path) == identity
 
 
-def test_copy_of_the_commit_record_is_synced_with_its_directory(tmp_path, monkeypatch):
+def test_epoch_and_roster_are_synced_with_their_directory(tmp_path, monkeypatch):
     synced_inodes = set()
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
-    files, path = CommitRecordFiles(tmp_path), tmp_path / "commit-records/0000"
-    files.save_commit_record(0, CommitRecord(1, Member("worker", "address", "host", 0)))
-    wait_until(lambda: files.is_idle)
-    assert {item.stat().st_ino for item in (path, path.parent, tmp_path)} <= synced_inodes
+    open_disk(tmp_path).create_report(20_000)
+    assert {item.stat().st_ino for item in (tmp_path / "roster", tmp_path)} <= synced_inodes
+
+
+def test_fenced_disk_refuses_earlier_terms_and_rosters_after_a_restart(tmp_path):
+    disk, roster = open_disk(tmp_path), Roster(0, 1, {"worker": "host"})
+    write_version(disk, (1, 1), None)
+    disk.write_roster(roster)
+    assert disk.create_report(20_000).epoch == 0
+    disk, expected = open_disk(tmp_path), read_files(tmp_path)
+    with pytest.raises(OSError, match="a recovery has ended the terms below 20000"):
+        write_version(disk, (1, 2), (1, 1))
+    with pytest.raises(OSError, match="a recovery has set 20000"):
+        disk.write_roster(Roster(0, 2))
+    assert read_files(tmp_path) == expected
+    report = disk.create_report(10_000)
+    assert (report.epoch, report.roster, report.file_ids) == (20_000, roster, [(0, (1, 1))])
+
+
+def test_write_that_a_fence_overtakes_is_not_acknowledged(tmp_path):
+    disk, request = open_disk(tmp_path), CopyRequest(0, CommitId(1, 1), "", (), b"", None, ())
+    path = disk.prepare_version(request)
+    assert disk.create_report(20_000).file_ids == []
+    with pytest.raises(OSError, match="a recovery has ended"):
+        disk.publish_version(request, path.touch)
+
+
+def test_block_is_durable_before_its_file_is_published(tmp_path):
+    disk, request = open_disk(tmp_path), CopyRequest(0, CommitId(1, 1), "", (), b"block", None, ())
+    disk.prepare_version(request)
+    segments = []
+    disk.publish_version(request, lambda: segments.append(disk.read_segment("")[1]))
+    assert segments[0].endswith(b"block")
+
+
+def test_damaged_roster_is_reported_until_a_new_one_is_written(tmp_path):
+    open_disk(tmp_path).write_roster(Roster(0, 1))
+    (tmp_path / "roster").write_bytes(b"damaged")
+    assert open_disk(tmp_path).create_report(20_000).is_damaged
+    disk = open_disk(tmp_path)
+    assert disk.create_report(0).is_damaged
+    disk.write_roster(Roster(20_000, 0))
+    assert not open_disk(tmp_path).create_report(0).is_damaged

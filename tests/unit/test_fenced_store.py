@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from kinetic.config import load_config
 from kinetic.errors import FencedError, StoreUnavailableError
+from kinetic.protocol.host import Guard
 from kinetic.protocol.records import CONTROL_KEY, JOB_KEY
 from kinetic.runtime.access import read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
@@ -17,7 +18,7 @@ from kinetic.runtime.network.framing import PeerError
 from kinetic.runtime.network.handshake import Handshake
 from kinetic.runtime.registration import resume_job
 from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.store import Guard, GuardError
+from kinetic.runtime.storage.store import GuardError
 from tests.etcd import EtcdCluster
 
 
@@ -73,7 +74,7 @@ def test_guard_rejects_an_absent_a_lower_and_a_higher_value(store, value):
 
 def test_store_without_a_job_counts_as_unavailable_until_its_data_returns(store, job):
     fenced_store = FencedStore(store, job, is_worker=True)
-    assert_requests_fail(store, fenced_store, StoreUnavailableError, "no longer has the job")
+    assert_requests_fail(store, fenced_store, StoreUnavailableError, "has lost the job record")
     write_job(store, job)
     assert fenced_store.swap_record("key", 0, b"value")
 

@@ -1,4 +1,4 @@
-"""`kinetic credentials`, `worker`, `stop` and `resume`."""
+"""`kinetic credentials`, `worker`, `stop`, `resume` and `recover`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -7,6 +7,7 @@ import typer
 from typer import Argument, Option
 
 from kinetic.commands.training import FromOption, RunArgument
+from kinetic.text import escape_text
 
 JobArgument = Annotated[Path, Argument(metavar="JOB.toml", help="A job file that sets cluster.store.")]
 
@@ -63,3 +64,18 @@ def resume_command(job_file: JobArgument) -> None:
     from kinetic import api
 
     api.resume_run(job_file)
+
+
+def recover_command(
+    run: RunArgument,
+    accept_loss: Annotated[
+        bool, Option("--accept-loss", help="Continue without the disks that it waits for. Saved steps may be lost.")
+    ] = False,
+    force: Annotated[bool, Option("--force", help="Rebuild a cluster's store although it seems intact.")] = False,
+) -> None:
+    """Show what the rebuilding of a restored or lost store waits for. Exits 1 while it waits."""
+    from kinetic import api
+
+    report = api.recover_run(run, accept_loss=accept_loss, force=force)
+    typer.echo(escape_text(report.describe_state()))
+    raise typer.Exit(0 if report.is_recovered else 1)

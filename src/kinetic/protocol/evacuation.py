@@ -9,15 +9,16 @@ import math
 import zlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import Literal, Protocol
+from typing import Protocol
 
 import msgspec
 from msgspec.structs import replace
 
-from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Records
+from kinetic.protocol.host import CheckResult, CopyResult, Records, StoreHost
 from kinetic.protocol.locations import create_copy_request, merge_locations
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CONTROL_KEY, Commit, CommitId, CommitRecord, Control, Member, get_commit_record_key
+from kinetic.protocol.roster import list_location_guards
 
 # Each is a number of failure timeouts.
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
@@ -25,19 +26,8 @@ _STORE_TIMEOUTS = 4  # without an answer of the store, after which no location c
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
 
-class EvacuationHost(Protocol):
+class EvacuationHost(StoreHost, Protocol):
     """All members except the last two are those of `Host`."""
-
-    @property
-    def now(self) -> float: ...
-
-    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None: ...
-
-    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None: ...
-
-    def swap_record(self, key: str, revision: int, value: bytes, on_result: Callable[[int | None], None]) -> None: ...
-
-    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None: ...
 
     def check_versions(
         self,
@@ -267,7 +257,8 @@ class _StageEvacuation:
         if record is stored:  # The versions are superseded.
             self._end_round(has_progress=False)
         else:
-            self._host.swap_record(key, revision, msgspec.msgpack.encode(record), self._handle_swap)
+            guards = list_location_guards(stored, record)
+            self._host.swap_record(key, revision, msgspec.msgpack.encode(record), self._handle_swap, guards)
 
     def _handle_swap(self, revision: int | None) -> None:
         self._end_round(has_progress=revision is not None)

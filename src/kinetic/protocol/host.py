@@ -4,16 +4,24 @@ No method blocks. Every callback runs later, on the control thread, and is follo
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Literal, Protocol, TypeVar
+from typing import Any, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, CommitRecord, History, ProcessLoad, StageState
+from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
 
 Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
 T = TypeVar("T")
+
+
+class Guard(NamedTuple):
+    """A precondition of a request: `key` exists, and its value is UTF-8 text with the proper prefix `value_prefix`."""
+
+    key: str
+    value_prefix: bytes
+    is_per_process: bool = False  # the id of the store's process that executes the request follows `key`
 
 
 class Link(Protocol):
@@ -44,7 +52,7 @@ class CopyRequest(Struct, frozen=True, array_like=True):
     block: bytes  # the commit's step records; empty for a further copy of an earlier commit
     confirmed: CommitId | None  # with `pins`, the files that the disk must keep; see `select_obsolete_files`
     pins: tuple[CommitId, ...]
-    history: History = ()  # up to `confirmed`; a disk that knows another branch refuses the request
+    source_id: CommitId | None = None  # the file's id at `sources`, if a recovery saves it under a new one
 
 
 class CopyResult(Struct, frozen=True, array_like=True):
@@ -61,19 +69,45 @@ class CheckResult(Struct, frozen=True, array_like=True):
     is_leaving: bool = False
 
 
-class Host(Protocol):
+class StoreHost(Protocol):
+    """The part that nodes share with a recovery."""
+
     @property
     def now(self) -> float:
         """Monotonic seconds."""
 
+    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None: ...
+
+    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
+        """The result is None if the store did not answer."""
+
+    def swap_record(
+        self,
+        key: str,
+        revision: int,
+        value: bytes,
+        on_result: Callable[[int | None], None],
+        guards: Sequence[Guard] = (),
+    ) -> None:
+        """The result is the new revision, or None if the swap failed or timed out. Then it may still land later.
+
+        The store may delete a record whose `value` is empty.
+        """
+
+    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
+        """Make a durable copy on the disk of the worker at `address`, which may be this one."""
+
+    def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
+        """The result is the id of the worker at `address`, once its disk has synced `roster` or a later one."""
+
+
+class Host(StoreHost, Protocol):
     @property
     def load(self) -> ProcessLoad: ...
 
     @property
     def overhead_seconds(self) -> float:
         """The time so far that the thread which runs passes has spent on other work."""
-
-    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None: ...
 
     def wake_after(self, seconds: float) -> None:
         """Call `Node.advance` once at least `seconds` have passed."""
@@ -90,18 +124,6 @@ class Host(Protocol):
     def run_step(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
         """Queue a call of the optimizer or the reducer. It is like `run_pass`, with a separate queue."""
 
-    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
-        """The result is None if the store did not answer."""
-
-    def swap_record(self, key: str, revision: int, value: bytes, on_result: Callable[[int | None], None]) -> None:
-        """The result is the new revision, or None if the swap failed or timed out. Then it may still land later."""
-
-    def save_commit_record(self, stage: int, commit_record: CommitRecord) -> None:
-        """Keep an acknowledged commit record on this worker's disk, from which a restored store is repaired."""
-
-    def get_acknowledged_id(self, stage: int) -> CommitId:
-        """Return the newest commit of `stage` that this worker's disk knows to be acknowledged."""
-
     def create_snapshot(
         self,
         commit_id: CommitId,
@@ -115,9 +137,6 @@ class Host(Protocol):
         """
 
     def release_snapshot(self) -> None: ...
-
-    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
-        """Make a durable copy on the disk of the worker at `address`, which may be this one."""
 
     def check_versions(
         self,

@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from kinetic.protocol.commit_history import get_history
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import Commit, CommitRecord
 
@@ -11,7 +10,7 @@ def create_copy_request(stage: int, record: CommitRecord, version: Commit, sourc
     """Return the request for a further copy of `version`, which the acknowledged `record` names."""
     pins = tuple(pin.id for pin in record.pins)
     confirmed_id = record.commit.id if record.commit else None
-    return CopyRequest(stage, version.id, version.sha256, sources, b"", confirmed_id, pins, get_history(record))
+    return CopyRequest(stage, version.id, version.sha256, sources, b"", confirmed_id, pins)
 
 
 def merge_locations(record: CommitRecord, base: Commit, changed: Commit) -> CommitRecord:

@@ -18,10 +18,10 @@ from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
 from kinetic.protocol.replica.speed import has_speed_changed
-from kinetic.protocol.rollback import RestoreId
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.stage.relay import Relay
+from kinetic.protocol.stage.roster_keeper import RosterKeeper
 
 _LEADERLESS_TIMEOUTS = 3  # longer than an election, so that a stage keeps its batches through one
 
@@ -45,7 +45,11 @@ class Node:
         self.context = context = Context(plan, stage, member, host, self._open_link)
         self._host, self._reducer = host, reducer
         self._create_leader = partial(
-            Leader, context, create_optimizer=create_optimizer, read_initial_state=read_initial_state
+            Leader,
+            context,
+            create_optimizer=create_optimizer,
+            read_initial_state=read_initial_state,
+            keeper=RosterKeeper(context),
         )
         self._local_messages: deque[tuple[LocalLink, Message | None]] = deque()
         self.replica = Replica(context, model, spill)
@@ -53,14 +57,7 @@ class Node:
         self.is_slot_contested = False  # another worker has asked to join in this node's slot
         self._relay: Relay | None = None
         self.may_lead: Callable[[], bool] = lambda: True
-        self.is_record_confirmed: Callable[[RestoreId | None], bool] = lambda _: True
-        self._election = Election(
-            context,
-            self._follow_leader,
-            self._start_term,
-            lambda: self.may_lead(),
-            lambda restore_id: self.is_record_confirmed(restore_id),
-        )
+        self._election = Election(context, self._follow_leader, self._start_term, lambda: self.may_lead())
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
         self._sync: Sync | None = None  # the newest on `_leader_link`
@@ -121,9 +118,6 @@ class Node:
 
     def handle_tick(self) -> None:
         plan, now, sync, replica = self.context.plan, self._host.now, self._sync, self.replica
-        if self.leader and (superseded_id := self.leader.superseded_id):
-            self._election.record_superseded_commit(superseded_id)
-            self._end_term("a disk knows a later commit")
         if self.leader and self.leader.should_resign():
             self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)

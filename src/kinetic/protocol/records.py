@@ -21,6 +21,9 @@ WORKER_PREFIX = "workers/"
 
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
 TAG = struct.Struct("<II")
+TERM_MAX = 2**32 - 1
+# Fewer terms than this follow a stage's last commit, so a recovery can skip every term that it has not seen.
+UNCOMMITTED_TERMS_MAX = 10_000
 
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
 DrainState = Literal["running", "ended"]
@@ -57,12 +60,19 @@ class Control(Struct, frozen=True):
     resume_count: int = 0
     resumed_terms: dict[int, int] = {}  # by stage; the leaders up to these terms ended before the last resume
     rejected_cut: int = 0  # the newest cut that an exporter has excluded; requests are served by later ones
-    forked_terms: frozenset[tuple[int, int, int]] = frozenset()  # (stage, term, digest) in the reported forks
     fences_earlier_releases: bool = False  # whether the record is stored with `EARLIER_RELEASE_FAILURE`
 
     def __post_init__(self) -> None:
         if self.failure == EARLIER_RELEASE_FAILURE:
             force_setattr(self, "failure", None)
+
+
+class CommitId(NamedTuple):
+    term: int
+    number: int  # from 1; a recovery saves a version again as number 0 of a term that has no leader
+
+
+NO_COMMIT_ID = CommitId(0, 0)
 
 
 class StageState(Struct, frozen=True, omit_defaults=True):
@@ -76,24 +86,23 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     fed_back: bytes = EMPTY_IDS
     interim: bytes = EMPTY_IDS  # the batches that have had an interim gradient and are not fed back
     pinned_cut: int = 0  # the newest checkpoint cut that this stage has pinned
+    upstream_id: CommitId = NO_COMMIT_ID  # an acknowledged commit of the previous stage, which shows a partial rollback
     # The allocator's state, at the first stage only.
     complete: bytes = EMPTY_IDS
     checkpoint_request: int = 0  # the newest request that has a pin
     requested_cut: int = 0  # the cut of that pin; 0 before format version 4, where it is `pinned_cut`
 
 
-class CommitId(NamedTuple):
-    term: int
-    number: int
+class Roster(Struct, frozen=True):
+    """See `roster`."""
 
+    epoch: int = 0
+    number: int = 0
+    hosts: dict[str, str] = {}  # the failure domain by worker id
 
-class TermEntry(NamedTuple):
-    term: int
-    number: int  # of the term's last acknowledged commit
-    digest: int  # of its leader and the time of its first commit, since a restored store grants the same term again
-
-
-History = tuple[TermEntry, ...]  # the newest terms that have led to a commit, oldest first
+    @property
+    def id(self) -> tuple[int, int]:
+        return self.epoch, self.number
 
 
 class Commit(Struct, frozen=True):
@@ -154,10 +163,8 @@ class CommitRecord(Struct, frozen=True):
     commit: Commit | None = None
     pins: tuple[Commit, ...] = ()  # the versions at checkpoint cuts, oldest first
     requested_cuts: tuple[tuple[int, int], ...] | None = None  # first stage only; see `list_requested_cuts`
-    restored_term: int = 0  # a restored store had lost the terms up to this one, and may lack their settings
-    is_commit_unconfirmed: bool = False  # whether the commit that was written back may never have been acknowledged
-    history: History = ()  # up to `commit`; see `commit_history`
-    upstream_history: History = ()  # the previous stage's, as the leader of `commit` has read it
+    epoch: int = 0  # the term of the last recovery
+    restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     step: int = 0
@@ -173,6 +180,18 @@ class CommitRecord(Struct, frozen=True):
     failed_disks: tuple[str, ...] = ()  # while nothing can be saved, the workers whose disks fail to write
     has_low_disk: bool = False  # a worker of this stage or of a later one reports `is_disk_low`
     drain_state: DrainState | None = None  # of a leader that exits under `backprop`; see `runtime.process.drain`
+
+    @property
+    def is_vacant(self) -> bool:
+        """Whether no leader has claimed the stage since a recovery. `leader` and `replicas` are then out of date."""
+        return self.term == self.epoch
+
+    @property
+    def commit_id(self) -> CommitId:
+        return self.commit.id if self.commit else NO_COMMIT_ID
+
+    def count_uncommitted_terms(self) -> int:
+        return self.term - max(self.commit_id.term, self.epoch)
 
     def get_members(self) -> list[Member]:
         return [replica.member for replica in self.replicas] or [self.leader]

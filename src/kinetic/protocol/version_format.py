@@ -1,6 +1,7 @@
 """The byte formats of version files and step record blocks, and the rules for deleting version files."""
 
 import hashlib
+import struct
 import zlib
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -10,17 +11,24 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.records import FORMAT_VERSION, TAG, CommitId, CommitRecord, RecordBlock, StageState
+from kinetic.protocol.records import FORMAT_VERSION, NO_COMMIT_ID, TAG, CommitId, CommitRecord, RecordBlock, StageState
 from kinetic.protocol.tag_format import PackedTags, pack_tags, parse_tags, serialize_tags, unpack_tags
 from kinetic.protocol.tensor_format import decode_tensors, encode_tensors
 
 _STATE_TENSOR = "state"
+_CHECKSUM_TENSOR = "~crc32"  # of all bytes before it; this name and its type put it at the end of the file
+_CHECKSUM_BYTES = 4
 
 
 def iterate_version_parts(state: StageState, tensors: Tensors) -> Iterator[memoryview]:
     """Yield the consecutive parts of a version file, which refer to the memory of `tensors`."""
     encoded_state = np.frombuffer(msgspec.msgpack.encode(state), np.uint8)
-    return encode_tensors({**tensors, _STATE_TENSOR: encoded_state}, {"format_version": str(FORMAT_VERSION)})
+    tensors = {**tensors, _STATE_TENSOR: encoded_state, _CHECKSUM_TENSOR: np.zeros(_CHECKSUM_BYTES, np.uint8)}
+    checksum = 0
+    for part in islice(encode_tensors(tensors, {"format_version": str(FORMAT_VERSION)}), len(tensors)):
+        checksum = zlib.crc32(part, checksum)
+        yield part
+    yield memoryview(checksum.to_bytes(_CHECKSUM_BYTES, "little"))
 
 
 def encode_version(state: StageState, tensors: Tensors) -> bytes:
@@ -31,7 +39,21 @@ def decode_version(data: bytes | memoryview) -> tuple[StageState, Tensors]:
     """The tensors are writable. They refer to the memory of `data` if that is writable too."""
     view = memoryview(data)
     tensors = decode_tensors(memoryview(bytearray(view)) if view.readonly else view)
+    tensors.pop(_CHECKSUM_TENSOR, None)
     return msgspec.msgpack.decode(tensors.pop(_STATE_TENSOR).tobytes(), type=StageState), tensors
+
+
+def verify_version(data: bytes | memoryview) -> tuple[StageState, bool] | None:
+    """Return a file's state and whether it has a checksum, as from format version 5, or None if it is damaged."""
+    view = memoryview(data)
+    try:
+        tensors = decode_tensors(view)
+        state = msgspec.msgpack.decode(tensors[_STATE_TENSOR].tobytes(), type=StageState)
+    except (struct.error, ValueError, KeyError, TypeError, OverflowError, msgspec.DecodeError):
+        return None
+    if zlib.crc32(view[:-_CHECKSUM_BYTES]) == int.from_bytes(view[-_CHECKSUM_BYTES:], "little"):
+        return state, True
+    return None if _CHECKSUM_TENSOR in tensors else (state, False)
 
 
 def compute_checksum(data: bytes | memoryview) -> str:
@@ -68,6 +90,11 @@ def unpack_block(block: StoredBlock) -> RecordBlock:
 
 def decode_block(data: bytes) -> RecordBlock:
     return unpack_block(decode_stored_block(data))
+
+
+def find_acknowledged_id(file_ids: Iterable[CommitId]) -> CommitId:
+    """Return the newest commit that the version files prove acknowledged: a leader makes one commit at a time."""
+    return max((CommitId(term, number - 1) for term, number in file_ids if number > 1), default=NO_COMMIT_ID)
 
 
 def select_obsolete_files(files: Iterable[CommitId], confirmed: CommitId, pins: Iterable[CommitId]) -> list[CommitId]:

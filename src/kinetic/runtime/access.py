@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from kinetic.config import ClusterSettings
 from kinetic.errors import ConfigError
-from kinetic.protocol.commit_history import ForkError
 from kinetic.protocol.host import Link
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import CONTROL_KEY, EARLIER_RELEASE_FAILURE, Control
@@ -89,17 +88,6 @@ def update_control(store: Store, update: Callable[[Control], Control]) -> Contro
             updated = replace(updated, failure=_truncate_failure(updated.failure))
         if updated == control or store.swap_record(CONTROL_KEY, revision, _encode_control(updated)):
             return updated
-
-
-def report_fork(store: Store, error: ForkError) -> None:
-    """Fail the job. A new fork replaces an earlier failure, since the next resume accepts it."""
-
-    def add_fork(old: Control) -> Control:
-        if old.failure and error.forked_terms <= old.forked_terms:
-            return old
-        return replace(old, failure=str(error), forked_terms=old.forked_terms | error.forked_terms)
-
-    update_control(store, add_fork)
 
 
 def _encode_control(control: Control) -> bytes:

@@ -60,7 +60,7 @@ def _fetch_cut(
     commits: dict[int, Commit] = {}
     versions: dict[int, Tensors] = {}
     revisions: dict[int, tuple[int, float]] = {}  # each commit record's revision, and when it was first seen
-    first_revision = restored_term = 0  # of the first stage's commit record
+    first_revision = epoch = 0  # of the first stage's commit record
     saved_count, has_requested = 0, False  # an advance cut must include what all stages had saved at the request
     started_at = time.monotonic()
     while True:
@@ -74,9 +74,9 @@ def _fetch_cut(
             # A restored store names old request numbers until the first stage's leader has rewritten its commit record.
             first_record, revision = records.get(0, (None, 0))
             first_revision = first_revision or revision
-            if first_record and first_record.restored_term != restored_term:
-                # A claim of a term changes the revision too, so the request may have the number of an earlier one.
-                restored_term, lease.request, has_requested = first_record.restored_term, 0, False
+            if first_record and first_record.epoch != epoch:
+                # A recovery may have dropped the pins, or the request may have the number of an earlier one.
+                epoch, lease.request, has_requested = first_record.epoch, 0, False
             if not has_requested:
                 saved_count = _count_saved_batches(commit_records)
             if first_record and first_record.commit and not is_final:

@@ -6,65 +6,112 @@ from typing import TypeVar
 
 from kinetic.errors import FencedError, StoreUnavailableError
 from kinetic.protocol.context import ignore_event
+from kinetic.protocol.host import Guard
 from kinetic.protocol.records import JOB_KEY
+from kinetic.protocol.recovery.state import STATE_KEY, TRUSTED_PROCESS, RecoveryState, decode_state
 from kinetic.runtime.job import Job, decode_job
-from kinetic.runtime.storage.store import Guard, GuardedStore, GuardError, Record
+from kinetic.runtime.storage.store import GuardedStore, GuardError, Record
 
 T = TypeVar("T")
+
+
+class RecoveryStartedError(FencedError):
+    """The store is being rebuilt from the disks, so this worker must start again."""
+
+
+def get_trust_prefix(run_id: str) -> str:
+    return f"{TRUSTED_PROCESS.key}{run_id}/"
 
 
 class FencedStore:
     """A `Store` whose every request is conditional on the job record having the run id of `job`.
 
     With `is_worker` it must also have its resume id. Otherwise `on_job` gets the job at first and after each resume.
-    A store without a job counts as unavailable, because its data may return. Another job raises `FencedError`.
+    A store that lacks the job counts as unavailable, because a worker may bring it back. Another job raises
+    `FencedError`.
     """
 
     def __init__(
         self, store: GuardedStore, job: Job, *, is_worker: bool, on_job: Callable[[Job], None] = ignore_event
     ) -> None:
-        self._store, self._job, self._is_worker, self._on_job = store, job, is_worker, on_job
-        self._guard: Guard | None = None
+        self.unfenced, self._job, self._is_worker, self._on_job = store, job, is_worker, on_job
+        self._trust_prefix = get_trust_prefix(job.run_id)
+        self._guards: tuple[Guard, ...] = ()
+        self._state: RecoveryState | None = None
+
+    def require_epoch(self, epoch: int) -> None:
+        """From now on raise `RecoveryStartedError` unless the store is trusted, and has not been recovered again."""
+        self._state, self._guards = RecoveryState(epoch), ()
 
     def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
-        return self._send_request(partial(self._store.get_records, keys))
+        return self._send_request(partial(self.unfenced.get_records, keys))
 
     def list_records(self, prefix: str) -> dict[str, Record]:
-        return self._send_request(partial(self._store.list_records, prefix))
+        return self._send_request(partial(self.unfenced.list_records, prefix))
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        return self._send_request(partial(self._store.swap_record, key, expected_revision, value))
+    def swap_record(self, key: str, expected_revision: int, value: bytes, *guards: Guard) -> int | None:
+        return self._send_conditionally(partial(self.unfenced.swap_record, key, expected_revision, value), guards)
 
     def delete_record(self, key: str, expected_revision: int) -> None:
-        self._send_request(partial(self._store.delete_record, key, expected_revision))
+        self._send_request(partial(self.unfenced.delete_record, key, expected_revision))
+
+    def check_trust(self, *, asks_all: bool = False) -> bool:
+        return self.unfenced.share_process_key(self._trust_prefix, asks_all=asks_all)
+
+    def add_trust(self, guards: Sequence[Guard]) -> bool:
+        def add_key(*all_guards: Guard) -> bool:
+            self.unfenced.add_process_key(self._trust_prefix, *all_guards)
+            return True
+
+        return bool(self._send_conditionally(add_key, guards))
 
     def compact_history(self) -> None:
-        self._store.compact_history()
+        self.unfenced.compact_history()
 
     def close(self) -> None:
-        self._store.close()
+        self.unfenced.close()
 
-    def _send_request(self, request: Callable[[Guard], T]) -> T:
+    def _send_request(self, request: Callable[..., T]) -> T:
         while True:
-            guard = self._guard = self._guard or self._read_guard()
+            guards = self._guards = self._guards or self._read_guards()
             try:
-                return request(guard)
+                return request(*guards)
             except GuardError:
-                self._guard = None
+                self._guards = ()
 
-    def _read_guard(self) -> Guard:
-        run_id, record = self._job.run_id, self._store.get_records([JOB_KEY]).get(JOB_KEY)
-        if not record:
-            raise StoreUnavailableError(
-                f"The store no longer has the job of run {run_id}, so nothing is written to it. Bring back its data."
-            )
-        stored = decode_job(record.value)
-        if stored.run_id != run_id:
+    def _send_conditionally(self, request: Callable[..., T], guards: Sequence[Guard]) -> T | None:
+        """Return None if one of the caller's `guards` does not hold."""
+
+        def send_request(*own_guards: Guard) -> T | None:
+            try:
+                return request(*own_guards, *map(self._bind_guard, guards))
+            except GuardError:
+                self.unfenced.get_records([STATE_KEY], *own_guards)  # raises if it was one of these
+                if guards:
+                    return None
+                raise
+
+        return self._send_request(send_request)
+
+    def _bind_guard(self, guard: Guard) -> Guard:
+        return guard._replace(key=self._trust_prefix) if guard.is_per_process else guard
+
+    def _read_guards(self) -> tuple[Guard, ...]:
+        run_id, records = self._job.run_id, self.unfenced.get_records([JOB_KEY, STATE_KEY])
+        stored = decode_job(records[JOB_KEY].value) if JOB_KEY in records else None
+        if stored and stored.run_id != run_id:
             raise FencedError(f"the store now holds run {stored.run_id}, but this process belongs to run {run_id}")
+        if not stored or (self._is_worker and stored.resumed_at < self._job.resumed_at):
+            message = f"The store has lost the job record of run {run_id}, which its workers write again."
+            raise (RecoveryStartedError if self._state else StoreUnavailableError)(message)
         if self._is_worker and stored.resume_id != self._job.resume_id:
             raise FencedError(
-                "the job was resumed, or its store was restored, after this worker started; "
-                "start the worker again with the current job file"
+                "the job was resumed after this worker started; start the worker again with the current job file"
             )
         self._on_job(stored)
-        return Guard(JOB_KEY, record.value.partition(b'"config"')[0])  # both ids precede that field
+        job_guard = Guard(JOB_KEY, records[JOB_KEY].value.partition(b'"config"')[0])  # both ids precede that field
+        if not self._state:
+            return (job_guard,)
+        if STATE_KEY not in records or decode_state(records)[0] != self._state or not self.check_trust():
+            raise RecoveryStartedError("The store may have lost records, and is rebuilt from the disks.")
+        return job_guard, self._state.guard, self._bind_guard(TRUSTED_PROCESS)

@@ -99,6 +99,7 @@ class Job(Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     run_id: str
     resume_id: str = ""  # new at each resume; `FencedStore` relies on both ids preceding `config`
+    resumed_at: float = 0.0  # orders the copies of this record; it rises with each resume
     config: JobConfig  # with the stage and class counts resolved
     plan: Plan
     data_fingerprint: str

@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, WORKER_PREFIX, CommitRecord, Control, WorkerRecord
 from kinetic.runtime.access import read_control, update_control
 from kinetic.runtime.evaluation import create_initial_parameters
+from kinetic.runtime.fenced_store import get_trust_prefix
 from kinetic.runtime.initial_weights import describe_missing_file
 from kinetic.runtime.job import (
     EarlierLimit,
@@ -177,12 +179,13 @@ def _describe_new_schedule(previous: Job, job: Job, trained_microbatches: int) -
 
 
 def require_empty_disks(data_directories: list[Path]) -> None:
-    """Refuse to start a new job over the disks of one whose store was lost."""
+    """Refuse to start a new job over the disks of another."""
     for directory in data_directories:
         if identity := read_identity(directory):
             raise ConfigError(
-                f"{directory} holds state of run {identity.run_id}, but the store has no job. Restore the store, or "
-                "start from a checkpoint with empty data directories."
+                f"{directory} holds state of run {identity.run_id}, but the store has no job. To continue "
+                "that run, use its job name in `cluster.store`, or restore its store. A new run needs empty data "
+                "directories."
             )
 
 
@@ -230,7 +233,8 @@ def resume_job(store: Store, job: Job, revision: int, stop_count: int = 0) -> Jo
         job = replace(job, recovery_count=stored.recovery_count + 1)
     if job.model_profile.signatures and not job.model_profile.has_verified_signatures:
         job = replace(job, model_profile=replace(job.model_profile, unverified_commit_ids=_read_commit_ids(store, job)))
-    job = replace(job, resume_id=secrets.token_hex(8), earlier_limits=limits)
+    resumed_at = max(time.time(), stored.resumed_at + 1 if stored else 0.0)
+    job = replace(job, resume_id=secrets.token_hex(8), resumed_at=resumed_at, earlier_limits=limits)
     if stored and job.config.cluster.store and job.plan.replica_count < stored.plan.replica_count:
         logger.warning("%s", _describe_required_disks(store, job))  # Once it is stored, a retry sees no change.
     if not store.swap_record(JOB_KEY, revision, encode_job(job)):
@@ -306,6 +310,7 @@ def join_job(
         if stored:
             break
         job = verify_data(job, is_new_job=not checkpoint)
+        store.add_process_key(get_trust_prefix(job.run_id))  # A store cannot have lost anything of a new run.
         if store.swap_record(JOB_KEY, 0, encode_job(job)):
             return job
     require_same_credentials(stored, config)
@@ -320,4 +325,4 @@ def join_job(
         )
     require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
     verify_machine_data(stored, job)
-    return replace(job, plan=stored.plan, resume_id=stored.resume_id)
+    return replace(job, plan=stored.plan, resume_id=stored.resume_id, resumed_at=stored.resumed_at)

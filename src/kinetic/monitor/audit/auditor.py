@@ -20,11 +20,9 @@ from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, RecordBlock
 from kinetic.protocol.version_format import unpack_block
-from kinetic.runtime.access import WORKERS_NAME
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.job import EarlierLimit
 from kinetic.runtime.run import Run
-from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 
 # Batches of clips differ in size, and only the first one is measured.
 _BATCH_SIZE_TOLERANCE = 2
@@ -38,8 +36,6 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
         key: msgspec.msgpack.decode(record.value, type=list[Commit])
         for key, record in run.store.list_records(CHECKPOINT_PREFIX).items()
     }
-    directories = (run.location / WORKERS_NAME).glob("*") if run.access.run_directory else ()
-    acknowledged_ids = [item for directory in directories for item in CommitRecordFiles(directory).list_commit_ids()]
     commit_records = run.read_commit_records()
     with ExitStack() as stack:
         writer = RecordWriter(stack.enter_context(records_file.open("wb")), run.job) if records_file else None
@@ -53,8 +49,6 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             lambda: measure_footprints(run.job, run.import_paths, is_backlogged=False),
             writer.write_block if writer else None,
             earlier_limits=run.job.earlier_limits,
-            acknowledged_ids=acknowledged_ids,
-            forked_stages=sorted({stage for stage, _, _ in run.read_control().forked_terms}),
             read_commit_records=run.read_commit_records,
             is_restored=bool(run.job.checkpoint_path),
         )
@@ -70,27 +64,20 @@ def audit_records(
     on_block: Callable[[RecordBlock], None] | None = None,
     *,
     earlier_limits: Sequence[EarlierLimit] = (),
-    acknowledged_ids: Sequence[tuple[int, CommitId]] = (),
-    forked_stages: Sequence[int] = (),
     read_commit_records: Callable[[], Mapping[int, CommitRecord]] | None = None,
     is_restored: bool = False,
 ) -> AuditReport:
     """`get_footprints` is called only if a recorded buffer exceeds its limit.
 
-    `acknowledged_ids` are stages and commits that leaders have recorded as acknowledged. A running job needs
-    `read_commit_records`, because its `segments` may be newer than `commit_records`.
+    A running job needs `read_commit_records`, because its `segments` may be newer than `commit_records`.
     """
     findings = Findings()
-    for stage in forked_stages:
-        findings.add_violation("P1", stage, "its saved steps have forked after a restore, and one branch is discarded")
     commits = {stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit}
     with tempfile.TemporaryDirectory() as directory:
         index = BlockIndex(Path(directory, "blocks"), segments)
         for stage, commit_id in index.conflicts:
             findings.add_violation("P1", stage, f"the copies of commit {commit_id.term}-{commit_id.number} differ")
-        _check_lost_commits(
-            plan, index, read_commit_records() if read_commit_records else commit_records, acknowledged_ids, findings
-        )
+        _check_lost_commits(plan, index, read_commit_records() if read_commit_records else commit_records, findings)
         chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
         initial_complete = _read_initial_complete(chains[0], commits[0], is_restored) if 0 in chains else BitMap()
         pins = {
@@ -171,16 +158,11 @@ def _replay_stages(
 
 
 def _check_lost_commits(
-    plan: Plan,
-    index: BlockIndex,
-    commit_records: Mapping[int, CommitRecord],
-    acknowledged_ids: Sequence[tuple[int, CommitId]],
-    findings: Findings,
+    plan: Plan, index: BlockIndex, commit_records: Mapping[int, CommitRecord], findings: Findings
 ) -> None:
     for stage in range(plan.stage_count):
         commit = commit_records[stage].commit if stage in commit_records else None
-        known_ids = [commit_id for other, commit_id in acknowledged_ids if other == stage]
-        if lost_id := index.find_lost_commit(stage, commit.id if commit else CommitId(0, 0), known_ids):
+        if lost_id := index.find_lost_commit(stage, commit.id if commit else CommitId(0, 0)):
             message = f"commit {lost_id.term}-{lost_id.number} was acknowledged, but the version in the store lacks it"
             findings.add_violation("P1", stage, message)
 

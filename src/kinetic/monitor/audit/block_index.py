@@ -73,7 +73,7 @@ class BlockIndex:
         earlier block that is the parent of any other.
         """
         entries = self._entries[stage]
-        parents = {parent for parent, _ in entries.values()}
+        parents = self._list_acknowledged_ids(stage)
         locations = []
         expected_id: tuple[int, int] | None = newest_id
         for commit_id in sorted(entries, reverse=True):
@@ -82,20 +82,20 @@ class BlockIndex:
                 locations.append(location)
         return Chain(self._spool_path, locations[::-1])
 
-    def find_lost_commit(self, stage: int, newest_id: CommitId, known_ids: Iterable[CommitId]) -> CommitId | None:
-        """Return the newest acknowledged commit that is provably neither `newest_id` nor one of its ancestors.
-
-        Every block's parent was acknowledged, and so were `known_ids`.
-        """
-        entries = self._entries[stage]
-        acknowledged_ids = {newest_id, *known_ids, *(parent for parent, _ in entries.values() if parent)}
+    def find_lost_commit(self, stage: int, newest_id: CommitId) -> CommitId | None:
+        """Return the newest acknowledged commit that is provably neither `newest_id` nor one of its ancestors."""
+        entries, acknowledged_ids = self._entries[stage], self._list_acknowledged_ids(stage)
         expected_id: tuple[int, int] = newest_id
-        for commit_id in sorted(acknowledged_ids, reverse=True):
-            if commit_id > expected_id:
+        for commit_id in sorted(acknowledged_ids | entries.keys(), reverse=True):
+            if commit_id > expected_id and commit_id in acknowledged_ids:
                 return CommitId(*commit_id)
-            if commit_id in entries:
+            if commit_id in entries and (commit_id == expected_id or commit_id in acknowledged_ids):
                 expected_id = entries[commit_id][0] or (0, 0)
         return None
+
+    def _list_acknowledged_ids(self, stage: int) -> set[tuple[int, int]]:
+        """Return the parents of the leaders' blocks. A recovery, whose blocks have number 0, may adopt any commit."""
+        return {parent for (_, number), (parent, _) in self._entries[stage].items() if parent and number}
 
 
 def _iterate_distinct_blocks(segments: Iterable[bytes]) -> Iterator[tuple[bytes, int]]:

@@ -129,12 +129,17 @@ class _StageAuditor:
         self._interim = _Ledger(plan, stage, findings, "P2", "given an interim gradient")  # until it is fed back
         self._feedback: FeedbackAuditor | None = None
         self._last_id: CommitId | None = None
+        self._parent_step = 0  # before the last block of a leader
         self._step = self._sequence = self._weights_term = 0
         self._result = StageAudit(stage=stage)
         self._buffer_excesses: dict[tuple[int, int], BufferExcess] = {}  # by format version and limit
 
     def add_block(self, block: StoredBlock, format_version: int) -> None:
         self._check_state(block.parent, block.before)
+        if block.id.number:
+            self._parent_step = block.before.step
+        elif block.parent:
+            self._versions.add_adoption(range(block.parent.term + 1, block.id.term), self._parent_step, self._step)
         for record in block.records:
             expected = self._step + bool(record.applied), self._sequence + 1
             self._step, self._sequence = record.step, record.sequence

@@ -28,10 +28,15 @@ class SavedVersions:
     def __init__(self, saved_step: int, newest_term: int) -> None:
         self._newest_term = newest_term
         self._terms = np.full(saved_step + 2, -1)  # the last element stands for every step beyond `saved_step`
+        self._adoptions: list[tuple[range, range]] = []  # terms, and the saved steps from which they may have started
 
     def set_term(self, step: int, term: int) -> None:
         if 0 <= step < len(self._terms) - 1:
             self._terms[step] = term
+
+    def add_adoption(self, terms: range, parent_step: int, step: int) -> None:
+        """A recovery has adopted `step`. If that was not acknowledged, `terms` have continued from `parent_step`."""
+        self._adoptions.append((terms, range(parent_step, step + 1)))
 
     def mark_unknown(self, first_step: int, last_step: int) -> None:
         self._terms[:-1][first_step : last_step + 1] = _UNKNOWN_TERM
@@ -49,6 +54,9 @@ class SavedVersions:
         return last_step < len(self._terms) and bool(((saved_terms == term) | (saved_terms == _UNKNOWN_TERM)).all())
 
     def _get_unsaved_steps(self, term: int, unsaved_count: int) -> range:
+        for terms, steps in self._adoptions if unsaved_count else ():
+            if term in terms:
+                return range(steps.start + bool(steps.start), steps.stop + unsaved_count)
         if not (unsaved_count and 1 <= term <= self._newest_term):
             return range(0)
         start = int(np.append(self._terms[:-1] > term, True).argmax())

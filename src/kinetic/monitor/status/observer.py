@@ -30,8 +30,8 @@ from kinetic.monitor.status.schema import RunStatus, StageStatus
 from kinetic.monitor.status.spares import SpareProber
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.records import CommitRecord, Control, WorkerRecord, get_commit_record_key
-from kinetic.protocol.rollback import get_restore_id
 from kinetic.runtime.job import read_job
+from kinetic.runtime.recovery.operator import describe_recovery
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.files import is_directory_locked
 
@@ -151,12 +151,8 @@ class Observer:
         directory = self._run.access.run_directory
         if is_live and stale_commit_records and directory and (error := _find_space_error(Path(directory))):
             reason = f"the disk of {directory} is full ({error}), so no stage can save"  # nor report that in the store
-        if has_workers and any(get_restore_id(commit_records[index]) for index in stale_commit_records):
-            reason = (
-                f"the store was restored, and the workers' logs name the disks that a stage waits for; {reason}"
-                if reason
-                else None
-            )
+        if has_workers and run_state != "running":
+            reason = describe_recovery(self._run.store) or reason
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
             self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter(plan.commit_seconds)
         first_reports = commit_records[0].replicas if 0 in commit_records else ()

@@ -8,7 +8,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.commit_history import extend_history, get_history
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import (
@@ -21,10 +20,10 @@ from kinetic.protocol.records import (
     StageState,
     StepRecord,
 )
-from kinetic.protocol.rollback import NO_COMMIT_ID, ROLLBACK_REASON
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO
 from kinetic.protocol.stage.pins import add_commit
+from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.version_format import encode_block
 
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
@@ -42,9 +41,13 @@ class _Replication:
 
 class Committer:
     def __init__(
-        self, context: Context, writer: CommitRecordWriter, get_first_record: Callable[[], CommitRecord | None]
+        self,
+        context: Context,
+        writer: CommitRecordWriter,
+        keeper: RosterKeeper,
+        get_first_record: Callable[[], CommitRecord | None],
     ) -> None:
-        self._get_first_record = get_first_record
+        self._keeper, self._get_first_record = keeper, get_first_record
         self._context, self._plan, self._host, self._writer = context, context.plan, context.host, writer
         self._replication: _Replication | None = None
         self._commit_number = 0
@@ -58,8 +61,6 @@ class Committer:
         self._disk_error: str | None = None
         self.stall = Stall()
         self.has_lost_snapshot = False
-        self.upstream_history = writer.confirmed.upstream_history  # for the next commit
-        self.superseded_id: CommitId | None = None  # the parent commit, once a disk has reported a later one
 
     @property
     def is_idle(self) -> bool:
@@ -76,7 +77,11 @@ class Committer:
         return (self._host.now - self._started_at) / period_seconds
 
     def get_disks(self) -> list[Member]:
-        return self._disks
+        return [disk for disk in self._disks if self._keeper.is_admitted(disk.worker_id, disk.host)]
+
+    def list_candidates(self) -> list[Member]:
+        """Return the disks that it would use if they were in the roster."""
+        return self._disks + self._fallback_disks
 
     def set_disks(
         self, replicas: Iterable[ReplicaReport], borrowed: Iterable[ReplicaReport], *, is_stopped: bool = False
@@ -104,7 +109,7 @@ class Committer:
     def describe_stall(self) -> str | None:
         timeout = self._plan.failure_timeout_seconds  # an unreachable disk fails about this often
         if self._replication and self.stall.seconds > timeout and self._host.now - self.stall.failed_at < 2 * timeout:
-            error = f" (last error: {self._disk_error})" if self._disk_error else ""
+            error = f" (last error: {text})" if (text := self._keeper.problem or self._disk_error) else ""
             copies = f"{len(self._replication.copies)} of durable_copies={self._plan.durable_copies}"
             return f"the newest version is written on only {copies} distinct hosts{error}"
         return None
@@ -128,9 +133,7 @@ class Committer:
         self._started_at = self._host.now
 
         def handle_snapshot(sha256: str) -> None:
-            replication.request = CopyRequest(
-                stage, commit_id, sha256, (), block, parent, (), get_history(commit_record)
-            )
+            replication.request = CopyRequest(stage, commit_id, sha256, (), block, parent, ())
             self.request_copies()
 
         self._host.create_snapshot(commit_id, state, dump_state, handle_snapshot)
@@ -159,7 +162,8 @@ class Committer:
         """Return the disks that may be asked now, with those that are leaving or have recently failed last."""
         ages = {
             disk: self._host.now - self._failed_at.get(disk, float("-inf"))
-            for disk in (*self._disks, *self._fallback_disks)
+            for disk in self.list_candidates()
+            if self._keeper.is_admitted(disk.worker_id, disk.host)
         }
         recent_seconds = 2 * self._plan.failure_timeout_seconds
         return sorted(
@@ -171,9 +175,8 @@ class Committer:
         now = self._host.now
         if replication is not self._replication:
             return
-        if self.superseded_id or ROLLBACK_REASON in (result.error or ""):  # Other disks may not know that commit.
-            self.superseded_id = request.confirmed or NO_COMMIT_ID
-            return
+        if not (result.error or self._keeper.is_admitted(result.worker_id, result.host)):
+            result = CopyResult(error=f"the worker at that address is now {result.worker_id}")
         if result.error and disk == replication.pending[0]:  # a copy that outlasts this one is making progress
             self.stall.add_failure(now)
         replication.pending.remove(disk)
@@ -193,9 +196,7 @@ class Committer:
             self._durations.append(now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
         self._host.release_snapshot()
-        history = extend_history(self._writer.proposed, request.id, now)
-        commit_record = replace(self._writer.proposed, history=history, upstream_history=self.upstream_history)
         commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), replication.state)
         self._writer.propose_commit_record(
-            add_commit(self._context.stage, commit_record, commit, self._get_first_record())
+            add_commit(self._context.stage, self._writer.proposed, commit, self._get_first_record())
         )

@@ -10,18 +10,18 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.errors import KineticError
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.messages import Sync
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import CONTROL_KEY, LAG_SLOWDOWN, CommitId, CommitRecord, Control, get_commit_record_key
-from kinetic.protocol.rollback import (
-    NO_COMMIT_ID,
-    ROLLBACK_TIMEOUTS,
-    RestoreId,
-    create_rollback_error,
-    get_position,
-    get_restore_id,
+from kinetic.protocol.records import (
+    CONTROL_KEY,
+    LAG_SLOWDOWN,
+    UNCOMMITTED_TERMS_MAX,
+    CommitRecord,
+    Control,
+    get_commit_record_key,
 )
 
 MISSED_HEARTBEAT_COUNT = 3
@@ -41,12 +41,10 @@ class Election:
         on_leader: Callable[[int, str], None],
         on_elected: Callable[[CommitRecord, int], None],
         may_lead: Callable[[], bool],
-        is_record_confirmed: Callable[[RestoreId | None], bool],
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._key = get_commit_record_key(context.stage)
         self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
-        self._is_record_confirmed = is_record_confirmed
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
         # A leader whose pass holds the interpreter lock writes no heartbeat, but its links and new dials stay open.
@@ -58,19 +56,14 @@ class Election:
         self._progressed_at = context.host.now
         self._isolation_timeout_min = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
         self._isolation_timeout, self._saved_at = self._isolation_timeout_min, -math.inf
-        self._synced_term, self._synced_saved_step = 0, -1  # the highest that a leader has announced
-        self._rollback_seen_at = math.inf
-        self._commit_id_min = NO_COMMIT_ID  # another worker's disk knows this commit, or a later one
-
-    def record_superseded_commit(self, commit_id: CommitId) -> None:
-        self._commit_id_min = CommitId(commit_id.term, commit_id.number + 1)
+        self._synced_saved_step = -1  # the highest that a leader has announced
 
     def record_sync(self, sync: Sync) -> None:
-        self._progress, self._rollback_seen_at = None, math.inf
+        self._progress = None
         if (step_count := sync.saved_step - self._synced_saved_step) > 0:
             step_seconds, self._saved_at = (self._host.now - self._saved_at) / step_count, self._host.now
             self._isolation_timeout = max(self._isolation_timeout_min, min(self._isolation_timeout, 2 * step_seconds))
-        self._synced_term, self._synced_saved_step = sync.term, max(self._synced_saved_step, sync.saved_step)
+        self._synced_saved_step = max(self._synced_saved_step, sync.saved_step)
 
     def suspend_claims(self, seconds: float) -> None:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
@@ -86,16 +79,13 @@ class Election:
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
-        saved = max(self._host.get_acknowledged_id(self._context.stage), self._commit_id_min), self._synced_saved_step
-        self._host.read_records([self._key, CONTROL_KEY], partial(self._handle_records, timeout, *saved))
+        self._host.read_records([self._key, CONTROL_KEY], partial(self._handle_records, timeout))
 
-    def _handle_records(self, timeout: float, saved_id: CommitId, saved_step: int, records: Records | None) -> None:
-        """`saved_id` and `saved_step` were acknowledged before the read began."""
+    def _handle_records(self, timeout: float, records: Records | None) -> None:
         member, now = self._context.member, self._host.now
         self._is_busy = False
         if records is None or self.is_closed:
             self._revision = -1  # an outage of the store does not count against the leader
-            self._rollback_seen_at = math.inf
             return
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
@@ -103,12 +93,9 @@ class Election:
         may_claim &= not self.control.is_stopped  # a new term would discard the steps that the leader is saving
         value, revision = records.get(self._key, (None, 0))
         commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
-        if self._detect_rollback(commit_record, saved_id, saved_step):
-            return
-        may_claim &= self._is_record_confirmed(get_restore_id(commit_record))
         if not commit_record:
             if may_claim and not is_guest:
-                self._claim_term(CommitRecord(self._synced_term + 1, member), 0)
+                self._claim_term(CommitRecord(1, member), 0)
             return
         if revision != self._revision:
             self._revision, self._unchanged_since = revision, now
@@ -120,26 +107,21 @@ class Election:
             commit_record.term == self.suspected_term and not is_guest
         )  # a guest leads only when it is asked to
         has_failed = is_suspected and (is_dead or self._is_isolated(commit_record))
+        has_failed |= commit_record.is_vacant and not is_guest
         if may_claim and (is_own or has_failed or commit_record.term == self.offered_term):
             # The new leader waits for the listed replicas, and the previous stage dials them.
             replicas = tuple(
                 report for report in commit_record.replicas if not (is_dead and report.member == commit_record.leader)
             )
-            term = max(commit_record.term, self._synced_term) + 1
+            term = commit_record.term + 1
+            if commit_record.count_uncommitted_terms() + 1 >= UNCOMMITTED_TERMS_MAX:
+                raise KineticError(
+                    f"{UNCOMMITTED_TERMS_MAX} leaders in a row have saved nothing. Repair the disks, and on a cluster "
+                    "run `kinetic recover --force` before you resume."
+                )
             self._claim_term(replace(commit_record, term=term, leader=member, replicas=replicas), revision)
-        elif not is_own:
+        elif not (is_own or commit_record.is_vacant):
             self._on_leader(commit_record.term, commit_record.leader.address)
-
-    def _detect_rollback(self, commit_record: CommitRecord | None, saved_id: CommitId, saved_step: int) -> bool:
-        """Return whether `commit_record` lacks an acknowledged commit. Raise if its last leader does not repair it."""
-        step = commit_record.commit.state.step if commit_record and commit_record.commit else -1
-        if get_position(commit_record)[0] >= saved_id and step >= saved_step:
-            self._rollback_seen_at = math.inf
-            return False
-        self._rollback_seen_at = min(self._rollback_seen_at, self._host.now)
-        if self._polled_at - self._rollback_seen_at > ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds:
-            raise create_rollback_error(step)
-        return True
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""

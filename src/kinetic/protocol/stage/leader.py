@@ -10,9 +10,7 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from kinetic.errors import KineticError
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.commit_history import ForkError, get_history, has_forked, is_fork_accepted, is_prefix
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
 from kinetic.protocol.ledger import decode_ids, encode_ids, find_missing_id
@@ -21,8 +19,8 @@ from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusa
 from kinetic.protocol.records import (
     CONTROL_KEY,
     LAG_SLOWDOWN,
+    UNCOMMITTED_TERMS_MAX,
     Commit,
-    CommitId,
     CommitRecord,
     Control,
     DrainState,
@@ -30,7 +28,6 @@ from kinetic.protocol.records import (
     get_commit_record_key,
 )
 from kinetic.protocol.replica.speed import has_speed_changed
-from kinetic.protocol.rollback import ROLLBACK_REASON, ROLLBACK_TIMEOUTS
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
@@ -41,6 +38,7 @@ from kinetic.protocol.stage.leaderless_repairer import LeaderlessRepairer
 from kinetic.protocol.stage.loader import Loader
 from kinetic.protocol.stage.pins import release_unrequested_pins
 from kinetic.protocol.stage.repairer import Repairer
+from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
@@ -63,9 +61,10 @@ class Leader:
         revision: int,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
+        keeper: RosterKeeper,
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
-        self._create_optimizer = create_optimizer
+        self._create_optimizer, self._keeper = create_optimizer, keeper
         self.term = commit_record.term
         self.control = Control()
         self.on_speed_change: Callable[[], None] = ignore_event
@@ -73,7 +72,7 @@ class Leader:
         self._writer = CommitRecordWriter(
             context, commit_record, revision, self._describe_commit_record, self._handle_saved
         )
-        self._committer = Committer(context, self._writer, self._get_first_record)
+        self._committer = Committer(context, self._writer, keeper, self._get_first_record)
         self._repairer = Repairer(
             context, context.stage, lambda: self._writer.confirmed, self._committer.get_disks, self._set_locations
         )
@@ -95,8 +94,9 @@ class Leader:
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
         self._commit_records: dict[int, CommitRecord] = {}
         self._first_record: CommitRecord | None = None
+        self._upstream_id = self._base.upstream_id
         self._started_at = self._synced_at = self._host.now
-        self._sync_due_at = self._upstream_contention = self._rollback_seen_at = math.inf
+        self._sync_due_at = self._upstream_contention = math.inf
         self._polled_at = float("-inf")
         self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
@@ -143,11 +143,14 @@ class Leader:
     @property
     def has_members(self) -> bool:
         """Whether the replicas of the previous term, or in the first term all, have joined or are no longer awaited."""
-        is_incomplete = self._awaited_ids or (self.term == 1 and len(self.followers.members) < self._plan.replica_count)
+        is_first_term = self.term == self._writer.confirmed.epoch + 1
+        is_incomplete = self._awaited_ids or (is_first_term and len(self.followers.members) < self._plan.replica_count)
         return not is_incomplete or self._host.now - self._started_at > self._plan.failure_timeout_seconds
 
     def close(self) -> None:
         self._writer.is_fenced = self._repairer.is_closed = True
+        if self._writer.has_removed_disk:
+            self._keeper.forget_disks()
         for repairer in self._leaderless_repairers.values():
             repairer.close()
         self._stepper = self._allocator = None
@@ -193,11 +196,6 @@ class Leader:
         self._offered_at = min(self._offered_at, self._host.now)
         return True
 
-    @property
-    def superseded_id(self) -> CommitId | None:
-        """The commit from which this leader continues, if a disk knows a later one."""
-        return self._committer.superseded_id
-
     def should_resign(self) -> bool:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
@@ -240,6 +238,7 @@ class Leader:
         if self._is_space_low():
             self._release_unrequested_pins()
         self._writer.handle_tick()
+        self._keeper.handle_tick(self._writer.confirmed.epoch, self._committer.list_candidates())
         self._committer.request_copies()
         if not self._is_leaving:
             self._repairer.handle_tick()
@@ -313,7 +312,8 @@ class Leader:
             self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._list_pinned_cuts())
         self._host.log_event(f"leading term {self.term} from step {self._snapshot.step}")
         self._send_syncs()
-        if not self._writer.confirmed.commit:
+        record = self._writer.confirmed
+        if not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX:
             self._commit_changes(self._stepper)
 
     def _remove_follower(self, follower: Follower) -> None:
@@ -426,13 +426,16 @@ class Leader:
         state, records = stepper.take_snapshot(self._snapshot)
         if self._allocator:
             state, self._has_unsaved_completion = self._allocator.update_state(state, self._list_pinned_cuts()), False
+        state = replace(state, upstream_id=self._upstream_id)
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
         if self._host.now > self._drain_commit_at:
             self._drain_commit_at = math.inf
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:
-        self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
+        # Another worker may have answered at the address of a disk in the roster.
+        if all(name in base.locations or self._keeper.is_admitted(name) for name in changed.locations):
+            self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
 
     def _handle_saved(self) -> None:
         if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:
@@ -467,14 +470,6 @@ class Leader:
             (report for commit_record in commit_records for report in commit_record.replicas),
             is_stopped=self.control.is_stopped,
         )
-
-    def _update_upstream_history(self, upstream: CommitRecord) -> None:
-        """Raise if the previous stage has left the branch on which this one has trained."""
-        stage, known, stored = self._context.stage - 1, self._committer.upstream_history, get_history(upstream)
-        if is_prefix(known, stored) or is_fork_accepted(self.control, stage, known):
-            self._committer.upstream_history = stored
-        elif has_forked(known, stored):
-            raise ForkError(stage, known, stored)
 
     def _update_upstream_contention(self, upstream: CommitRecord) -> None:
         """Short passes are rarely preempted, so they do not show the contention among the job's own workers."""
@@ -597,27 +592,8 @@ class Leader:
             self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count
         stages = {(stage + offset) % plan.stage_count for offset in offsets} - {stage}
         keys = map(get_commit_record_key, sorted(stages | {0, stage - 1} if stage else stages))
-        own_keys = [get_commit_record_key(stage)] if self._is_rollback_check_due() else []
         handle_records = partial(self._handle_records, stages, self._snapshot.pinned_cut)
-        self._host.read_records([CONTROL_KEY, *keys, *own_keys], handle_records)
-
-    def _is_rollback_check_due(self) -> bool:
-        return self._polled_at - self._rollback_seen_at > ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds
-
-    def _require_complete_batches(self, first_record: CommitRecord, records: Records) -> None:
-        """Every stage has saved a complete batch, so a leader that lacks one is fenced or has lost saved steps."""
-        commit, stepper = first_record.commit, self._stepper
-        if not (commit and stepper) or decode_ids(commit.state.complete) <= stepper.applied:
-            self._rollback_seen_at = math.inf
-            return
-        self._rollback_seen_at = min(self._rollback_seen_at, self._host.now)
-        record = records.get(get_commit_record_key(self._context.stage)) if self._is_rollback_check_due() else None
-        if record and msgspec.msgpack.decode(record[0], type=CommitRecord).term == self.term:
-            raise KineticError(
-                f"saved step {self.saved_step} lacks batches that the first stage has recorded as complete, so "
-                f"{ROLLBACK_REASON} of that stage. Resume with the newest data directories, restore the store and "
-                "every data directory from the same backup, or start a new run from a checkpoint."
-            )
+        self._host.read_records([CONTROL_KEY, *keys], handle_records)
 
     def _handle_records(self, stages: Iterable[int], pinned_cut: int, records: Records | None) -> None:
         self._is_polling = False
@@ -636,13 +612,12 @@ class Leader:
         self._detect_downstream_stall(records)
         if record := records.get(get_commit_record_key(0)):
             self._first_record = polled_records[0] = msgspec.msgpack.decode(record[0], type=CommitRecord)
-            self._require_complete_batches(self._first_record, records)
         self._low_disk_stages = [
             stage for stage, item in polled_records.items() if item.has_low_disk and stage != self._context.stage
         ]
         if record := records.get(get_commit_record_key(self._context.stage - 1)):
             upstream = msgspec.msgpack.decode(record[0], type=CommitRecord)
-            self._update_upstream_history(upstream)
+            self._upstream_id = upstream.commit_id
             self._update_upstream_contention(upstream)
             self._router.upstream_step_seconds = upstream.step_seconds or self._router.upstream_step_seconds
         self._update_disks()

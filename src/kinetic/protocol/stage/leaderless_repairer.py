@@ -7,6 +7,7 @@ import msgspec
 from kinetic.protocol.context import Context
 from kinetic.protocol.locations import merge_locations
 from kinetic.protocol.records import Commit, CommitRecord, Member, get_commit_record_key
+from kinetic.protocol.roster import list_location_guards
 from kinetic.protocol.stage.repairer import Repairer
 
 # In failure timeouts. A repair's swap looks like a heartbeat, so it waits until a spare would have taken over.
@@ -25,6 +26,7 @@ class LeaderlessRepairer:
     ) -> None:
         self._context, self._host, self._stage, self._get_disks = context, context.host, stage, get_disks
         self._commit_record, self._revision = commit_record, 0
+        self._stored = commit_record  # the store's record at `_revision`
         self._changed_at = self._host.now
         self._repairer: Repairer | None = None
         self._is_swapping = self._has_changes = False
@@ -38,6 +40,7 @@ class LeaderlessRepairer:
         if revision > self._revision and not self._is_swapping:  # A lower one was read before this object's swap.
             self.close()
             self._commit_record, self._revision, self._changed_at = commit_record, revision, self._host.now
+            self._stored = commit_record
         timeout_count = (read_started_at - self._changed_at) / self._context.plan.failure_timeout_seconds
         self.is_silent = timeout_count > 1
         if timeout_count > _LEADERLESS_TIMEOUTS:
@@ -59,7 +62,8 @@ class LeaderlessRepairer:
         if self._has_changes and not self._is_swapping:
             self._is_swapping, self._has_changes = True, False
             value = msgspec.msgpack.encode(self._commit_record)
-            self._host.swap_record(get_commit_record_key(self._stage), self._revision, value, self._handle_swap)
+            guards, self._stored = list_location_guards(self._stored, self._commit_record), self._commit_record
+            self._host.swap_record(get_commit_record_key(self._stage), self._revision, value, self._handle_swap, guards)
 
     def _handle_swap(self, revision: int | None) -> None:
         self._is_swapping, self._revision = False, revision or 0

@@ -8,11 +8,10 @@ from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import Records
 from kinetic.protocol.records import WORKER_PREFIX, Commit, ReplicaReport, WorkerRecord
-from kinetic.protocol.rollback import ROLLBACK_REASON, ROLLBACK_TIMEOUTS, create_rollback_error
 
 
 class Loader:
-    """Asks until a copy verifies. It fails only if a disk keeps reporting a later acknowledged commit."""
+    """Asks until a copy verifies."""
 
     def __init__(
         self, context: Context, commit: Commit, reports: Iterable[ReplicaReport], on_loaded: Callable[[Tensors], None]
@@ -22,7 +21,7 @@ class Loader:
         self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
             context.member.worker_id: 0.0
         }
-        self.stall, self._rollback_stall = Stall(), Stall()
+        self.stall = Stall()
         self._problem: str | None = None
 
     def describe_wait(self) -> str:
@@ -51,12 +50,6 @@ class Loader:
             self.stall, self._problem = Stall(), None
             self._on_loaded(result)
             return
-        if ROLLBACK_REASON in result:
-            self._rollback_stall.add_failure(self._host.now)
-        else:
-            self._rollback_stall = Stall()
-        if self._rollback_stall.seconds > ROLLBACK_TIMEOUTS * self._context.plan.failure_timeout_seconds:
-            raise create_rollback_error(self.commit.state.step)
         if result != self._problem:
             self._host.log_event(f"cannot load saved step {self.commit.state.step}: {result}", "warning")
         self.stall.add_failure(self._host.now)

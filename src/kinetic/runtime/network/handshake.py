@@ -16,7 +16,7 @@ import msgspec
 
 from kinetic.runtime.network.framing import PeerError
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 HANDSHAKE_FRAME_BYTES_MAX = 1024
 _NONCE_BYTES = 16
 
@@ -67,7 +67,7 @@ class Handshake:
         if hello.run_id != self._run_id:
             raise PeerError(f"the peer has run id {hello.run_id!r}, expected {self._run_id!r}")
         if hello.address and self._own_address and hello.resume_id != self._resume_id:
-            raise PeerError("one of the two workers was started before the job's last resume")
+            raise PeerError("one of the two workers was started before the job's last resume or recovery")
         self.is_complete = True
         self._peer_nonce, self.peer_address = hello.nonce, hello.address
         return None if self._is_dialer else self._sign_hello()

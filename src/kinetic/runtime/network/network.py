@@ -86,6 +86,10 @@ class Network:
         self.address = format_address(advertised_host, self._listener.port)
         return self.address
 
+    def set_epoch(self, epoch: int) -> None:
+        """From now on, open and accept links only with clients and with workers of the same `epoch`."""
+        self._resume_id += f"/{epoch}"
+
     def open_link(self, address: str) -> SocketLink:
         """Return a link that accepts messages at once. If it cannot be established, it closes."""
         if self._listener and address == self.address:  # behind address translation, only other machines can dial that

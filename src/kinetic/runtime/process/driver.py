@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -15,19 +15,17 @@ from msgspec.structs import replace
 
 from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
-from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Link, Records
+from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Link, Records
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
+from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
 from kinetic.runtime.access import Access
 from kinetic.runtime.job import Job
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
-from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk
-from kinetic.runtime.storage.fork_check import reconcile_store
 from kinetic.runtime.storage.pruning import prune_periodically
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
@@ -42,15 +40,12 @@ logger = logging.getLogger(__name__)
 class Driver:
     """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
 
-    def __init__(
-        self, access: Access, job: Job, store: Store, disk: Disk, commit_records: CommitRecordFiles, activity: Activity
-    ) -> None:
+    def __init__(self, access: Access, job: Job, store: Store, disk: Disk, activity: Activity) -> None:
         self._plan, self._store, self._activity = job.plan, store, activity
         self._loop = asyncio.get_running_loop()
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
         self.versions = VersionService(self.network, disk)
         self.open_link: Callable[[str], Link] = self.network.open_link
-        self.save_commit_record, self.get_acknowledged_id = commit_records.save_commit_record, disk.get_acknowledged_id
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
@@ -59,9 +54,7 @@ class Driver:
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
         self._store_threads = ThreadPoolExecutor(3, "store")
-        disk.get_leader_history = commit_records.get_history
-        self.reconcile_store = partial(reconcile_store, disk, commit_records, store)
-        pruning = prune_periodically(disk, store, job.plan.failure_timeout_seconds, self.reconcile_store)
+        pruning = prune_periodically(disk, store, job.plan.failure_timeout_seconds)
         self._tasks = {self._loop.create_task(pruning)}
         self._space = disk.space
         self._tasks.add(self._loop.create_task(disk.space.measure_periodically(job.plan.heartbeat_seconds)))
@@ -70,6 +63,9 @@ class Driver:
         self._steps: deque[job_thread.Job] = deque()
         self._submit_pass, self._submit_step = self._passes.append, self._steps.append
         self._is_turn_scheduled = self._is_brief = False
+
+    def start_background_task(self, steps: Coroutine[Any, Any, None]) -> None:
+        self._tasks.add(self._loop.create_task(steps))
 
     def start_nodes(self, group: NodeGroup, *, is_brief: bool) -> None:
         if not is_brief:
@@ -110,8 +106,20 @@ class Driver:
     def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
         self._store_threads.submit(self._call_store, partial(self._store.get_records, keys), on_result)
 
-    def swap_record(self, key: str, revision: int, value: bytes, on_result: Callable[[int | None], None]) -> None:
-        self._store_threads.submit(self._call_store, partial(self._store.swap_record, key, revision, value), on_result)
+    def swap_record(
+        self,
+        key: str,
+        revision: int,
+        value: bytes,
+        on_result: Callable[[int | None], None],
+        guards: Sequence[Guard] = (),
+    ) -> None:
+        def send_requests() -> int | None:
+            if (new_revision := self._store.swap_record(key, revision, value, *guards)) and not value:
+                self._store.delete_record(key, new_revision)
+            return new_revision
+
+        self._store_threads.submit(self._call_store, send_requests, on_result)
 
     def create_snapshot(
         self,
@@ -131,6 +139,9 @@ class Driver:
 
     def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
         self._start_task(self.versions.copy_version(address, request), on_result)
+
+    def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
+        self._start_task(self.versions.write_roster(address, roster), on_result)
 
     def check_versions(
         self,

@@ -13,14 +13,17 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
-from kinetic.runtime.access import SECRET_NAME, STORE_NAME, WORKERS_NAME, Access, read_control, update_control
+from kinetic.runtime.access import SECRET_NAME, Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
-from kinetic.runtime.job import Job, read_job, require_same_credentials
+from kinetic.runtime.job import read_job, require_same_credentials
 from kinetic.runtime.network.addresses import find_advertised_host, find_failure_domain
-from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
+from kinetic.runtime.process.slots import SlotFinder, renew_slots
 from kinetic.runtime.process.supervisor import start_supervisor
 from kinetic.runtime.process.worker import WorkerSpec
 from kinetic.runtime.process.worker_records import prune_worker_records
+from kinetic.runtime.recovery.job_copies import restore_job_record
+from kinetic.runtime.recovery.local import assign_directories, list_used_directories
+from kinetic.runtime.recovery.operator import read_stored_job, recover_local_run
 from kinetic.runtime.registration import (
     join_job,
     require_empty_disks,
@@ -32,12 +35,9 @@ from kinetic.runtime.registration import (
 )
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
-from kinetic.runtime.storage.commit_record_rebuild import rebuild_missing_records
-from kinetic.runtime.storage.disk import DiskReader, read_identity
+from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, write_file
 from kinetic.runtime.storage.store import GuardedStore, Store
-from kinetic.runtime.store_checks import require_decodable_records, require_matching_states
 
 _LOOPBACK_HOST = "127.0.0.1"
 _JOIN_TIMEOUT_SECONDS = 300.0
@@ -45,14 +45,6 @@ START_TIMEOUTS = 400  # a machine that checks the job for this many failure time
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
-
-
-def read_stored_job(run_directory: Path) -> Job | None:
-    if not (run_directory / STORE_NAME).is_dir():
-        return None
-    with closing(Access(JobConfig().cluster, str(run_directory)).open_store()) as store:
-        require_decodable_records(store, run_directory)
-        return read_job(store)[0]
 
 
 @contextmanager
@@ -75,26 +67,17 @@ def launch_local_run(
         current, revision = read_job(unfenced_store)
         if current != stored:
             raise ConfigError(f"{run_directory} is in use by another Kinetic process")
-        paths = sorted((run_directory / WORKERS_NAME).glob("[!.]*/"))
-        existing_directories = [path for path in paths if read_identity(path) or DiskReader(path).list_version_ids()]
-        if not stored:
-            require_empty_disks(existing_directories)
-        own_directories = [
-            path for path in existing_directories if (identity := read_identity(path)) and identity.run_id == job.run_id
-        ]
-        for directory in own_directories:
-            CommitRecordFiles(directory).repair_store(unfenced_store)
-        rebuild_missing_records(unfenced_store, own_directories, job.plan.stage_count)
-        require_matching_states(unfenced_store, run_directory)
+        if stored:
+            stored_store = FencedStore(unfenced_store, stored, is_worker=True)
+            if not (report := recover_local_run(stored_store, job, run_directory, accepts_loss=False)).is_recovered:
+                raise DataError(f"{run_directory}: {' '.join(report.describe_state().split())}")
+        else:
+            require_empty_disks(list_used_directories(run_directory))
         require_initial_weights(unfenced_store, job)
         write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
         job = resume_job(unfenced_store, job, revision, stop_count)
         store = FencedStore(unfenced_store, job, is_worker=True)
-        # The directories of replicas that the job no longer has may hold the only copies of a commit record.
-        slots: dict[Path, Slot | None] = dict.fromkeys(existing_directories)
-        for number in range(job.plan.replica_count):
-            for stage in range(job.plan.stage_count):
-                slots[run_directory / WORKERS_NAME / f"{stage:04d}-{number:02d}"] = Slot(stage, number)
+        slots = assign_directories(run_directory, job)
         indices = {slot: index for index, slot in enumerate(sorted(filter(None, slots.values())))}
         specs = [
             WorkerSpec(indices[slot] if slot else 0, str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST, slot=slot)
@@ -144,6 +127,7 @@ def run_cluster_workers(
     directories = [data_directory.absolute() / str(index) for index in range(process_count)]
     with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
         _retry_store(unfenced_store.compact_history)
+        _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
         startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
         can_train = True
         try:
@@ -182,14 +166,13 @@ def run_cluster_workers(
 def _announce_start(
     unfenced_store: GuardedStore, config: JobConfig, directories: list[Path], stage: int | None
 ) -> AbstractContextManager[None]:
-    """Repair a restored store, and return a context that keeps the slots of `directories` while the job is checked."""
+    """Return a context that keeps the slots of `directories` while the job is checked."""
     if not (job := read_job(unfenced_store)[0]):
         return nullcontext()
     require_same_credentials(job, config)
     store, slots = FencedStore(unfenced_store, job, is_worker=True), []
     for directory in directories:
         if (identity := read_identity(directory)) and identity.run_id == job.run_id:
-            CommitRecordFiles(directory).repair_store(store)
             finder = SlotFinder(store, job.plan, identity.worker_id, stage)
             if not read_control(store)[0].is_stopped and (slot := finder.announce_start(job.resume_id)):
                 slots.append((finder, slot))

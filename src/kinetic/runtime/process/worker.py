@@ -31,37 +31,34 @@ from kinetic.errors import (
     StoreUnavailableError,
 )
 from kinetic.interfaces import Dataset
-from kinetic.protocol.commit_history import ForkError
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, WorkerRecord
 from kinetic.protocol.replica.buffer import Spill
-from kinetic.protocol.rollback import ROLLBACK_TIMEOUTS, RestoreId
-from kinetic.runtime.access import Access, read_control, report_fork, update_control
-from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.access import Access, read_control, update_control
+from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.drain import drain_pipeline
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.pass_errors import ReportingStage
-from kinetic.runtime.process.restore_wait import ABSENCE_TIMEOUTS, wait_for_disk_quorum
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.stage_builder import JobEndedError, StageBuilder
 from kinetic.runtime.process.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, wait_for_leaders
 from kinetic.runtime.process.watchdog import STEP_QUEUE, Activity
+from kinetic.runtime.recovery.cluster import await_epoch, share_trust_periodically
+from kinetic.runtime.recovery.job_copies import restore_job_record, save_job_copy
+from kinetic.runtime.recovery.operator import describe_recovery
 from kinetic.runtime.registration import require_finished_job
 from kinetic.runtime.storage.clones import transfer_versions
-from kinetic.runtime.storage.commit_record_files import CommitRecordFiles
 from kinetic.runtime.storage.disk import Disk, load_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, open_directory
 from kinetic.runtime.storage.spill import SpillFiles
-from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.transfer import fetch_worker_id
 from kinetic.text import escape_text
 
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
-_PAUSED_WAITS_MAX = 2  # consecutive waits for silent disks that pauses may outdate, so that a failover ends
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -71,7 +68,7 @@ class ExitCode(IntEnum):
     STOPPED = 0
     CRASHED = 1  # a restart may help
     FAILED = 3  # a restart would fail again
-    EVICTED = 4  # a spare took the slot, or the worker moves to another stage; restart it
+    EVICTED = 4  # a spare took the slot, the worker moves to another stage, or a recovery has begun; restart it
 
 
 class WorkerSpec(Struct, frozen=True):
@@ -98,7 +95,11 @@ def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -
         worker = Worker(access, _assign_gpu(job, spec.process_index), spec, activity, store, opened_directory)
         configure_logging(opened_directory, uses_stderr=not access.run_directory)
         loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
-        return loop.run_until_complete(worker.run())
+        try:
+            return loop.run_until_complete(worker.run())
+        except RecoveryStartedError as error:
+            logger.warning("%s This worker restarts.", error)
+            return ExitCode.EVICTED
 
 
 def _assign_gpu(job: Job, process_index: int) -> Job:
@@ -114,19 +115,14 @@ def _assign_gpu(job: Job, process_index: int) -> Job:
 
 class Worker:
     def __init__(
-        self, access: Access, job: Job, spec: WorkerSpec, activity: Activity, store: Store, opened_directory: Path
+        self, access: Access, job: Job, spec: WorkerSpec, activity: Activity, store: FencedStore, opened_directory: Path
     ) -> None:
         """Files are written below `opened_directory`, so none reaches a directory that takes this one's path."""
         self._access, self._job, self._spec, self._plan = access, job, spec, job.plan
         self._directory, self._activity = Path(spec.data_directory), activity
         self._identity = load_identity(self._directory, job.run_id)
         self._store, self._opened_directory = store, opened_directory
-        self._commit_records = CommitRecordFiles(opened_directory)
-        self._confirmed_restore: RestoreId | None = None
-        self._needs_confirmation, self._confirmed_at = False, 0.0
-        self._ticked_at, self._resumed_at = time.monotonic(), 0.0  # `_resumed_at` is the end of the last pause
-        self._paused_wait_count, self._is_heap_frozen = 0, False
-        self._outage_ended_at = 0.0  # of the store, which may have been restored meanwhile
+        self._is_heap_frozen = self._has_epoch = False
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
@@ -134,12 +130,11 @@ class Worker:
     async def run(self) -> ExitCode:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
         disk = Disk(self._opened_directory, self._identity.worker_id, self._spec.host, record_bytes)
-        driver = Driver(self._access, self._job, self._store, disk, self._commit_records, self._activity)
+        driver = Driver(self._access, self._job, self._store, disk, self._activity)
         driver.versions.is_leading = lambda: bool(driver.group and any(node.leader for node in driver.group.nodes))
         await self._open_port(driver)
         disk.save_identity(replace(self._identity, port=parse_address(driver.network.address)[1]))
-        self._poll_for_pauses()
-        training = asyncio.create_task(self._serve_slot(driver))
+        training = asyncio.create_task(self._join_job(driver, disk))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
         exit_code = ExitCode.STOPPED
         with suppress(asyncio.CancelledError):
@@ -170,7 +165,10 @@ class Worker:
             except StoreUnavailableError as error:
                 logger.warning("%s", error)
                 await asyncio.sleep(self._plan.heartbeat_seconds)
-                self._outage_ended_at = time.monotonic()
+            if self._access.cluster.store and not self._has_epoch:
+                with suppress(StoreUnavailableError):
+                    arguments = self._store.unfenced, [self._opened_directory], self._access.cluster.store
+                    await asyncio.to_thread(restore_job_record, *arguments)
 
     def _read_worker_record(self) -> tuple[WorkerRecord | None, int]:
         """Return the record of this worker's id, and its revision."""
@@ -208,9 +206,38 @@ class Worker:
             f"of the other; {remedy}"
         )
 
+    async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
+        """Serve only the disk until the store needs no recovery, and then a slot."""
+
+        async def register_for_recovery() -> None:
+            if await self._call_store(partial(describe_recovery, self._store)):
+                await self._register_worker(driver)
+                control, _ = await self._call_store(partial(read_control, self._store))
+                if control.failure or control.is_stopped:
+                    raise JobEndedError(control)
+
+        await self._call_store(partial(save_job_copy, self._store, self._opened_directory))
+        try:
+            address = driver.network.address
+            epoch = await await_epoch(self._job, self._store, driver.versions, address, register_for_recovery)
+        except JobEndedError as error:
+            return _get_exit_code(error.control) or ExitCode.STOPPED
+        self._has_epoch = True
+        self._store.require_epoch(epoch)
+        driver.network.set_epoch(epoch)
+        if disk.epoch > epoch:
+            message = (
+                f"{self._directory} has taken part in a later recovery than the store knows, so the store may lack "
+                "saved steps. Run `kinetic recover --force` and `kinetic resume`, or empty that directory "
+                "if it is obsolete."
+            )
+            return await self._report_failure([], KineticError(message))
+        if self._access.cluster.store:
+            driver.start_background_task(share_trust_periodically(self._access, self._job, driver.versions.is_leading))
+        return await self._serve_slot(driver)
+
     async def _serve_slot(self, driver: Driver) -> ExitCode:
         await self._register_worker(driver)
-        await self._call_store(driver.reconcile_store)
         is_spare = False
         while not self._slot:
             if self._spec.can_train and not self._access.run_directory:
@@ -231,7 +258,6 @@ class Worker:
         try:
             # A large model takes long to build, and this worker's disk must answer meanwhile.
             with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, self._slot)]):
-                await self._confirm_commit_record(driver, self._slot.stage, self._spec.started_at)
                 node, is_brief = await driver.pass_thread.run_setup(
                     partial(self._create_node, driver, self._slot.stage, member)
                 )
@@ -247,8 +273,6 @@ class Worker:
             self._activity.has_guest = True
             return self._create_node(driver, stage, guest_member)[0]
 
-        if not self._access.run_directory:
-            node.is_record_confirmed = self._is_record_confirmed
         group = NodeGroup(
             node,
             build_guest if self._spec.can_lend and self._spec.stage is None else None,
@@ -256,48 +280,6 @@ class Worker:
         )
         driver.start_nodes(group, is_brief=is_brief)
         return await self._supervise_nodes(driver, group, self._slot)
-
-    def _poll_for_pauses(self) -> None:
-        self._detect_pause()
-        if not self._needs_confirmation and self._ticked_at - self._confirmed_at > self._plan.failure_timeout_seconds:
-            self._paused_wait_count = 0  # The election has had time to use the confirmation.
-        asyncio.get_running_loop().call_later(self._plan.heartbeat_seconds, self._poll_for_pauses)
-
-    def _detect_pause(self) -> None:
-        """A paused process may have missed both later commits and the restore that removed them from the store."""
-        previous_at, self._ticked_at = self._ticked_at, time.monotonic()
-        if self._ticked_at - previous_at > 2 * self._plan.failure_timeout_seconds:
-            self._needs_confirmation, self._resumed_at = True, self._ticked_at
-
-    def _is_record_confirmed(self, restore_id: RestoreId | None) -> bool:
-        self._detect_pause()
-        self._needs_confirmation |= restore_id not in (None, self._confirmed_restore)
-        return not self._needs_confirmation
-
-    async def _confirm_commit_record(self, driver: Driver, stage: int, started_at: float, term: int = 0) -> None:
-        """`term` is the newest that this process has followed or led."""
-        if not self._access.run_directory:  # A local launcher repairs the store from every disk.
-            self._detect_pause()
-            resumed_at, started_at = self._resumed_at, max(started_at, self._resumed_at, self._outage_ended_at)
-            timeout_seconds = ROLLBACK_TIMEOUTS * self._plan.failure_timeout_seconds
-            if self._paused_wait_count >= _PAUSED_WAITS_MAX:
-                started_at -= timeout_seconds
-            running_term = term if resumed_at <= self._confirmed_at else 0
-            self._confirmed_restore = await wait_for_disk_quorum(
-                self._plan,
-                stage,
-                self._store,
-                driver.network,
-                started_at,
-                is_new_disk=not self._identity.port,
-                running_term=running_term,
-            )
-            self._detect_pause()  # A pause outdates the replies, and uses up the timeout for silent disks.
-            self._needs_confirmation = self._resumed_at != resumed_at
-            if self._needs_confirmation:
-                self._paused_wait_count += time.monotonic() - started_at > timeout_seconds
-            else:
-                self._confirmed_at = time.monotonic()
 
     @cached_property
     def _dataset(self) -> Dataset:
@@ -348,15 +330,6 @@ class Worker:
             if self._access.run_directory:
                 continue
             seen_at = min(checked_at, node.synced_at)
-            now, timeout_seconds = time.monotonic(), self._plan.failure_timeout_seconds
-            if self._confirmed_at < seen_at < now - ABSENCE_TIMEOUTS * timeout_seconds:
-                self._needs_confirmation = True
-            if self._needs_confirmation:
-                logger.info("asking the disks for later commits of stage %d", slot.stage)
-                try:
-                    await self._confirm_commit_record(driver, slot.stage, time.monotonic(), node.replica.term)
-                except (KineticError, JobEndedError) as error:
-                    return await self._report_failure([slot.stage], error)
             # A spare can have taken the slot only if it has asked to join, the leader was silent or the term changed.
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
             was_absent |= term != node.replica.term or node.is_slot_contested
@@ -373,13 +346,12 @@ class Worker:
                 return ExitCode.EVICTED
 
     async def _verify_records(self, driver: Driver) -> None:
-        """Rewrite the records that a restored store has lost. Raise if a copy of this worker has registered."""
+        """Rewrite this worker's record if it was pruned. Raise if a copy of this worker has registered."""
         record, revision = await self._call_store(self._read_worker_record)
         if revision < self._registered_revision:
             await self._register_worker(driver)
         elif record and record.member.address != driver.network.address:  # it could not reach this worker
             raise await self._yield_identity(driver, record)
-        await self._call_store(driver.reconcile_store)
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
@@ -388,15 +360,13 @@ class Worker:
         if isinstance(error, JobEndedError):
             return _get_exit_code(error.control) or ExitCode.STOPPED
         if isinstance(error, FencedError):  # the job in the store is no longer this worker's
-            logger.error("%s", error)
+            if not isinstance(error, RecoveryStartedError):
+                logger.error("%s", error)
             raise error
-        if isinstance(error, ForkError):
-            logger.error("%s", error)
-            await self._call_store(partial(report_fork, self._store, error))
-            return ExitCode.FAILED
         detail = "\n".join([str(error), *getattr(error, "__notes__", ())])
         detail = detail if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
-        failure = f"stage {' or '.join(map(str, stages))}: {escape_text(detail)}"
+        source = f"stage {' or '.join(map(str, stages))}" if stages else "a worker"
+        failure = f"{source}: {escape_text(detail)}"
         logger.error("%s", failure)
         is_input_failure = isinstance(error, NonFiniteInputError) or not isinstance(
             error, NonFiniteError | DivergenceError
@@ -458,9 +428,6 @@ class Worker:
             deadline,
             max(started_at + self._job.snapshot_seconds, driver.versions.written_at + 3 * plan.heartbeat_seconds),
         ):
-            await asyncio.sleep(plan.tick_seconds)
-        deadline = max(deadline, time.monotonic() + plan.failure_timeout_seconds)
-        while not self._commit_records.is_idle and time.monotonic() < deadline:
             await asyncio.sleep(plan.tick_seconds)
         await driver.network.close()
 

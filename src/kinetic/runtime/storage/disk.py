@@ -3,9 +3,8 @@
 identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
-commit-records/STAGE             see `commit_record_files`
-histories/STAGE                  the stage's `History` when this disk first saw its newest term
-forks/STAGE-TERM-NUMBER-DIGEST/  the files of a branch from which the stage did not continue; never deleted
+roster                           the epoch and the roster; see `disk_state`
+job.json                         a copy of the job record
 records/SEGMENT.log              a header, then blocks, each preceded by its length
 """
 
@@ -18,9 +17,9 @@ import secrets
 import struct
 import threading
 import time
-import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -28,18 +27,26 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.errors import ConfigError, DeviceError
-from kinetic.protocol.commit_history import has_forked, is_prefix
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, CommitId, CommitRecord, History
-from kinetic.protocol.rollback import NO_COMMIT_ID, ROLLBACK_REASON, find_acknowledged_id
+from kinetic.protocol.records import (
+    FORMAT_VERSION,
+    NO_COMMIT_ID,
+    READABLE_FORMAT_VERSIONS,
+    CommitId,
+    CommitRecord,
+    Roster,
+)
+from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import (
-    decode_stored_block,
+    find_acknowledged_id,
     select_abandoned_files,
     select_obsolete_files,
     select_unlisted_files,
 )
+from kinetic.runtime.storage.disk_state import DiskStateFile, read_newest_versions, read_version_file
 from kinetic.runtime.storage.files import (
     PARTIAL_SUFFIX,
+    FileWriter,
     create_directory,
     create_partial_path,
     link_file,
@@ -121,13 +128,6 @@ def _replace_blocks(segment: bytes, blocks: Iterable[bytes]) -> bytes:
     return segment[: segment.find(b"\n") + 1] + b"".join(_LENGTH.pack(len(block)) + block for block in blocks)
 
 
-def _is_later_block(data: bytes, stage: int, commit_id: CommitId) -> bool:
-    with suppress(zlib.error, msgspec.DecodeError):  # The audit counts damaged blocks.
-        block = decode_stored_block(data)
-        return block.stage == stage and block.id > commit_id
-    return False
-
-
 class DiskReader:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -180,21 +180,17 @@ class Disk(DiskReader):
         self._files_lock = threading.Lock()
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
-        for pattern in ("*", "commit-records/*", "histories/*", "records/*", "versions/*", "versions/*/*"):
+        for pattern in ("*", "records/*", "versions/*", "versions/*/*"):
             for path in directory.glob(pattern + PARTIAL_SUFFIX):
                 path.unlink()
         for stage, commit_id in self.list_version_ids():
             self._files.setdefault(stage, set()).add(commit_id)
         self._acknowledged_ids = {stage: find_acknowledged_id(files) for stage, files in self._files.items()}
-        self.get_leader_history: Callable[[int], History] = lambda _: ()  # of this worker's last term in a stage
-        self._history_lock = threading.Lock()
-        self._histories: dict[int, History] = {}  # by stage
-        for path in directory.glob("histories/[0-9][0-9][0-9][0-9]"):
-            with suppress(OSError, zlib.error):
-                *entries, last = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=History)
-                term, number = self.get_acknowledged_id(int(path.name))
-                number = max(number, last.number) if term == last.term else last.number
-                self._histories[int(path.name)] = (*entries, last._replace(number=number))
+        self._state_file = DiskStateFile(directory)
+
+    @property
+    def epoch(self) -> int:
+        return self._state_file.state.epoch
 
     def save_identity(self, identity: Identity) -> None:
         """Write `identity`, and write it again before a version file if it has been deleted."""
@@ -210,37 +206,19 @@ class Disk(DiskReader):
         if commit_id < (newest_id := self.get_acknowledged_id(stage)):
             raise OSError(
                 f"the later commit {newest_id.term}-{newest_id.number} of stage {stage} was acknowledged, so the "
-                f"leader was replaced or {ROLLBACK_REASON}"
+                "leader was replaced, or the store has gone back in time and needs `kinetic recover --force`"
             )
 
-    def list_history_stages(self) -> list[int]:
-        return list(self._histories)
+    def create_report(self, epoch: int) -> DiskReport:
+        """Raise the disk's epoch to `epoch`, and then list and verify its files."""
+        state, file_ids = self._state_file.raise_epoch(epoch), self.list_version_ids()
+        versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self._state_file.is_damaged
+        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, is_damaged, file_ids, versions)
 
-    def get_history(self, stage: int) -> History:
-        return self._histories.get(stage, ())
-
-    def find_forked_history(self, stage: int, history: History) -> History | None:
-        """Return a history of `stage` that this worker knows, if it has forked from `history`."""
-        known = self.get_leader_history(stage), self._histories.get(stage, ())
-        return next((item for item in known if has_forked(item, history)), None)
-
-    def archive_branch(self, stage: int, history: History, stored_id: CommitId, common_id: CommitId) -> Path:
-        """Link the files of `stage` into the returned directory, and accept commits that follow `stored_id`.
-
-        The step records after `common_id` leave the log, since the other branch reuses their ids.
-        """
-        directory = self._directory / "forks/{:04d}-{}-{}-{:08x}".format(stage, *history[-1])
-        with self._history_lock:
-            create_directory(directory)
-            commit_ids = [commit_id for file_stage, commit_id in self.list_version_ids() if file_stage == stage]
-            for path in (self.get_version_path(stage, commit_id) for commit_id in commit_ids):
-                link_file(path, directory / path.name)
-            self._archive_blocks(stage, common_id, directory)
-            self._delete_files(stage, [commit_id for commit_id in commit_ids if commit_id > stored_id])
-            self._get_history_path(stage).unlink(missing_ok=True)
-            self._histories.pop(stage, None)
-            self._acknowledged_ids.pop(stage, None)
-        return directory
+    def write_roster(self, roster: Roster) -> str:
+        """Return the worker's id."""
+        self._state_file.write_roster(roster)
+        return self.worker_id
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
         """Return an unused path in an existing directory. A file that is left there is deleted at the next start."""
@@ -257,6 +235,7 @@ class Disk(DiskReader):
             raise DeviceError("this worker's data directory was deleted, so it restarts with an empty one")
         if self._identity and not (self._directory / _IDENTITY_COPY_PATH).exists():
             write_identity(self._directory, self._identity)
+        self._require_current_epoch(request)
         path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
         if not request.sources:
             if request.id != self.get_acknowledged_id(request.stage):  # else it is a late copy of that commit
@@ -264,11 +243,6 @@ class Disk(DiskReader):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if hashlib.file_digest(file, "sha256").hexdigest() != request.sha256:
                     raise FileExistsError(errno.EEXIST, "Another version has this commit id", str(path))
-        try:
-            self._adopt_history(request.stage, request.history)
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
         with self._files_lock:
             self._acknowledged_ids[request.stage] = max(confirmed_id, self.get_acknowledged_id(request.stage))
             files = self._files.setdefault(request.stage, set())
@@ -277,17 +251,26 @@ class Disk(DiskReader):
             if not request.sources:  # only then has `confirmed_id` been checked against this disk
                 obsolete_ids += select_abandoned_files(files, request.confirmed, request.id.term)
         self._delete_files(request.stage, obsolete_ids)
-        self._adopt_history(request.stage, request.history)  # A full disk may have space only now.
         create_directory(path.parent)
         return path
 
-    def record_version(self, request: CopyRequest) -> None:
-        """Register the file of `request`, which is durable, and append its block to the log."""
+    def publish_version(self, request: CopyRequest, link_path: Callable[[], None]) -> None:
+        """`link_path` makes the file durable under its name. The block is first, for a recovery may adopt it."""
+        if request.block:
+            self.append_blocks([request.block])
+        link_path()
         with self._files_lock:
             self._files[request.stage].add(request.id)
             self._written_at[request.stage] = time.monotonic()
-        if request.block:
-            self.append_blocks([request.block])
+        self._require_current_epoch(request)
+
+    def link_version(self, request: CopyRequest) -> bool:
+        """Serve a recovery's `request` from this disk's own copy, or return False if it has no valid one."""
+        path = self.get_version_path(request.stage, request.source_id or request.id)
+        if not ((version := read_version_file(path)) and version[0] == request.sha256):
+            return False
+        self.publish_version(request, partial(link_file, path, self.prepare_version(request)))
+        return True
 
     def append_blocks(self, blocks: list[bytes], format_version: int = FORMAT_VERSION) -> None:
         with self._log_lock:
@@ -299,8 +282,9 @@ class Disk(DiskReader):
             return {stage: max(files) for stage, files in self._files.items() if files}
 
     def write_version(self, request: CopyRequest, data: bytes | memoryview) -> None:
-        write_file(self.prepare_version(request), data)
-        self.record_version(request)
+        with FileWriter(self.prepare_version(request)) as writer:
+            writer.write(data)
+            self.publish_version(request, writer.commit)
 
     def list_idle_stages(self, idle_seconds: float) -> list[int]:
         """Return the stages that have version files here, and have written none within `idle_seconds`."""
@@ -316,20 +300,12 @@ class Disk(DiskReader):
             commit_ids = self._exclude_recent_small_files(stage, commit_ids)
         self._delete_files(stage, commit_ids)
 
-    def _get_history_path(self, stage: int) -> Path:
-        return self._directory / f"histories/{stage:04d}"
-
-    def _adopt_history(self, stage: int, history: History) -> None:
-        """Refuse a forked `history`. It is written once in a term, since file names prove the later commits."""
-        with self._history_lock:
-            if self.find_forked_history(stage, history):
-                raise OSError(f"this disk knows acknowledged commits of stage {stage} that the leader's history lacks")
-            if is_prefix(history, known := self._histories.get(stage, ())) or not history[-1].term:
-                return
-            if not known or known[-1].term != history[-1].term:
-                create_directory((path := self._get_history_path(stage)).parent)
-                write_file(path, zlib.compress(msgspec.msgpack.encode(history)))
-            self._histories[stage] = history
+    def _require_current_epoch(self, request: CopyRequest) -> None:
+        if self._state_file.state.is_fenced(request):
+            raise OSError(
+                f"a recovery has ended the terms below {self.epoch}; if the store shows none, it has gone back in time "
+                "and needs `kinetic recover --force`"
+            )
 
     def _exclude_recent_small_files(self, stage: int, obsolete_ids: list[CommitId]) -> list[CommitId]:
         """Small files may be superseded faster than a client can fetch one."""
@@ -346,18 +322,6 @@ class Disk(DiskReader):
         with suppress(FileNotFoundError):
             return max(_FILE_BYTES_MIN, self.get_version_path(stage, commit_id).stat().st_size)
         return _FILE_BYTES_MIN
-
-    def _archive_blocks(self, stage: int, common_id: CommitId, directory: Path) -> None:
-        for path in self.list_segments():
-            with self._log_lock, suppress(FileNotFoundError):  # `_start_segment` deletes the oldest.
-                blocks = list(split_segment(data := path.read_bytes()))
-                kept_blocks = [block for block in blocks if not _is_later_block(block, stage, common_id)]
-                if len(kept_blocks) < len(blocks):
-                    if self._segment:
-                        self._segment.close()
-                        self._segment = None
-                    link_file(path, directory / path.name)
-                    write_file(path, _replace_blocks(data, kept_blocks))
 
     def _append_data(self, data: bytes, format_version: int) -> None:
         # After an error the segment may end in a partial block, so it is abandoned.

@@ -26,8 +26,9 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from kinetic.errors import StoreUnavailableError
+from kinetic.protocol.host import Guard
 from kinetic.runtime.storage.files import create_directory, open_directory, sync_directory
-from kinetic.runtime.storage.store import Guard, GuardedStore, GuardError, Record
+from kinetic.runtime.storage.store import GuardedStore, GuardError, Record
 
 _FORMAT_DIRECTORY = "v1"
 _KEY_PREFIX = "key-"
@@ -50,18 +51,18 @@ class RevisionFileStore:
         with self._translate_errors():
             create_directory(self._root)
 
-    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]:
-        with self._check_guard(guard) as store:
+    def get_records(self, keys: Sequence[str], *guards: Guard) -> dict[str, Record]:
+        with self._check_guards(guards) as store:
             return {key: record for key in keys if (record := store._read_record(key)) is not None}
 
-    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]:
+    def list_records(self, prefix: str, *guards: Guard) -> dict[str, Record]:
         name_prefix = _encode_key(prefix)
-        with self._check_guard(guard) as store:
+        with self._check_guards(guards) as store:
             names = sorted(name for name in _list_names(store._root) if name.startswith(name_prefix))
             return store.get_records([unquote(name.removeprefix(_KEY_PREFIX)) for name in names])
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None:
-        with self._check_guard(guard) as store:
+    def swap_record(self, key: str, expected_revision: int, value: bytes, *guards: Guard) -> int | None:
+        with self._check_guards(guards) as store:
             directory = store._root / _encode_key(key)
             if expected_revision == 0:
                 is_published = store._create_key(directory, value)
@@ -74,8 +75,14 @@ class RevisionFileStore:
             _delete_obsolete_files(directory, revision)
             return revision
 
-    def delete_record(self, key: str, expected_revision: int, guard: Guard | None = None) -> None:
+    def delete_record(self, key: str, expected_revision: int, *guards: Guard) -> None:
         """Do nothing: a key's directory is never empty again, and one machine's workers keep their keys."""
+
+    def add_process_key(self, prefix: str, *guards: Guard) -> None:
+        """Do nothing: no process serves this store, so a run recovers it at every start instead."""
+
+    def share_process_key(self, prefix: str, *, asks_all: bool) -> bool:
+        return True
 
     def compact_history(self) -> None:
         """Do nothing: every swap deletes the revisions that it supersedes."""
@@ -84,18 +91,19 @@ class RevisionFileStore:
         """Do nothing: no file stays open between calls."""
 
     @contextmanager
-    def _check_guard(self, guard: Guard | None) -> Iterator["RevisionFileStore"]:
-        """Yield the store in which `guard` held, even if another one is moved to its path during the request."""
+    def _check_guards(self, guards: Sequence[Guard]) -> Iterator["RevisionFileStore"]:
+        """Yield the store in which `guards` held, even if another one is moved to its path during the request."""
         with self._translate_errors():
-            if guard is None:
+            if not guards:
                 yield self
                 return
             with open_directory(self._root) as root:
                 store = copy.copy(self)
                 store._root = root
-                record = store._read_record(guard.key)
-                if not record or not record.value.startswith(guard.value_prefix):
-                    raise GuardError
+                for guard in (guard for guard in guards if not guard.is_per_process):
+                    record = store._read_record(guard.key)
+                    if not record or not record.value.startswith(guard.value_prefix):
+                        raise GuardError
                 yield store
 
     def _read_record(self, key: str) -> Record | None:

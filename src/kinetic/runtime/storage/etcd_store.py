@@ -20,8 +20,10 @@ import msgspec
 import urllib3
 
 from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.protocol.host import Guard
 from kinetic.runtime.network.addresses import format_address, parse_store_url
-from kinetic.runtime.storage.store import Guard, GuardError, Record
+from kinetic.runtime.storage.etcd_connections import POOL_CLASSES, encode_process_key, parse_process_id
+from kinetic.runtime.storage.store import GuardError, Record
 
 # Kinetic reads no old revision. These serve other programs that watch the same etcd.
 RETAINED_REVISION_COUNT = 30_000
@@ -37,6 +39,7 @@ _TOKEN_TIMEOUT_COUNT_MAX = 4
 _TIMEOUT_LATENCIES, _LATENCY_DECAY = 8, 0.95
 _TRANSACTION_OPERATIONS_MAX = 128  # etcd's default --max-txn-ops
 _POOLED_CONNECTIONS_MAX = 4
+_PROCESS_VALUE = b64encode(b"trusted").decode()
 
 # etcd's error texts. Each of these means that the request had no effect.
 _EXPIRED_TOKEN_ERRORS = ("invalid auth token", "revision of auth store is old")
@@ -121,28 +124,59 @@ class EtcdStore:
         self._tls_contents = self._read_tls_files()
         self._pool = self._create_pool()
 
-    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]:
+    def get_records(self, keys: Sequence[str], *guards: Guard) -> dict[str, Record]:
         records: dict[str, Record] = {}
         for start in range(0, len(keys), _TRANSACTION_OPERATIONS_MAX):
             chunk = keys[start : start + _TRANSACTION_OPERATIONS_MAX]
-            records |= self._read_ranges([{"key": self._encode_key(key)} for key in chunk], guard)
+            records |= self._read_ranges([{"key": self._encode_key(key)} for key in chunk], guards)
         return records
 
-    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]:
+    def list_records(self, prefix: str, *guards: Guard) -> dict[str, Record]:
         start = self._key_prefix + prefix.encode()
         # The byte 0xFF does not occur in UTF-8, so it sorts after every key that has the prefix.
         request = {"key": b64encode(start).decode(), "range_end": b64encode(start + b"\xff").decode()}
-        return self._read_ranges([request], guard)
+        return self._read_ranges([request], guards)
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None:
+    def swap_record(self, key: str, expected_revision: int, value: bytes, *guards: Guard) -> int | None:
         self._value_bytes = max(self._value_bytes, len(value))
         operation = {"request_put": {"key": self._encode_key(key), "value": b64encode(value).decode()}}
-        return self._change_record(key, expected_revision, operation, guard)
+        return self._change_record(key, expected_revision, operation, guards)
 
-    def delete_record(self, key: str, expected_revision: int, guard: Guard | None = None) -> None:
-        self._change_record(key, expected_revision, {"request_delete_range": {"key": self._encode_key(key)}}, guard)
+    def delete_record(self, key: str, expected_revision: int, *guards: Guard) -> None:
+        self._change_record(key, expected_revision, {"request_delete_range": {"key": self._encode_key(key)}}, guards)
 
-    def _change_record(self, key: str, expected_revision: int, operation: _Json, guard: Guard | None) -> int | None:
+    def add_process_key(self, prefix: str, *guards: Guard) -> None:
+        operation = {"request_put": {"key": self._encode_key(prefix, is_per_process=True), "value": _PROCESS_VALUE}}
+        request = {"compare": self._encode_guards(guards), "success": [operation]}
+        if not self._call_cluster("kv/txn", request, is_idempotent=True).get("succeeded"):
+            raise GuardError
+
+    def share_process_key(self, prefix: str, *, asks_all: bool) -> bool:
+        request = {"compare": self._encode_guards([Guard(prefix, b"", is_per_process=True)])}
+        request["success"] = [{"request_range": {"key": self._encode_key(prefix)}}]  # This makes it linearizable.
+        answers = {}
+        for endpoint in self._endpoints[self._endpoint_index :] + self._endpoints[: self._endpoint_index]:
+            with suppress(_RequestError):
+                answers[endpoint] = self._call_member(endpoint, "kv/txn", request).get("succeeded")
+            if answers.get(endpoint) and not asks_all:
+                break
+        if not answers:
+            raise StoreUnavailableError(f"The store {self._url} is unavailable.")
+        if not (listed_endpoint := next((endpoint for endpoint, has_key in answers.items() if has_key), None)):
+            return False
+        for endpoint in (endpoint for endpoint, has_key in answers.items() if not has_key):
+            with suppress(_RequestError, urllib3.exceptions.HTTPError, ConnectionError):
+                metrics = self._pool.urlopen(
+                    "GET", f"{endpoint}/metrics", timeout=self._create_timeout(), redirect=False
+                )
+                key = self._encode_key(prefix + parse_process_id(endpoint, metrics))
+                request["success"] = [{"request_put": {"key": key, "value": _PROCESS_VALUE}}]
+                self._call_member(listed_endpoint, "kv/txn", request)
+        if not answers.get(self._endpoints[self._endpoint_index]):
+            self._endpoint_index = self._endpoints.index(listed_endpoint)
+        return True
+
+    def _change_record(self, key: str, expected_revision: int, operation: _Json, guards: Sequence[Guard]) -> int | None:
         if self._is_compaction_due:
             self._is_compaction_due = False  # After a `ConfigError`, the caller can still record the job's failure.
             with suppress(StoreUnavailableError):
@@ -150,11 +184,11 @@ class EtcdStore:
         encoded_key = self._encode_key(key)
         # The gateway ignores unknown field names, so a misspelling here would make the write unconditional.
         comparison = {"key": encoded_key, "target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
-        request = {"compare": [comparison, *self._encode_guard(guard)], "success": [operation]}
+        request = {"compare": [comparison, *self._encode_guards(guards)], "success": [operation]}
         response = self._call_cluster("kv/txn", request, is_idempotent=False)
         if not response.get("succeeded"):
-            if guard:  # raises if it was the guard's comparison that failed
-                self._read_ranges([{"key": encoded_key, "count_only": True}], guard)
+            if guards:  # raises if it was a guard's comparison that failed
+                self._read_ranges([{"key": encoded_key, "count_only": True}], guards)
             return None
         revision = int(response["header"]["revision"])
         self._is_compaction_due |= revision % COMPACTION_INTERVAL_REVISIONS == 0
@@ -179,12 +213,14 @@ class EtcdStore:
         self._pool.clear()
 
     def _create_pool(self) -> urllib3.PoolManager:
-        return urllib3.PoolManager(
+        pool = urllib3.PoolManager(
             num_pools=len(self._endpoints),
             maxsize=_POOLED_CONNECTIONS_MAX,
             retries=False,
             ssl_context=_create_tls_context(*self._tls_files) if self._tls_files else None,
         )
+        pool.pool_classes_by_scheme = POOL_CLASSES
+        return pool
 
     def _read_tls_files(self) -> list[bytes]:
         with suppress(OSError):  # `_create_tls_context` reports it
@@ -215,25 +251,25 @@ class EtcdStore:
             f"--auto-compaction-retention={RETAINED_REVISION_COUNT}` and run `etcdctl compact {revision}` once as root."
         )
 
-    def _encode_key(self, key: str) -> str:
-        return b64encode(self._key_prefix + key.encode()).decode()
+    def _encode_key(self, key: str, *, is_per_process: bool = False) -> str:
+        data = self._key_prefix + key.encode()
+        return encode_process_key(data) if is_per_process else b64encode(data).decode()
 
-    def _encode_guard(self, guard: Guard | None) -> list[_Json]:
+    def _encode_guards(self, guards: Sequence[Guard]) -> list[_Json]:
         """etcd compares values bytewise, and every comparison of an absent key's value fails."""
-        if guard is None:
-            return []
         return [
             {
-                "key": self._encode_key(guard.key),
+                "key": self._encode_key(guard.key, is_per_process=guard.is_per_process),
                 "target": "VALUE",
                 "result": result,
                 "value": b64encode(bound).decode(),
             }
+            for guard in guards
             for result, bound in (("GREATER", guard.value_prefix), ("LESS", guard.value_prefix + b"\xff"))
         ]
 
-    def _read_ranges(self, ranges: list[_Json], guard: Guard | None) -> dict[str, Record]:
-        request = {"compare": self._encode_guard(guard), "success": [{"request_range": item} for item in ranges]}
+    def _read_ranges(self, ranges: list[_Json], guards: Sequence[Guard]) -> dict[str, Record]:
+        request = {"compare": self._encode_guards(guards), "success": [{"request_range": item} for item in ranges]}
         response = self._call_cluster("kv/txn", request, is_idempotent=True)
         if not response.get("succeeded"):
             raise GuardError

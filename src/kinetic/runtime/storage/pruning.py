@@ -1,33 +1,27 @@
 """Deletes the version files of stages whose commits no longer go to this worker's disk."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 
 from kinetic.errors import KineticError
-from kinetic.protocol.commit_history import get_history
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.store import Store
 
 
-def prune_versions(disk: Disk, store: Store, idle_seconds: float, on_fork: Callable[[], None]) -> None:
+def prune_versions(disk: Disk, store: Store, idle_seconds: float) -> None:
     """A stage that has written within `idle_seconds` is skipped, since its commit record may not list that copy yet."""
     stages = {get_commit_record_key(stage): stage for stage in disk.list_idle_stages(idle_seconds)}
     for key, record in (store.get_records(list(stages)) if stages else {}).items():
         commit_record = msgspec.msgpack.decode(record.value, type=CommitRecord)
-        if disk.find_forked_history(stages[key], get_history(commit_record)):
-            on_fork()
-        elif stages[key] in disk.list_idle_stages(idle_seconds):
+        if stages[key] in disk.list_idle_stages(idle_seconds):
             disk.delete_unlisted_files(stages[key], commit_record)
 
 
-async def prune_periodically(
-    disk: Disk, store: Store, failure_timeout_seconds: float, on_fork: Callable[[], None]
-) -> None:
+async def prune_periodically(disk: Disk, store: Store, failure_timeout_seconds: float) -> None:
     while True:
         await asyncio.sleep(2 * failure_timeout_seconds)
         with suppress(KineticError, OSError):  # The worker's other requests to the store and the disk report these.
-            await asyncio.to_thread(prune_versions, disk, store, failure_timeout_seconds, on_fork)
+            await asyncio.to_thread(prune_versions, disk, store, failure_timeout_seconds)

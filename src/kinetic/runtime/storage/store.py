@@ -3,17 +3,12 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
+from kinetic.protocol.host import Guard
+
 
 class Record(NamedTuple):
     value: bytes
     revision: int  # positive, and larger after every write of the key
-
-
-class Guard(NamedTuple):
-    """A precondition of a request: `key` exists, and its value is UTF-8 text with the proper prefix `value_prefix`."""
-
-    key: str
-    value_prefix: bytes
 
 
 class GuardError(Exception):
@@ -28,10 +23,10 @@ class Store(Protocol):
 
     def list_records(self, prefix: str) -> dict[str, Record]: ...
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes) -> int | None:
+    def swap_record(self, key: str, expected_revision: int, value: bytes, *guards: Guard) -> int | None:
         """Durably write `value` if the key's revision is `expected_revision` (0: absent).
 
-        Return the new revision, or None if the comparison failed.
+        Return the new revision, or None if the comparison failed or one of `guards` does not hold.
         """
 
     def delete_record(self, key: str, expected_revision: int) -> None:
@@ -47,12 +42,20 @@ class Store(Protocol):
 
 
 class GuardedStore(Store, Protocol):
-    """A `Store` whose requests raise `GuardError` unless `guard` holds in the store that executes them."""
+    """A `Store` whose requests raise `GuardError` unless all `guards` hold in the process that executes them."""
 
-    def get_records(self, keys: Sequence[str], guard: Guard | None = None) -> dict[str, Record]: ...
+    def get_records(self, keys: Sequence[str], *guards: Guard) -> dict[str, Record]: ...
 
-    def list_records(self, prefix: str, guard: Guard | None = None) -> dict[str, Record]: ...
+    def list_records(self, prefix: str, *guards: Guard) -> dict[str, Record]: ...
 
-    def swap_record(self, key: str, expected_revision: int, value: bytes, guard: Guard | None = None) -> int | None: ...
+    def delete_record(self, key: str, expected_revision: int, *guards: Guard) -> None: ...
 
-    def delete_record(self, key: str, expected_revision: int, guard: Guard | None = None) -> None: ...
+    def add_process_key(self, prefix: str, *guards: Guard) -> None:
+        """Make a per-process `Guard` with the key `prefix` hold in the process that executes this request."""
+
+    def share_process_key(self, prefix: str, *, asks_all: bool) -> bool:
+        """Return whether any process has its key with `prefix`. If so, add the others' keys through that process.
+
+        A process that does not replicate that one's data never sees its key. Unless `asks_all`, the search ends at
+        the first process that has its key.
+        """

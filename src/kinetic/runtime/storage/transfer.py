@@ -14,7 +14,8 @@ from msgspec import Struct
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import CheckResult, CopyRequest
-from kinetic.protocol.records import Commit, CommitId
+from kinetic.protocol.records import Commit, CommitId, Roster
+from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import decode_version
 from kinetic.runtime.network.framing import allocate_buffer
 from kinetic.runtime.network.links import SocketLink
@@ -50,6 +51,22 @@ class CheckVersions(_Message):
 
 class VersionsChecked(_Message):
     result: CheckResult
+
+
+class SurveyDisk(_Message):
+    epoch: int
+
+
+class DiskSurveyed(_Message):
+    report: DiskReport
+
+
+class WriteRoster(_Message):
+    roster: Roster
+
+
+class RosterWritten(_Message):
+    worker_id: str
 
 
 class OpenVersion(_Message):
@@ -131,6 +148,10 @@ TransferMessage = (
     | VersionWritten
     | CheckVersions
     | VersionsChecked
+    | SurveyDisk
+    | DiskSurveyed
+    | WriteRoster
+    | RosterWritten
     | OpenVersion
     | VersionOpened
     | ReadChunk

@@ -7,13 +7,15 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from io import FileIO
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult
-from kinetic.protocol.records import Commit, CommitId, StageState
+from kinetic.protocol.records import Commit, CommitId, Roster, StageState
+from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import compute_checksum, encode_version, iterate_version_parts
 from kinetic.runtime.network.links import SocketLink
 from kinetic.runtime.network.network import Network
@@ -62,6 +64,8 @@ class VersionService:
         for request_type in (
             transfer.WriteVersion,
             transfer.CheckVersions,
+            transfer.SurveyDisk,
+            transfer.WriteRoster,
             transfer.OpenVersion,
             transfer.ListBlocks,
             transfer.ReadIdentity,
@@ -135,6 +139,18 @@ class VersionService:
         with suppress(TransferError), self._borrow_channel(address) as channel:
             channel.send(transfer.CheckVersions(stage, checksums))
             return (await channel.receive(transfer.VersionsChecked)).result
+        return None
+
+    async def survey_disk(self, address: str, epoch: int) -> DiskReport | None:
+        with suppress(TransferError), open_channel(self._network, address) as channel:
+            channel.send(transfer.SurveyDisk(epoch))
+            return (await channel.receive(transfer.DiskSurveyed)).report
+        return None
+
+    async def write_roster(self, address: str, roster: Roster) -> str | None:
+        with suppress(TransferError), open_channel(self._network, address) as channel:
+            channel.send(transfer.WriteRoster(roster))
+            return (await channel.receive(transfer.RosterWritten)).worker_id
         return None
 
     async def load_version(self, stage: int, commit: Commit, addresses: Sequence[str]) -> Tensors | str:
@@ -236,9 +252,8 @@ class VersionService:
         final_path = await self._write_disk(self._disk.prepare_version, request)
         for offset in range(0, byte_count, WRITE_BACK_BYTES):
             await self._write_disk(write_back, offset)
-        await self._write_disk(link_file, path, final_path)
+        await self._write_disk(self._disk.publish_version, request, partial(link_file, path, final_path))
         self._cached_path = final_path
-        await self._write_disk(self._disk.record_version, request)
 
     def _accept_link(self, link: SocketLink, message: object) -> None:
         task = asyncio.create_task(self._serve_requests(Channel(self._network, link), message))
@@ -274,6 +289,10 @@ class VersionService:
             channel.send(transfer.VersionWritten(self._disk.worker_id, self._disk.host))
         elif isinstance(message, transfer.CheckVersions):
             channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
+        elif isinstance(message, transfer.SurveyDisk):
+            channel.send(transfer.DiskSurveyed(await self._call_disk(self._disk.create_report, message.epoch)))
+        elif isinstance(message, transfer.WriteRoster):
+            channel.send(transfer.RosterWritten(await self._call_disk(self._disk.write_roster, message.roster)))
         elif isinstance(message, transfer.OpenVersion):
             if message.is_newest:
                 self._disk.require_newest_commit(message.stage, message.id)
@@ -297,11 +316,13 @@ class VersionService:
         self._disk.write_version(request, data)
 
     async def _pull_from_sources(self, request: CopyRequest) -> None:
-        reasons = []
+        if request.source_id is not None and await self._write_disk(self._disk.link_version, request):
+            return
+        reasons, source_id = [], request.source_id or request.id
         for address in request.sources:
             try:
                 with open_channel(self._network, address) as channel:
-                    await self._pull_version(channel, request, await channel.open_version(request.stage, request.id))
+                    await self._pull_version(channel, request, await channel.open_version(request.stage, source_id))
                     return
             except TransferError as error:
                 reasons.append(f"{address}: {error}")
@@ -314,8 +335,7 @@ class VersionService:
 
         def commit_file() -> None:
             require_checksum(digest.hexdigest(), request.sha256)
-            writer.commit()
-            self._disk.record_version(request)
+            self._disk.publish_version(request, writer.commit)
 
         digest = hashlib.sha256()
         writer = await self._write_disk(lambda: FileWriter(self._disk.prepare_version(request)))

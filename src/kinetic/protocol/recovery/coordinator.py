@@ -1,0 +1,299 @@
+"""The recovery procedure. Every worker runs it before it trains, and one of them coordinates.
+
+1. Mark the store as recovering, which fences all workers, and then trust its process.
+2. Survey the disks until `select_versions` finds no risk, or only those that the operator has accepted.
+3. Choose an epoch above every term that may be in use, fence the disks with it, and select again from their answers.
+4. Save each selected version as commit (epoch, 0) in `durable_copies` failure domains.
+5. Write the roster to all but Q - 1 of its domains, then the commit records, and end the recovery.
+
+This is a round of Paxos with the disks as acceptors: step 3 stops the old store's leaders and any earlier coordinator,
+and after step 4 every later recovery selects these versions or their descendants. So timeouts only decide who tries.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from kinetic.errors import KineticError
+from kinetic.protocol.host import CopyRequest, CopyResult, Guard, Records
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.procedures import (
+    Procedure,
+    StepError,
+    await_call,
+    gather_calls,
+    overwrite_record,
+    read_records,
+    swap_record,
+)
+from kinetic.protocol.records import (
+    TERM_MAX,
+    UNCOMMITTED_TERMS_MAX,
+    WORKER_PREFIX,
+    Commit,
+    CommitId,
+    CommitRecord,
+    Member,
+    RecordBlock,
+    Roster,
+    WorkerRecord,
+    get_commit_record_key,
+)
+from kinetic.protocol.recovery.selection import Selection, select_versions
+from kinetic.protocol.recovery.state import (
+    ACCEPTANCE_KEY,
+    STATE_KEY,
+    STATUS_KEY,
+    TRUSTED_PROCESS,
+    DiskReport,
+    RecoveryHost,
+    RecoveryState,
+    RecoveryStatus,
+    decode_state,
+    decode_status,
+)
+from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, count_domains
+from kinetic.protocol.version_format import encode_block
+
+_TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many failure timeouts is replaced
+_POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
+# Each failed attempt uses up terms, so after this many they are a minute or more apart.
+_QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
+_NO_LEADER = Member("", "127.0.0.1:0", "", 0)  # No process listens on port 0.
+
+
+class _Survey(NamedTuple):
+    selection: Selection
+    reports: dict[str, DiskReport]  # by address
+    stored: dict[int, CommitRecord]
+    term_max: int  # of everything that was seen
+
+
+class Coordinator:
+    def __init__(
+        self, plan: Plan, host: RecoveryHost, name: str, *, has_checkpoint: bool, is_exclusive: bool = False
+    ) -> None:
+        """`name` identifies this process. See `select_versions` for the flags."""
+        self._plan, self._host, self._name = plan, host, name
+        self._select_versions = partial(select_versions, plan, is_exclusive=is_exclusive, has_checkpoint=has_checkpoint)
+        self._is_exclusive = is_exclusive
+        self._state: RecoveryState | None = None  # as this coordinator has last written it
+        self._heartbeat: Procedure | None = None
+        self._status_revision, self._status_changed_at = -1, math.inf
+        self._attempt_count = 0
+        self.status = RecoveryStatus()
+
+    async def await_epoch(self) -> int:
+        """Return the store's epoch, once it is trusted and no recovery is in progress."""
+        plan = self._plan
+        period_seconds = max(plan.heartbeat_seconds, _POLL_SECONDS_PER_WORKER * plan.stage_count * plan.replica_count)
+        while True:
+            attempt_count = self._attempt_count
+            try:
+                if (epoch := await self._run_round()) is not None:
+                    self._stop_heartbeat()
+                    return epoch
+            except StepError as error:
+                self._status_revision = -1  # An outage of the store does not count against the coordinator.
+                if self._attempt_count > attempt_count:
+                    self._set_status(replace(self.status, obstacles=(str(error),)))
+            is_slow = self._attempt_count > max(attempt_count, _QUICK_ATTEMPT_COUNT)
+            seconds = _SLOW_ATTEMPT_TIMEOUTS * plan.failure_timeout_seconds if is_slow else period_seconds
+            await await_call(partial(self._host.call_later, seconds))
+
+    async def start_recovery(self, state: RecoveryState, revision: int) -> None:
+        """The trust follows the new name, so that an earlier coordinator never continues in a restored store."""
+        state = replace(state, coordinator=f"{self._name} at {self._host.now}")
+        await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state))
+        self._state, self.status = state, RecoveryStatus(state.coordinator)
+        if not await await_call(partial(self._host.add_trust, [state.guard])):
+            raise StepError("the store did not answer")
+
+    async def attempt_recovery(self, state: RecoveryState, revision: int, accepted_risks: Sequence[str]) -> int | None:
+        """Return the new epoch, or None if `status` has reasons to wait. `state` must name this coordinator."""
+        survey = await self._survey_disks(0, accepted_risks)
+        if not survey:
+            return None
+        # The second interval covers the commits that leaders of the old store make until the disks are fenced.
+        epoch = (max(state.epoch, survey.term_max) // UNCOMMITTED_TERMS_MAX + 2) * UNCOMMITTED_TERMS_MAX
+        if epoch + UNCOMMITTED_TERMS_MAX > TERM_MAX:
+            raise KineticError(f"the job has used all {TERM_MAX} terms; start a new run from a checkpoint")
+        self._attempt_count += 1
+        state = replace(state, epoch=epoch)
+        revision = await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state), self._list_guards())
+        self._state = state
+        if not (survey := await self._survey_disks(epoch, accepted_risks)):
+            return None
+        if survey.term_max + UNCOMMITTED_TERMS_MAX > epoch:
+            raise StepError("a disk has a later term than the first survey found")
+        await self._rebuild_store(survey, epoch)
+        await swap_record(
+            self._host, STATE_KEY, revision, msgspec.json.encode(RecoveryState(epoch)), self._list_guards()
+        )
+        steps = ", ".join("none" if step is None else str(step) for step in self.status.saved_steps)
+        self._host.log_event(f"the store was rebuilt from {len(survey.reports)} disks; the saved steps are {steps}")
+        return epoch
+
+    async def _run_round(self) -> int | None:
+        records = await read_records(self._host, [STATE_KEY, STATUS_KEY, ACCEPTANCE_KEY])
+        state, revision = decode_state(records)
+        if (is_trusted := await await_call(self._host.check_trust)) is None:
+            raise StepError("the store did not answer")
+        if is_trusted and not state.coordinator:
+            if not revision:
+                await swap_record(self._host, STATE_KEY, 0, msgspec.json.encode(state), [TRUSTED_PROCESS])
+            return state.epoch
+        is_own = self._state is not None and self._state.coordinator == state.coordinator
+        if is_own and is_trusted:
+            self._state = state
+            self._heartbeat = self._heartbeat or Procedure(self._publish_status())
+            return await self.attempt_recovery(state, revision, decode_status(records, ACCEPTANCE_KEY, state).risks)
+        self._stop_heartbeat()
+        if is_own or not state.coordinator or self._is_coordinator_silent(records):
+            self._host.log_event(
+                "the store may have lost records, so this worker rebuilds it from the disks", "warning"
+            )
+            await self.start_recovery(state, revision)
+        return None
+
+    def _is_coordinator_silent(self, records: Records) -> bool:
+        now, revision = self._host.now, sum(records[key][1] for key in (STATE_KEY, STATUS_KEY) if key in records)
+        if revision != self._status_revision:
+            self._status_revision, self._status_changed_at = revision, now
+        poll_seconds = _POLL_SECONDS_PER_WORKER * self._plan.stage_count * self._plan.replica_count
+        return now - self._status_changed_at > _TAKEOVER_TIMEOUTS * self._plan.failure_timeout_seconds + poll_seconds
+
+    async def _publish_status(self) -> None:
+        while True:
+            with suppress(StepError):
+                await overwrite_record(self._host, STATUS_KEY, msgspec.json.encode(self.status), self._list_guards())
+            await await_call(partial(self._host.call_later, 2 * self._plan.heartbeat_seconds))
+
+    def _stop_heartbeat(self) -> None:
+        if self._heartbeat:
+            self._heartbeat.is_running, self._heartbeat = False, None
+
+    def _list_guards(self) -> list[Guard]:
+        assert self._state
+        return [TRUSTED_PROCESS, self._state.guard]
+
+    def _set_status(self, status: RecoveryStatus) -> None:
+        reasons = (*status.obstacles, *status.risks)
+        if reasons and reasons != (*self.status.obstacles, *self.status.risks) and not self._is_exclusive:
+            self._host.log_event(f"the recovery waits (see `kinetic recover`): {'; '.join(reasons)}", "warning")
+        self.status = status
+
+    async def _survey_disks(self, epoch: int, accepted_risks: Sequence[str]) -> _Survey | None:
+        """Return None unless the recovery may continue. An `epoch` of 0 fences no disk."""
+        workers: Records | None = await await_call(partial(self._host.list_records, WORKER_PREFIX))
+        if workers is None:
+            raise StepError("the store did not answer")
+        members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in workers.values()]
+        keys = {get_commit_record_key(stage): stage for stage in range(self._plan.stage_count)}
+        records = await read_records(self._host, [ROSTER_KEY, *keys])
+        stored = {
+            keys[key]: msgspec.msgpack.decode(records[key][0], type=CommitRecord) for key in keys if key in records
+        }
+        calls = {member.address: partial(self._host.survey_disk, member.address, epoch) for member in members}
+        answers: dict[str, DiskReport | None] = await gather_calls(calls)
+        # A disk may answer at several addresses. One that another coordinator has fenced has made no promise.
+        addresses = {item.worker_id: address for address, item in sorted(answers.items()) if item}
+        reports = {
+            address: report
+            for address in addresses.values()
+            if (report := answers[address]) and (not epoch or report.epoch < epoch)
+        }
+        selection = self._select_versions(list(reports.values()), stored, _get_stored_roster(records, stored, members))
+        steps = (version.state.step if version else None for version in map(selection.versions.get, keys.values()))
+        self._set_status(RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps)))
+        if selection.obstacles or not set(selection.risks) <= set(accepted_risks):
+            return None
+        terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]
+        terms += [commit_id.term for report in reports.values() for _, commit_id in report.file_ids]
+        return _Survey(selection, reports, stored, max(terms))
+
+    async def _rebuild_store(self, survey: _Survey, epoch: int) -> None:
+        selection, reported_hosts = survey.selection, {item.worker_id: item.host for item in survey.reports.values()}
+        # To drop or add a disk here would be a change of the roster, of which a later recovery might not learn.
+        hosts = {worker_id: reported_hosts.get(worker_id, host) for worker_id, host in selection.roster.hosts.items()}
+        present_hosts = {reported_hosts[worker_id] for worker_id in hosts if worker_id in reported_hosts}
+        is_replaced = self._is_exclusive or selection.risks or len(present_hosts) < self._plan.durable_copies
+        roster = Roster(epoch, 0, reported_hosts if is_replaced else hosts)
+        reports = {address: item for address, item in survey.reports.items() if item.worker_id in roster.hosts}
+        calls = {
+            stage: partial(Procedure, self._save_version(stage, version, epoch, survey.reports, reports))
+            for stage, version in selection.versions.items()
+        }
+        commits: dict[int, Commit | str] = await gather_calls(calls)
+        if errors := [commit for commit in commits.values() if isinstance(commit, str)]:
+            raise StepError(errors[0])
+        written: dict[str, str | None] = await gather_calls(
+            {address: partial(self._host.write_roster, address, roster) for address in reports}
+        )
+        unwritten_count = count_domains(roster, roster.hosts.keys() - written.values())
+        if unwritten_count > selection.missing_count_max:
+            raise StepError(f"{unwritten_count} failure domains cannot write the roster")
+        await overwrite_record(
+            self._host, ROSTER_KEY, msgspec.json.encode(RosterRecord(0, roster)), self._list_guards()
+        )
+        for stage in range(self._plan.stage_count):
+            commit = commits.get(stage)
+            record = _create_commit_record(survey, stage, epoch, commit if isinstance(commit, Commit) else None)
+            value = msgspec.msgpack.encode(record)
+            await overwrite_record(self._host, get_commit_record_key(stage), value, self._list_guards())
+
+    async def _save_version(
+        self,
+        stage: int,
+        version: Commit,
+        epoch: int,
+        reports: Mapping[str, DiskReport],
+        targets: Mapping[str, DiskReport],
+    ) -> Commit | str:
+        """Return the new commit, or why it has too few copies. A disk that has the file only adds a name for it."""
+        plan, commit_id = self._plan, CommitId(epoch, 0)
+        limits = plan.max_staleness_steps, plan.buffer_bytes, plan.max_unsaved_steps
+        block = encode_block(RecordBlock(stage, commit_id, version.id, version.state, [], *limits))
+        sources = tuple(address for address, report in reports.items() if report.worker_id in version.locations)
+        request = CopyRequest(stage, commit_id, version.sha256, sources, block, None, (), source_id=version.id)
+        addresses, error = list(targets), "too few disks"
+        offset = stage * len(addresses) // plan.stage_count  # spreads the stages' new copies over the disks
+        copies: dict[str, str] = {}  # worker id by host
+        for address in sorted(addresses[offset:] + addresses[:offset], key=lambda address: address not in sources):
+            if len(copies) < plan.durable_copies and targets[address].host not in copies:
+                result: CopyResult = await await_call(partial(self._host.copy_version, address, request))
+                if result.worker_id == targets[address].worker_id:
+                    copies[result.host] = result.worker_id
+                else:
+                    error = f"{address}: {result.error}"
+        if len(copies) < plan.durable_copies:
+            return f"stage {stage}'s version has {len(copies)} of durable_copies={plan.durable_copies} copies ({error})"
+        return replace(version, id=commit_id, locations=tuple(copies.values()))
+
+
+def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> Roster:
+    """Before its first roster, as before format version 5, a job has the disks that its commit records name."""
+    if (roster := msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord).active).hosts:
+        return roster
+    hosts = {member.worker_id: member.host for member in members}
+    worker_ids = [member.worker_id for item in stored.values() if not item.is_vacant for member in item.get_members()]
+    worker_ids += [worker_id for item in stored.values() if item.commit for worker_id in item.commit.locations]
+    return Roster(hosts={worker_id: hosts.get(worker_id, worker_id) for worker_id in worker_ids})
+
+
+def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commit | None) -> CommitRecord:
+    """Keep the stored record's members. Keep its pins too, unless it is more than one commit behind the disks."""
+    record = survey.stored.get(stage) or CommitRecord(0, _NO_LEADER)
+    version, pins = survey.selection.versions.get(stage), list[Commit]()
+    if version and record.commit:
+        successor_ids = record.commit.id._replace(number=record.commit.id.number + 1), CommitId(record.term, 1)
+        if version.sha256 == record.commit.sha256 or version.id in successor_ids:
+            files = {(item.worker_id, *file_id) for item in survey.reports.values() for file_id in item.file_ids}
+            pins = [pin for pin in record.pins if any((name, stage, pin.id) in files for name in pin.locations)]
+    restored_term = epoch if version and record.term < version.id.term else record.restored_term
+    return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)

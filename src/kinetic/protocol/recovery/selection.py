@@ -1,0 +1,132 @@
+"""Decides from the disks' reports which version each stage continues from, and whether that may lose a saved step.
+
+A leader's first commit is a child of the last acknowledged one, and each further commit waits for its parent's
+acknowledgement. So a stage's file with the highest id contains every saved step, even if it was never acknowledged.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from kinetic.protocol.ledger import decode_ids, encode_ids
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitRecord, Roster
+from kinetic.protocol.recovery.state import DiskReport, VersionFile
+from kinetic.protocol.roster import compute_quorum
+
+
+class Selection(NamedTuple):
+    roster: Roster  # the newest that is known
+    versions: dict[int, Commit]  # by stage; `locations` are the disks that have reported a valid copy
+    missing_count_max: int  # of the roster's failure domains
+    risks: tuple[str, ...]  # see `RecoveryStatus`
+    obstacles: tuple[str, ...]
+
+
+def select_versions(
+    plan: Plan,
+    reports: Sequence[DiskReport],
+    stored: Mapping[int, CommitRecord],
+    stored_roster: Roster,
+    *,
+    is_exclusive: bool,
+    has_checkpoint: bool,
+) -> Selection:
+    """`stored` and `stored_roster` may be arbitrarily old, so they only ever prove that something is missing.
+
+    With `is_exclusive`, no other process uses the disks, and those that have not reported are gone. `has_checkpoint`
+    says that the job started from one, so that batches can be complete before a stage's first commit.
+    """
+    rosters = [report.roster for report in reports if report.roster]
+    roster = max(rosters, key=lambda roster: roster.id, default=stored_roster)
+    versions = _find_newest_versions(plan, reports, stored)
+    quorum = plan.durable_copies if is_exclusive else compute_quorum(roster, plan.durable_copies)
+    missing_domains = _describe_missing_domains(roster, reports, versions)
+    risks = list(missing_domains.values()) if len(missing_domains) >= quorum else []
+    if not (roster.hosts or is_exclusive):
+        risks.append("no disk that has reported knows the job's other disks")
+    empty_stages = [stage for stage in range(plan.stage_count) if stage not in versions]
+    lost_stages = set(empty_stages if risks and versions else ())
+    for stage, evidence in _find_lost_commits(plan, versions, stored, has_checkpoint):
+        if stage in versions:
+            risks.append(f"stage {stage}'s newest valid version has step {versions[stage].state.step}, but {evidence}")
+        else:
+            lost_stages.add(stage)
+    obstacles = [f"no disk that has reported has a valid version of stage {stage}" for stage in sorted(lost_stages)]
+    if (domain_count := len({report.host for report in reports})) < plan.durable_copies:
+        obstacles.append(f"only {domain_count} of durable_copies={plan.durable_copies} failure domains have reported")
+    return Selection(roster, _limit_complete_batches(plan, versions), quorum - 1, tuple(risks), tuple(obstacles))
+
+
+def _find_newest_versions(
+    plan: Plan, reports: Sequence[DiskReport], stored: Mapping[int, CommitRecord]
+) -> dict[int, Commit]:
+    """A file without a checksum of its own is valid if the store or a second copy confirms it."""
+    copies = Counter((file.stage, file.id, file.sha256) for report in reports for file in report.versions)
+
+    def is_valid(file: VersionFile) -> bool:
+        commit = stored[file.stage].commit if file.stage in stored else None
+        if commit and commit.sha256 == file.sha256:
+            return True
+        is_contradicted = commit is not None and commit.id == file.id and copies[file.stage, file.id, file.sha256] < 2
+        is_confirmed = copies[file.stage, file.id, file.sha256] >= min(2, plan.durable_copies)
+        return file.is_verified or (is_confirmed and not is_contradicted)
+
+    holders: defaultdict[VersionFile, list[str]] = defaultdict(list)
+    for report in reports:
+        for file in report.versions:
+            if file.stage < plan.stage_count and is_valid(file):
+                holders[file].append(report.worker_id)
+    return {
+        file.stage: Commit(file.id, file.sha256, tuple(holders[file]), file.state)
+        for file in sorted(holders, key=lambda file: (file.stage, file.id, len(holders[file])))
+    }
+
+
+def _describe_missing_domains(
+    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit]
+) -> dict[str, str]:
+    """Return a reason for each failure domain that may hold a later version or roster than the reports show."""
+    reports_by_id, reasons = {report.worker_id: report for report in reports}, dict[str, str]()
+    for worker_id, host in sorted(roster.hosts.items()):
+        if not (report := reports_by_id.get(worker_id)):
+            reasons[host] = f"failure domain {host} has a disk that has not reported"
+        elif report.is_damaged or any(
+            file_id > (versions[stage].id if stage in versions else NO_COMMIT_ID) for stage, file_id in report.file_ids
+        ):
+            reasons.setdefault(host, f"failure domain {host} has a damaged file")
+    return dict(sorted(reasons.items()))
+
+
+def _find_lost_commits(
+    plan: Plan, versions: Mapping[int, Commit], stored: Mapping[int, CommitRecord], has_checkpoint: bool
+) -> Iterator[tuple[int, str]]:
+    """Yield each stage that provably had a later acknowledged commit, as after a partial rollback, with the proof."""
+    complete = decode_ids(versions[0].state.complete) if 0 in versions else None
+    for stage in range(plan.stage_count):
+        version, stored_commit = versions.get(stage), stored[stage].commit if stage in stored else None
+        commit_id = version.id if version else NO_COMMIT_ID
+        if stored_commit and stored_commit.id > commit_id:
+            yield stage, f"the store names a later one of step {stored_commit.state.step}"
+        elif stage + 1 in versions and versions[stage + 1].state.upstream_id > commit_id:
+            yield stage, f"stage {stage + 1} has seen a later one"
+        elif version and complete and versions[0].id.number == 0 and commit_id >= versions[0].id:
+            continue  # An earlier recovery has limited `complete`, but only in the commit record.
+        elif complete and not (complete <= decode_ids(version.state.applied) if version else has_checkpoint):
+            yield stage, "it lacks batches that the first stage has recorded as complete"
+
+
+def _limit_complete_batches(plan: Plan, versions: dict[int, Commit]) -> dict[int, Commit]:
+    """Make the first stage issue again what another stage has lost. Without a loss, this changes nothing."""
+    if 0 not in versions:
+        return versions
+    complete = saved_complete = decode_ids(versions[0].state.complete)
+    for stage, version in versions.items():
+        complete = complete & decode_ids(version.state.applied)
+        if plan.has_predictor(stage):
+            complete &= decode_ids(version.state.fed_back)
+    if complete == saved_complete:
+        return versions
+    return versions | {0: replace(versions[0], state=replace(versions[0].state, complete=encode_ids(complete)))}

@@ -1,0 +1,103 @@
+"""The store's records about recovery, and what a recovery needs from outside. The records are JSON, for `Guard`."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+import msgspec
+from msgspec import Struct
+
+from kinetic.protocol.host import CopyRequest, Guard, Records, StoreHost
+from kinetic.protocol.records import NO_COMMIT_ID, CommitId, Roster, StageState
+
+STATE_KEY = "recovery/state"
+STATUS_KEY = "recovery/status"
+ACCEPTANCE_KEY = "recovery/acceptance"
+
+# It holds only in a store process that has served this run without a gap, or since a recovery. A restored store need
+# not contradict itself, but it is always served by a new process.
+TRUSTED_PROCESS = Guard("processes/", b"", is_per_process=True)
+
+
+class RecoveryState(Struct, frozen=True):
+    """Every request of a training worker is conditional on this record, with its epoch and without a coordinator."""
+
+    epoch: int = 0  # the term of the last recovery, or of its newest attempt
+    coordinator: str = ""  # set while a recovery is in progress
+
+    @property
+    def guard(self) -> Guard:
+        return Guard(STATE_KEY, msgspec.json.encode(self)[:-1])
+
+
+class RecoveryStatus(Struct, frozen=True):
+    """Why a recovery waits. The operator's acceptance of a loss is a copy of this record."""
+
+    coordinator: str = ""
+    risks: tuple[str, ...] = ()  # reasons why saved steps may be lost; `--accept-loss` continues despite them
+    obstacles: tuple[str, ...] = ()  # reasons why it cannot continue even then
+    saved_steps: tuple[int | None, ...] = ()  # from which the stages would continue; empty before the first survey
+
+
+class DiskState(Struct, frozen=True):
+    """What a disk keeps for recovery, besides its version files."""
+
+    epoch: int = 0  # the highest that it has seen
+    roster: Roster | None = None  # the newest that it was sent
+
+    def raise_epoch(self, epoch: int) -> "DiskState":
+        return DiskState(max(self.epoch, epoch), self.roster)
+
+    def add_roster(self, roster: Roster) -> "DiskState | None":
+        """Return None if a later recovery has fenced the roster's writer."""
+        if roster.epoch < self.epoch:
+            return None
+        return DiskState(roster.epoch, self.roster if self.roster and self.roster.id > roster.id else roster)
+
+    def is_fenced(self, request: CopyRequest) -> bool:
+        """A disk also asks this after the write. So a file is either in its next report, or never acknowledged."""
+        return max(request.id, request.confirmed or NO_COMMIT_ID).term < self.epoch
+
+
+class VersionFile(Struct, frozen=True, array_like=True):
+    stage: int
+    id: CommitId
+    sha256: str
+    state: StageState
+    is_verified: bool  # by its own checksum, which files before format version 5 lack
+
+
+class DiskReport(Struct, frozen=True, array_like=True):
+    worker_id: str
+    host: str
+    epoch: int  # the highest that it had seen before this request
+    roster: Roster | None
+    is_damaged: bool  # it has lost its epoch and its roster
+    file_ids: list[tuple[int, CommitId]]  # the stage and id of every version file
+    versions: list[VersionFile]  # each stage's readable files, down to the newest that is verified
+
+
+class RecoveryHost(StoreHost, Protocol):
+    def call_later(self, seconds: float, on_result: Callable[[None], None]) -> None: ...
+
+    def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None: ...
+
+    def check_trust(self, on_result: Callable[[bool | None], None]) -> None:
+        """The result is whether `TRUSTED_PROCESS` holds in any process of the store, or None without an answer."""
+
+    def add_trust(self, guards: Sequence[Guard], on_result: Callable[[bool | None], None]) -> None:
+        """Make `TRUSTED_PROCESS` hold in the process that executes this request, if `guards` hold there."""
+
+    def survey_disk(self, address: str, epoch: int, on_result: Callable[[DiskReport | None], None]) -> None:
+        """If `epoch` is above the disk's, it first durably refuses all writes of lower terms."""
+
+
+def decode_state(records: Records) -> tuple[RecoveryState, int]:
+    """Return the state and its revision. A job that has never been recovered may lack the record."""
+    value, revision = records.get(STATE_KEY, (b"{}", 0))
+    return msgspec.json.decode(value, type=RecoveryState), revision
+
+
+def decode_status(records: Records, key: str, state: RecoveryState) -> RecoveryStatus:
+    """Return the status or the acceptance at `key`, unless it belongs to another coordinator than that of `state`."""
+    status = msgspec.json.decode(records.get(key, (b"{}", 0))[0], type=RecoveryStatus)
+    return status if status.coordinator == state.coordinator else RecoveryStatus(state.coordinator)

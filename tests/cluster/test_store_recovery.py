@@ -1,0 +1,212 @@
+"""A cluster whose etcd is restarted, restored from a snapshot or deleted."""
+
+import re
+import shutil
+
+import pytest
+
+from kinetic import api
+from kinetic.errors import KineticError
+from kinetic.protocol.roster import ROSTER_KEY
+from tests.cluster.support import THROTTLED, run_command, stop_processes, wait_until
+from tests.etcd import EtcdCluster
+
+SETTINGS = THROTTLED | {"model.stages": 2, "cluster.replicas": 2, "cluster.durable_copies": 2}
+SETTINGS |= {"cluster.failure_timeout_seconds": 1}
+
+
+@pytest.fixture
+def etcd(request, tmp_path):
+    with EtcdCluster(tmp_path / "etcd", **getattr(request, "param", {})) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def create_cluster_job(etcd, create_job, tmp_path, monkeypatch):
+    api.create_credentials(tmp_path / "credentials")
+    access = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+    access |= {f"cluster.store_{name}": value for name, value in etcd.store_options.items() if name != "password"}
+    monkeypatch.setenv("KINETIC_STORE_PASSWORD", etcd.password or "")
+    return lambda settings=None, **options: create_job(SETTINGS | access | (settings or {}), **options)
+
+
+def start_machines(job, names):
+    return {name: job.start_worker(name) for name in names}
+
+
+def wait_for_roster(job, machines):
+    """Return the commit records once the roster has all `machines`."""
+    records = job.wait_for_replicas()
+    wait_until(lambda: len(job.run.store.list_records("disks/")) >= len(machines), job.describe_state)
+    return records
+
+
+def kill_machines(machines, names):
+    for name in list(names):
+        machines.pop(name).kill_group()
+
+
+def stop_job(job, machines):
+    api.stop_run(job.job_file)
+    assert not any(machine.wait_for_exit() for machine in machines.values())
+    return job.run.read_commit_records()
+
+
+def assert_job_continues(job, saved_records):
+    """The job must recover, and start from each stage's saved step or a later one."""
+    records = job.wait_for_commit_records(
+        lambda records: all(record.epoch > saved_records[stage].term for stage, record in records.items())
+    )
+    assert all(record.commit.state.step >= saved_records[stage].commit.state.step for stage, record in records.items())
+    job.wait_for_progress()
+    job.wait_for_replicas()
+    assert not job.run.read_control().failure
+    job.assert_audit_passes()
+
+
+def wait_for_risks(job):
+    return wait_until(lambda: (report := api.recover_run(job.job_file)).risks and report, job.describe_state)
+
+
+@pytest.mark.parametrize("etcd", [{}, {"uses_tls": True, "password": "secret"}], indirect=True, ids=["plain", "login"])
+def test_running_job_outlasts_a_restore(create_cluster_job, etcd, tmp_path):
+    job = create_cluster_job()
+    wait_for_roster(job, start_machines(job, "abcd"))
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    for _ in range(3):
+        saved_records = job.wait_for_progress()
+    assert not any(record.epoch for record in saved_records.values())
+    etcd.replace_data(snapshot)
+    assert_job_continues(job, saved_records)
+    assert api.recover_run(job.job_file).is_recovered
+
+
+def test_running_job_outlasts_the_deletion_of_etcd_and_exports_every_batch(create_cluster_job, etcd, tmp_path):
+    job = create_cluster_job({"limits.max_unsaved_steps": 100}, microbatch_count=4000)
+    job.block_completion()
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    saved_records = job.wait_for_progress()
+    etcd.replace_data(None)
+    assert_job_continues(job, saved_records)
+    job.allow_completion()
+    api.export_checkpoint(job.job_file, tmp_path / "expected", is_final=True)
+
+    saved_records = stop_job(job, machines)
+    etcd.replace_data(None)
+    assert "start the workers" in api.recover_run(job.job_file).describe_state()
+    start_machines(job, "abcd")
+    api.export_checkpoint(job.job_file, tmp_path / "restored", is_final=True)
+    restored, expected = ((tmp_path / name / "model.safetensors").read_bytes() for name in ("restored", "expected"))
+    assert restored == expected
+    assert api.audit_run(job.job_file).is_complete
+    job.assert_audit_passes()
+
+
+def test_restored_store_gets_the_settings_of_a_later_resume(create_cluster_job, etcd, tmp_path):
+    job = create_cluster_job()
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    stop_job(job, machines)
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    job.settings["limits.max_staleness_steps"] = 100
+    job.write_job_file()
+    api.resume_run(job.job_file)
+    start_machines(job, "abcd")
+    saved_records = job.wait_for_progress()
+    etcd.replace_data(snapshot)
+    assert_job_continues(job, saved_records)
+    assert job.run.plan.max_staleness_steps == 100
+
+
+def test_paused_leader_waits_for_the_machines_that_have_later_steps(create_cluster_job, etcd, tmp_path):
+    """Bug 293."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
+    machines = start_machines(job, "abcd")
+    record, workers = wait_for_roster(job, machines)[0], job.run.read_workers()
+    paused_workers = [workers[record.leader.worker_id], workers[min(workers.keys() - record.commit.locations)]]
+    late_names = machines.keys() - {worker.member.host for worker in paused_workers}
+    with stop_processes([worker.pid for worker in paused_workers]):
+        with stop_processes([worker.pid for worker in workers.values() if worker not in paused_workers]):
+            snapshot, snapshot_record = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0]
+        saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > snapshot_record.term)
+        kill_machines(machines, late_names)
+        etcd.replace_data(snapshot)
+
+    report = wait_for_risks(job)
+    assert report.risks == tuple(
+        f"failure domain {name} has a disk that has not reported" for name in sorted(late_names)
+    )
+    result = run_command("recover", job.job_file)
+    assert result.returncode == 1 and "--accept-loss" in result.stdout
+    assert "kinetic recover" in api.get_status(job.job_file).reason
+    with pytest.raises(KineticError, match="still waiting"):
+        api.export_checkpoint(job.job_file, tmp_path / "checkpoint", timeout_seconds=0)
+    assert job.run.read_commit_records()[0].commit.id == snapshot_record.commit.id
+    start_machines(job, late_names)
+    assert_job_continues(job, saved_records)
+
+
+def test_former_spare_and_dead_follower_do_not_delay_a_recovery(create_cluster_job, etcd, tmp_path):
+    """Bug 322."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 3})
+    machines = start_machines(job, "abc")
+    leader_name = wait_for_roster(job, machines)[0].leader.host
+    spare = job.start_worker("spare")
+    wait_until(lambda: "waiting as a spare" in spare.read_output())
+    spare.kill_group()
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    saved_records = job.wait_for_progress()
+    kill_machines(machines, [leader_name, min(machines.keys() - {leader_name})])
+    etcd.replace_data(snapshot)
+    job.start_worker(leader_name)
+    job.wait_for_commit_records(lambda records: records[0].commit.id.term > records[0].epoch > saved_records[0].term)
+    job.assert_audit_passes()
+
+
+def test_accepted_loss_continues_from_the_newest_remaining_versions(create_cluster_job, etcd):
+    job = create_cluster_job({"cluster.replicas": 1})
+    machines = start_machines(job, "ab")
+    wait_for_roster(job, machines)
+    saved_records = stop_job(job, machines)
+    etcd.replace_data(None)
+    shutil.rmtree(job.directory / "b")
+    job.start_worker("a")
+    assert "only 1 of durable_copies=2" in wait_for_risks(job).describe_state()
+    job.start_worker("b")
+    wait_until(lambda: not wait_for_risks(job).obstacles)
+    result = run_command("recover", job.job_file, "--accept-loss")
+    assert result.returncode == 0 and "failure domain b has a disk that has not reported" in result.stdout
+    assert_job_continues(job, saved_records)
+
+
+def test_replaced_machine_leaves_the_roster_and_is_not_awaited(create_cluster_job, etcd):
+    job = create_cluster_job({"model.stages": 1, "cluster.durable_copies": 1})
+    machines = start_machines(job, "ab")
+    (name,) = machines.keys() - {wait_for_roster(job, machines)[0].leader.host}
+    kill_machines(machines, [name])
+    job.start_worker("c")
+    wait_until(lambda: re.search(rb'"hosts":\{(?!.*"%s")(?=.*"c").*"pending":null' % name.encode(), read_roster(job)))
+    saved_records = job.wait_for_progress()
+    etcd.replace_data(None)
+    assert_job_continues(job, saved_records)
+
+
+def read_roster(job):
+    return job.run.store.get_records([ROSTER_KEY])[ROSTER_KEY].value
+
+
+@pytest.mark.parametrize("etcd", [{"member_count": 3}], indirect=True)
+def test_rolling_restart_needs_no_recovery_unless_one_is_forced(create_cluster_job, etcd):
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, start_machines(job, "ab"))
+    for index in range(4):
+        if index:
+            etcd.stop_member(index - 1)
+            etcd.start_member(index - 1)
+            etcd.wait_until_healthy()
+        wait_until(lambda count=3 + index: len(job.run.store.list_records("processes/")) == count)
+    saved_records = job.wait_for_progress()
+    assert not any(record.epoch for record in saved_records.values())
+    assert api.recover_run(job.job_file, force=True).is_recovered
+    assert_job_continues(job, saved_records)
