@@ -1,5 +1,6 @@
 """The contract of losses and metrics: each program gives the result of plain PyTorch, or is refused with a remedy."""
 
+import re
 import sys
 import types
 from collections.abc import Callable
@@ -22,11 +23,19 @@ from kinetic.learning.sums import view_sums
 from kinetic.pytorch import Pipeline, compute_causal_lm_loss, compute_ctc_loss
 from tests import pytorch_support
 from tests.pytorch_support import Chain, convert_to_tensors
-from tests.unit.test_pytorch_losses import create_mask, create_sgd, pool_frames
+from tests.unit.test_pytorch_losses import create_sgd
 
 EXAMPLE_COUNT, STEP_MICROBATCHES, WIDTH, TOKEN_COUNT = 24, 3, 8, 6
 BATCH_REMEDY = r"function\(outputs, batch\)"
 pytestmark = pytest.mark.filterwarnings("ignore:Using a target size")
+
+
+def create_mask(lengths, values):
+    return torch.arange(values.shape[1], device=values.device) < lengths[:, None]
+
+
+def pool_frames(values, lengths):
+    return (values * create_mask(lengths, values)[..., None]).sum(1) / lengths[:, None]
 
 
 class Layer(nn.Linear):
@@ -224,7 +233,7 @@ def create_separator():
 
 def create_fixed_length_model(output_width, function):
     def add_positions(layer, features, _):
-        return layer(features + torch.eye(9, 3))
+        return layer(features + torch.eye(9, 3, device=features.device))
 
     return lambda: [LengthsLayer(3, WIDTH, add_positions), Layer(WIDTH, output_width, function)]
 
@@ -648,6 +657,16 @@ def test_the_built_in_head_learns_a_loss_that_takes_the_batch(create_chain, name
     initial_loss, initial_head_loss = chain.evaluate_model()["loss"], measure_head_loss()
     assert chain.train_steps(range(80), delay=2).evaluate_model()["loss"] < 0.9 * initial_loss
     assert measure_head_loss() < 0.9 * initial_head_loss
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
+@pytest.mark.parametrize("name", [name for name in EXACT_PROGRAMS if not re.search("numpy|metric_of_clips", name)])
+def test_training_on_cuda_equals_training_on_the_cpu(create_chain, name):
+    expected, actual = (
+        create_chain(EXACT_PROGRAMS[name], model={"device": device}).train_steps(range(12), delay=1).evaluate_model()
+        for device in ("cpu", "cuda")
+    )
+    assert actual == pytest.approx(expected, rel=1e-2)
 
 
 def test_the_head_of_the_user_returns_all_outputs_for_a_loss_that_takes_the_batch(create_chain):

@@ -181,9 +181,9 @@ def prepare_measurement(module: nn.Module) -> Iterator[None]:
 
     Also fill the matrices that are zero, through which the outputs would get no gradient.
     """
-    matrices = [parameter.data for parameter in module.parameters() if parameter.ndim > 1 and not parameter.any()]
+    matrices = [parameter for parameter in module.parameters() if parameter.ndim > 1 and not parameter.any()]
     for matrix in matrices:
-        matrix.copy_(draw_values(matrix.shape, matrix.device) / matrix.shape[-1])
+        matrix.data.copy_(draw_values(matrix.shape, matrix.device) / matrix.shape[-1])
     buffers = [(layer, *item) for layer in module.modules() for item in layer.named_buffers(recurse=False)]
     for layer, name, buffer in buffers:
         setattr(layer, name, buffer.clone())
@@ -198,7 +198,7 @@ def prepare_measurement(module: nn.Module) -> Iterator[None]:
         yield
     finally:
         for matrix in matrices:
-            matrix.zero_()
+            matrix.data.zero_()
         for layer in layers:
             layer.training = True
         for layer, dropout in dropouts.items():
