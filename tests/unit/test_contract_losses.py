@@ -93,7 +93,7 @@ def collate_examples(label_padding, examples):
 def list_examples(program):
     with torch.random.fork_rng([]):
         torch.manual_seed(0)
-        return [program.create_example(index) for index in range(EXAMPLE_COUNT)]
+        return [program.create_example(index) | {"index": index} for index in range(EXAMPLE_COUNT)]
 
 
 @pytest.fixture
@@ -628,7 +628,8 @@ def test_a_step_and_the_held_out_values_equal_those_of_pytorch_on_one_batch(crea
         actual = chain.evaluate_model()
         assert {key: actual[key] for key in expected} == pytest.approx(expected, rel=1e-4)
 
-    step_examples = [examples[row] for index in range(step_microbatches) for row in chain.dataset.list_indices(index)]
+    batches = [chain.dataset.read_microbatches(range(index, index + 1)) for index in range(step_microbatches)]
+    step_examples = [examples[index] for batch in batches for index in batch.extras["index"]]
     compute_plain_value(plain_loss, *run_plain_model(program, model, step_examples)).backward()
     for index in range(step_microbatches):
         chain.run_backward(*chain.run_forward(index, is_backlogged=index % 2))
