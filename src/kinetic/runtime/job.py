@@ -269,7 +269,7 @@ def create_job(
         *(config, dataset, import_paths, previous.model_profile if previous else None),
         saved_parameters={} if previous and weights_path and not weights_identity else None,
     )
-    is_ctc_model = (model.profile.chain or {}).get("label_kind") == "ctc"
+    is_ctc_model = (model.profile.chain or {}).get("has_blank", False)
     data = pin_dataset(data, dataset, is_dense_model=not config.model.factory, is_ctc_model=is_ctc_model)
     config = replace(config, model=replace(config.model, stages=model.stage_count), data=data)
     buffer_bytes, spill_threshold_bytes = size_buffer(
