@@ -151,7 +151,7 @@ def test_a_gradient_hook_that_masks_a_parameter_takes_effect():
 
 
 INVALID_FRAME_MODELS = [
-    (lambda: [nn.Linear(6, 6), AnnealedLinear(6, 4)], "stage 1 returns other values when a forward pass is repeated"),
+    (lambda: [nn.Linear(6, 6), AnnealedLinear(6, 4)], "stage 1 or the loss depends on state that is not saved"),
     (lambda: build_with_hook(lambda model: model.register_forward_hook(print)), "hooks of an nn.Sequential"),
     (lambda: build_with_hook(lambda model: model[0].bias.register_hook(torch.tanh)), "'0.bias' has a gradient hook"),
     (lambda: build_with_hook(lambda model: model[0].bias.register_post_accumulate_grad_hook(id)), "would never run"),

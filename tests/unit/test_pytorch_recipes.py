@@ -27,7 +27,7 @@ def draw_fixed_matrix(size=16):
 
 
 def reopen_model(model, profile, **options):
-    return PytorchModel(model._model, model._training, model._predictor, model._dataset, profile, **options)
+    return PytorchModel(model._builder.model, model._training, model._predictor, model._dataset, profile, **options)
 
 
 @pytest.mark.parametrize(

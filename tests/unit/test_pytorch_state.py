@@ -1,6 +1,5 @@
 """Backward hooks, and state outside parameters, against plain PyTorch."""
 
-import itertools
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,16 +13,11 @@ from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
 from tests.unit.test_pytorch_recipes import reopen_model
 
-global_step = 0
-
 
 class StatefulLayer(nn.Linear):
-    class_step = 0
-
     def __init__(self, transform):
         super().__init__(FEATURE_COUNT, 8)
         self.transform, self.step, self.temperature, self.cache = transform, 0, 2.0, None
-        self.schedule, self.counter = SimpleNamespace(steps={"train": 0}), itertools.count()
         self.register_buffer("unsaved_step", torch.tensor(0), persistent=False)
         self.register_buffer("saved_step", torch.tensor(0))
 
@@ -38,99 +32,6 @@ def create_sgd(parameters, learning_rate):
 def create_factory(transform, **options):
     options = {"create_optimizer": create_sgd} | options
     return lambda: Pipeline([StatefulLayer(transform), nn.Linear(8, CLASS_COUNT)], **options)
-
-
-def anneal_temperature(layer, values):
-    layer.temperature = max(0.5, 0.999999 * layer.temperature)
-    return values / layer.temperature
-
-
-def unfreeze_after_warmup(layer, values):
-    layer.step += 1
-    return values if layer.step > 400 else values.detach()
-
-
-def decay_periodically(layer, values):
-    layer.step, values = layer.step + 1, values / layer.temperature
-    layer.temperature *= 0.9 if layer.step % 300 == 0 else 1
-    return values
-
-
-def reverse_gradient_later(layer, values):
-    layer.schedule.steps["train"] += 1
-    values.register_hook(lambda gradient: -gradient * min(1, layer.schedule.steps["train"] // 100 / 5 + 0.1))
-    return values
-
-
-def count_in_class(layer, values):
-    type(layer).class_step += 1
-    return values * (1 + (type(layer).class_step > 400))
-
-
-def count_in_global(layer, values):
-    global global_step
-    global_step += 1
-    return values * (1 + (global_step > 400))
-
-
-def count_in_unsaved_buffer(layer, values):
-    layer.unsaved_step += 1
-    return values * (1 + (layer.unsaved_step > 400))
-
-
-def count_with_iterator(layer, values):
-    return values * (1 + (next(layer.counter) > 400))
-
-
-def keep_first_mean(layer, values):
-    layer.cache = values.detach().mean() if layer.cache is None else layer.cache
-    return values - layer.cache
-
-
-@pytest.mark.parametrize(
-    ("transform", "name"),
-    [
-        (anneal_temperature, r"stages\[0\].temperature"),
-        (unfreeze_after_warmup, r"stages\[0\].step"),
-        (decay_periodically, r"stages\[0\].step"),
-        (reverse_gradient_later, "schedule.steps.train"),
-        (count_in_class, "class_step"),
-        (count_in_global, "global_step"),
-        (count_in_unsaved_buffer, r"stages\[0\].unsaved_step"),
-        (count_with_iterator, "counter"),
-        (keep_first_mean, "cache"),
-    ],
-)
-def test_unsaved_state_that_changes_a_result_is_refused_by_name(transform, name):
-    with pytest.raises(ConfigError, match=f"{name}.*register_buffer"):
-        create_model(create_factory(transform))
-
-
-def test_a_loss_with_an_annealed_weight_is_refused():
-    step = 0
-
-    def compute_loss(outputs, labels):
-        nonlocal step
-        step += 1
-        return functional.cross_entropy(outputs, labels) + (step > 500) * outputs.square().mean()
-
-    with pytest.raises(ConfigError, match=r"the loss.*loss\.step"):
-        create_model(create_factory(lambda _, values: values, loss=compute_loss))
-
-
-def test_an_optimizer_hook_that_sets_an_attribute_of_the_model_is_refused():
-    def build_pipeline():
-        layer, steps = StatefulLayer(lambda layer, values: values / layer.temperature), itertools.count()
-
-        def create_optimizer(parameters, learning_rate):
-            optimizer = create_sgd(parameters, learning_rate)
-            optimizer.register_step_post_hook(lambda *_: setattr(layer, "temperature", 2 - (next(steps) > 100)))
-            return optimizer
-
-        return Pipeline([layer], create_optimizer=create_optimizer)
-
-    with pytest.raises(ConfigError, match=r"create_optimizer.*steps"):
-        create_model(build_pipeline)
 
 
 @pytest.mark.parametrize("is_hook", [False, True])
@@ -294,5 +195,5 @@ def test_a_value_that_an_earlier_stage_passes_through_an_attribute_is_refused(re
         stages[0].register_forward_hook(draw_weight)
         return Pipeline(stages, loss=lambda *arguments: mixup.weight * functional.cross_entropy(*arguments))
 
-    with pytest.raises(ConfigError, match=f"{reader}.*separate processes"):
+    with pytest.raises(ConfigError, match=r"stage 1 or the loss.*separate processes"):
         create_model(build_pipeline)

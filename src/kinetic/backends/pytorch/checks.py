@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, NamedTuple
 
 import torch
@@ -85,6 +85,8 @@ def run_chain(
     devices: Sequence[torch.device],
     start: tuple[DryRun, int] | None = None,
     before_backward: Callable[[], object] | None = None,
+    *,
+    has_backward: bool = True,
 ) -> DryRun:
     """Run each stage forward and backward, leaving its saved tensors unchanged.
 
@@ -113,7 +115,8 @@ def run_chain(
             if before_backward:
                 before_backward()
                 module.to(device)
-            _run_backward(run, stage, module, get_differentiable(inputs), outputs)
+            if has_backward:
+                _run_backward(run, stage, module, get_differentiable(inputs), outputs)
         tensors = [
             (item.cpu() if index == 0 or item.requires_grad else item).detach().requires_grad_(item.requires_grad)
             for index, item in enumerate(tensors)
@@ -235,6 +238,11 @@ def _get_boundary_shape(value: Any, targets: Targets, needs_head: bool) -> tuple
     return get_frame_shape(tensors[0], targets) if tensors[0].shape[:1] == targets.labels.shape[:1] else None
 
 
+def use_device(device: torch.device) -> AbstractContextManager[object]:
+    """Make it the device of the user's `.cuda()`."""
+    return torch.cuda.device(device) if device.type == "cuda" else nullcontext()
+
+
 @contextmanager
 def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
     """Move `module` to `device`. Afterwards check its parameters, restore its saved buffers and move it back."""
@@ -249,7 +257,8 @@ def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
     parameters = {name: (parameter, parameter.detach().clone()) for name, parameter in module.named_parameters()}
     handles = allow_single_frame_batches(module)
     try:
-        yield
+        with use_device(device):
+            yield
         for name, item in module.named_parameters():
             if (
                 name not in parameters

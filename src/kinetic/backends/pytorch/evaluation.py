@@ -1,23 +1,23 @@
 """Held-out evaluation of a whole pipeline."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, nn
+from torch import Tensor
 
 from kinetic.backends.pytorch.boundary import Targets, convert_outputs, move_outputs
-from kinetic.backends.pytorch.buffers import allow_single_frame_batches
-from kinetic.backends.pytorch.checks import run_chain
+from kinetic.backends.pytorch.checks import run_chain, use_device
 from kinetic.backends.pytorch.ctc import CtcMask
 from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.metrics import MetricTotals
 from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_named_inputs
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
+from kinetic.backends.pytorch.probe import disable_compilation, use_evaluation_mode
+from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.errors import DataError
 from kinetic.interfaces import Batch, Dataset
@@ -28,24 +28,24 @@ _TOTAL_RISE_MIN, _TERM_RISE_MIN = 0.02, 0.5  # fractions of the whole loss, and 
 
 
 class PipelineEvaluator:
-    """Evaluates one set of weights in a new `pipeline`, because a layer may cache what it derives from them."""
+    """Evaluates any number of weight sets in one `pipeline`."""
 
-    def __init__(self, pipeline: Pipeline, loss: Loss, dataset: Dataset, devices: Sequence[torch.device]) -> None:
-        self._pipeline, self._loss, self._dataset, self._devices = pipeline, loss, dataset, devices
-        self._meter = DenominatorMeter(loss, dataset, devices[-1])
+    def __init__(
+        self, pipeline: Pipeline, chain: ChainProfile, dataset: Dataset, devices: Sequence[torch.device]
+    ) -> None:
+        self.pipeline, self._loss, self._dataset, self._devices = pipeline, Loss(pipeline, chain), dataset, devices
+        self._chain, self._training_batch = chain, dataset.read_microbatches(range(1))
 
     def evaluate_parameters(
         self, parameters: Mapping[str, Array], batches: Iterable[Batch], predictions: PredictionSummary | None = None
     ) -> dict[str, float]:
-        pipeline = self._pipeline
-        load_tensors(pipeline, {name: torch.tensor(values) for name, values in parameters.items()}, "the checkpoint")
-        # The class weights call the loss before the first pass. A layer may keep a cache until its next training pass.
-        if self._loss.profile.uses_stage_tensors or self._loss.profile.has_cached_modules:
-            run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
-        for module, device in zip(pipeline.stages, self._devices, strict=True):
-            module.to(device)
-        totals = MetricTotals(pipeline, self._loss, self._meter, self._dataset, predictions)
-        with torch.no_grad(), _use_evaluation_mode([get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]):
+        pipeline = self.pipeline
+        self._load_parameters(parameters)
+        self._loss = Loss(pipeline, self._chain)  # It keeps class weights, which may be among the parameters.
+        meter = DenominatorMeter(self._loss, self._dataset, self._devices[-1])
+        totals = MetricTotals(pipeline, self._loss, meter, self._dataset, predictions)
+        modules = [get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]
+        with use_evaluation_mode(modules), use_device(self._devices[-1]):
             batches = list(batches) if predictions else batches
             for batch in batches:
                 totals.add_batch(*self._run_stages(batch), batch)
@@ -58,6 +58,16 @@ class PipelineEvaluator:
             ):
                 predictions.clear_transcripts()
         return metrics
+
+    def _load_parameters(self, parameters: Mapping[str, Array]) -> None:
+        """As in plain PyTorch, a training pass precedes the evaluation: a layer may keep a cache until its next one."""
+        pipeline, tensors = self.pipeline, {name: torch.tensor(values) for name, values in parameters.items()}
+        load_tensors(pipeline, tensors, "the checkpoint")
+        for module, device in zip(pipeline.stages, self._devices, strict=True):
+            module.to(device)
+        with disable_compilation():
+            run_chain(pipeline, self._training_batch, self._devices, has_backward=False)
+        load_tensors(pipeline, tensors, "the checkpoint")
 
     def _is_ctc_auxiliary(self, batches: list[Batch], mean_loss: float) -> bool:
         """Return whether the loss's other terms rise with other clips' features, unlike a regularizer."""
@@ -75,14 +85,14 @@ class PipelineEvaluator:
         return loss_sum / label_count
 
     def _run_stages(self, batch: Batch) -> tuple[list[Tensor], Targets]:
-        first_stage, pass_lengths = self._pipeline.stages[0], self._pipeline.pass_lengths
+        first_stage, pass_lengths = self.pipeline.stages[0], self.pipeline.pass_lengths
         values, targets = convert_first_inputs(first_stage, batch, self._devices[0], pass_lengths=pass_lengths)
         targets = self._loss.prepare_targets(targets, self._devices[-1])
-        for stage, (module, device) in enumerate(zip(self._pipeline.stages, self._devices, strict=True)):
+        for stage, (module, device) in enumerate(zip(self.pipeline.stages, self._devices, strict=True)):
             if len(set(self._devices)) > 1:  # stages may share a frozen parameter
                 module.to(device)
             named_inputs = copy_named_inputs(self._loss.profile.input_names[stage], targets, device)
-            with report_user_errors(f"stage {stage}, during evaluation,"):
+            with report_user_errors(f"stage {stage}, during evaluation,"), use_device(device):
                 values = convert_outputs(module(*move_outputs(values, device), **named_inputs))
         return values, targets
 
@@ -100,21 +110,3 @@ def _view_frames(batch: Batch) -> tuple[Array, NDArray[np.bool_]]:
     frames = np.moveaxis(batch.features, batch.time_axis, 1)
     lengths = np.full(len(frames), frames.shape[1]) if batch.lengths is None else batch.lengths
     return frames, np.arange(frames.shape[1]) < lengths[:, None]
-
-
-@contextmanager
-def _use_evaluation_mode(modules: Sequence[nn.Module]) -> Iterator[None]:
-    """Call `eval`, and `train` afterwards: a layer may derive state from its weights in them, as LoRA does."""
-    modes = {layer: layer.training for module in modules for layer in module.modules()}  # parents first
-    for layer in modes:
-        if layer.training:
-            layer.eval()
-    handles = allow_single_frame_batches(nn.ModuleList(modules))
-    try:
-        yield
-    finally:
-        for handle in handles:
-            handle.remove()
-        for layer, is_training in modes.items():
-            if layer.training != is_training:
-                layer.train(is_training)

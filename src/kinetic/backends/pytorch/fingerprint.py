@@ -1,5 +1,6 @@
 """Compares tensors between processes, whose processors may round the values of a factory differently."""
 
+import math
 import zlib
 
 import numpy as np
@@ -28,3 +29,11 @@ def compute_fingerprint(array: Array) -> list[float]:
 def list_mismatches(first: Array, second: Array, tolerances: Array) -> list[int]:
     """Return the indices of the fingerprints, one a row, that differ by more than their relative tolerance."""
     return np.flatnonzero(np.abs(first - second).max(axis=1, initial=0) > tolerances * first[:, 0]).tolist()
+
+
+def measure_distance(first: Array, second: Array) -> float:
+    """Return the largest relative error between the fingerprints of floats, one a row."""
+    if first.shape != second.shape:
+        return math.inf
+    norms = np.maximum(first[:, 0], second[:, 0])
+    return float((np.abs(first - second).max(axis=1) / np.where(norms, norms, 1)).max())

@@ -88,15 +88,6 @@ def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mappin
     return [{names[id(parameter)] for parameter in group} for group in groups]
 
 
-def run_step_hooks(optimizers: Sequence[torch.optim.Optimizer], model: nn.Module) -> None:
-    """Make a trial step of each optimizer that has a hook."""
-    for optimizer in filter(list_step_hooks, optimizers):
-        for parameter in (item for group in optimizer.param_groups for item in group["params"]):
-            parameter.grad = torch.ones_like(parameter)
-        with _ModelAccessGuard(model):
-            optimizer.step()
-
-
 def _refers_to_model(optimizer: torch.optim.Optimizer, model: nn.Module) -> bool:
     model_ids = {*map(id, model.modules()), *map(id, model.parameters())}
     return any(id(value) in model_ids for _, value in iterate_objects({"step": optimizer.step}))

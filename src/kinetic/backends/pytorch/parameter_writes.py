@@ -1,17 +1,10 @@
 """Detects a `forward` that modifies parameters. A clamp or a moving average changes none at the initial weights."""
 
-import math
-import time
-import zlib
-from collections.abc import Collection, Iterator
-from contextlib import contextmanager
-
 import numpy as np
-from torch import nn
+import torch
+from torch import Tensor, nn
 
 from kinetic.errors import ConfigError
-
-_IDLE_RATIO = 99  # the checks take at most 1% of the time
 
 
 def create_modification_error(name: str) -> ConfigError:
@@ -22,31 +15,29 @@ def create_modification_error(name: str) -> ConfigError:
 
 
 class ParameterWriteChecker:
+    """Loading a weight version would discard a write, so each load compares the checksums of the previous one."""
+
     def __init__(self, module: nn.Module) -> None:
-        self._module, self._due_at = module, -math.inf
-        self._frozen_names = {name for name, parameter in module.named_parameters() if not parameter.requires_grad}
-        self._frozen_checksums: dict[str, int] = {}  # before the first pass
+        layers = dict(module.named_modules(remove_duplicate=False))  # TorchScript has no `get_submodule`
+        paths = {name: name.rpartition(".") for name, _ in module.named_parameters()}
+        self._locations = {name: (layers[path], attribute) for name, (path, _, attribute) in paths.items()}
+        self._checksums: list[int] | None = None
 
-    @contextmanager
-    def check_pass(self, assigned_names: Collection[str]) -> Iterator[None]:
-        """`assigned_names` are the frozen parameters whose values a leader has sent, which ends their comparison."""
-        if assigned_names:
-            self._frozen_names, self._frozen_checksums = set(), {}
-        if time.monotonic() < self._due_at:
-            yield
-            return
-        expected = self._compute_checksums() | self._frozen_checksums
-        self._frozen_checksums = {name: checksum for name, checksum in expected.items() if name in self._frozen_names}
-        yield
-        for name, checksum in self._compute_checksums().items():
-            if checksum != expected.get(name):
-                raise create_modification_error(name)
+    def record_checksums(self) -> None:
+        self._checksums = self._compute_checksums()
 
-    def _compute_checksums(self) -> dict[str, int]:
-        started_at = time.thread_time()
-        checksums = {
-            name: zlib.crc32(np.ravel(parameter.numpy(force=True)).data)
-            for name, parameter in self._module.named_parameters()
-        }
-        self._due_at = time.monotonic() + 2 * _IDLE_RATIO * (time.thread_time() - started_at)
-        return checksums
+    def require_unchanged(self) -> None:
+        if self._checksums is not None:
+            for name, old, new in zip(self._locations, self._checksums, self._compute_checksums(), strict=True):
+                if old != new:
+                    raise create_modification_error(name)
+
+    def _compute_checksums(self) -> list[int]:
+        """Add the values' bits as 64-bit integers, which takes one read of the memory and one transfer."""
+        parameters: list[Tensor] = [getattr(*location).detach() for location in self._locations.values()]
+        if all(item.is_cpu for item in parameters):
+            words = [item.numpy().ravel("K").view(np.uint32) for item in parameters]
+            return [
+                int(item[: len(item) & ~1].view(np.uint64).sum()) + int(item[-1]) if len(item) else 0 for item in words
+            ]
+        return torch.stack([item.view(torch.int32).sum(dtype=torch.int64) for item in parameters]).tolist()

@@ -57,6 +57,7 @@ class Pipeline:
         metrics: Held-out metrics by name. Each is called like `loss`, and returns its value for the given rows or a
             tuple of a sum and a count. An object with `reset`, `update` and `compute` gets each batch in `update`.
         decode_tokens: Converts token ids to text, for `word_error_rate`. The default joins the data set's tokens.
+        verify_passes: Whether each process checks with extra passes that the stages depend on no unsaved state.
     """
 
     stages: Sequence[Any]  # modules, or a `StageFactory` for each
@@ -75,6 +76,7 @@ class Pipeline:
     pass_lengths: bool = True
     metrics: Mapping[str, Callable[..., Any]] = field(default_factory=dict)
     decode_tokens: TokenDecoder | None = None
+    verify_passes: bool = True
 
 
 class SequentialSlice(nn.Module):

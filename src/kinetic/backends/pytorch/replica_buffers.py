@@ -129,6 +129,10 @@ class ReplicaBuffers:
             # Not in place, because `initial` shares the memory of the factory's parameters.
             self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
 
+    def copy_values(self) -> Tensors:
+        """Return the selected values of the buffers, without a reference to their weight version."""
+        return {name: self._values[name].copy() for name in self._buffers}
+
     def run_load_hooks(self, module: nn.Module) -> None:
         """Let `module` derive its unsaved state from the selected values, if they are not those of the factory."""
         if any(values is not self._state.initial[name] for name, values in self._values.items()):

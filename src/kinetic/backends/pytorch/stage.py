@@ -40,6 +40,7 @@ from kinetic.backends.pytorch.parameters import (
     allow_retained_graphs,
     flatten_gradients,
 )
+from kinetic.backends.pytorch.probe import PeriodicProbe, ProbeInputs
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.replica_buffers import BufferEffect, ReplicaBuffers
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, lock_generators, seed_generators
@@ -105,6 +106,7 @@ class PytorchStage:
         loss: Loss,
         pass_lengths: bool,
         buffer_policy: BufferPolicy,
+        verify_passes: bool,
     ) -> None:
         self._index, self._head, self._device = definition.index, definition.head, definition.device
         self._dataset, self._loss, self._pass_lengths, self._seed = dataset, loss, pass_lengths, training.seed
@@ -141,6 +143,7 @@ class PytorchStage:
         # A head must not train the weights behind an output that the newest true gradient did not reach.
         self._detached_outputs = loss.profile.detached_outputs[self._index] if loss.profile.detached_outputs else []
         self._write_checker = ParameterWriteChecker(self._module)
+        self._probe = PeriodicProbe(self._module, self._device) if verify_passes else None
         self._meter = DenominatorMeter(loss, dataset, self._device)
 
     def load_weights(self, data: bytes) -> Weights:
@@ -157,7 +160,7 @@ class PytorchStage:
         return self._sums.take_interim(is_remote=is_remote)
 
     @convert_memory_errors()
-    @torch.inference_mode(False)  # The test for a collapse calls it on the thread of the API's caller.
+    @torch.inference_mode(False)
     def forward(
         self,
         weights: Weights,
@@ -170,6 +173,8 @@ class PytorchStage:
         is_shedding: bool = False,
     ) -> tuple[bytes, PytorchStash]:
         self._activate_weights(weights)
+        if self._probe:
+            self._probe.check_stage()
         saved: list[Tensor] | None = [] if self._retains_graphs and not is_backlogged else None
         hook_count = RemovableHandle.next_id
         may_be_replay = self._is_backprop and not (self._is_last and accumulate)
@@ -240,12 +245,14 @@ class PytorchStage:
 
     def _activate_weights(self, weights: Weights) -> None:
         if weights is not self._active_weights:
+            self._write_checker.require_unchanged()
             stage_values, head_values, self._applied = _trailer_decoder.decode(weights.trailer)
             self._buffers.load_values(stage_values)
             self._head_buffers.load_values(head_values)
             self._weights.load_items(weights.items[: self._size])
             if self._active_weights is None:
                 self._buffers.run_load_hooks(self._module)
+            self._write_checker.record_checksums()
             self._active_weights = weights
 
     def _run_module(self, ids: range, payload: bytes, saved: list[Tensor] | None) -> ForwardPass:
@@ -265,11 +272,11 @@ class PytorchStage:
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
         seed = derive_seed(self._seed, self._index, ids.start)
-        with (
-            seed_generators(seed, self._device, self._generators),
-            record_saved_tensors(saved),
-            self._write_checker.check_pass(self._buffers.changed_frozen),
-        ):
+        if self._probe and not self._probe.has_inputs:
+            compute_loss = partial(self._loss.compute_sum, targets=targets) if self._is_last else None
+            use_buffers = partial(self._buffers.repeat_pass, start_values=self._buffers.copy_values())
+            self._probe.set_inputs(ProbeInputs(tensors, named_inputs, compute_loss), use_buffers)
+        with seed_generators(seed, self._device, self._generators), record_saved_tensors(saved):
             outputs = boundary.convert_outputs(self._module(*tensors, **named_inputs))
             loss_sum, count_ratio = self._compute_loss(ids, outputs, targets) if self._is_last else (None, 1.0)
         if loss_sum is None:

@@ -1,160 +1,178 @@
-"""The part of the dry run that refuses a stage, a loss or an optimizer hook whose results depend on unsaved state."""
+"""The part of the dry run that compares two builds of a model: one that has made passes, and a new one.
 
-from collections.abc import Callable, Sequence
+Their probes agree unless a stage or the loss depends on earlier passes, on another stage or on unseeded randomness.
+"""
+
+import logging
+import zlib
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import NamedTuple, TypeVar
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
+from kinetic.backends.probe_record import ProbeRecord
+from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
-from kinetic.backends.pytorch.denominators import compute_output_gradient
-from kinetic.backends.pytorch.external_state import require_no_external_state
-from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
+from kinetic.backends.pytorch.fingerprint import measure_distance
 from kinetic.backends.pytorch.losses import Loss
-from kinetic.backends.pytorch.optimizer_checks import run_step_hooks
-from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
-from kinetic.backends.pytorch.schedulers import list_step_hooks
-from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
-from kinetic.backends.pytorch.unsaved_state import (
-    STATE_REMEDY,
-    describe_variables,
-    list_changes,
-    list_variables,
-    require_no_counters,
-)
+from kinetic.backends.pytorch.memory import is_out_of_memory
+from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_named_inputs
+from kinetic.backends.pytorch.pipeline import Pipeline
+from kinetic.backends.pytorch.probe import STATE_REMEDY, ProbeInputs, run_probe, select_tolerance
+from kinetic.backends.pytorch.profile import ChainProfile
+from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, calibrate_tolerance, describe_inputs, record_probe
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
+from kinetic.learning.layout import Array
 
-_SHARING_REMEDY = "Stages run in separate processes, so a stage must return the values that later ones need"
-_CPU_TOLERANCE = 1e-5  # relative
-_DEVICE_TOLERANCE = 0.01  # above the rounding errors of nondeterministic kernels in bfloat16
-_DEVICE_TOLERANCE_MIN, _NOISE_MARGIN = 1e-4, 30  # in float32, it is lowered to a multiple of a repeated pass's error
+T = TypeVar("T")
+_GRADIENT_TOLERANCES = {"cpu": 1e-5, "cuda": 1e-4}  # an error above them only costs the stage a second forward pass
+
+logger = logging.getLogger(__name__)
+
+
+class _Baseline(NamedTuple):
+    """The results of one stage of the first build. A probe that has failed has its exception."""
+
+    training: Array | Exception
+    evaluation: ProbeRecord | Exception
+    is_float32: bool
+    fixed_checksum: int
 
 
 class StateChecker:
-    def __init__(self, devices: Sequence[torch.device], microbatch_count: int) -> None:
-        self._devices, self._microbatch_count = devices, microbatch_count
-        self._tolerance = _CPU_TOLERANCE if devices[0].type == "cpu" else _DEVICE_TOLERANCE
+    """It visits the stages in reverse order, so that a value which an earlier stage shares differs between visits."""
 
-    def check_stages(
-        self, pipeline: Pipeline, batches: Sequence[Batch], rebuild_pipeline: Callable[[], Pipeline]
-    ) -> list[DryRun]:
-        """Return the dry run of each batch. No pass may have run on `pipeline` yet."""
-        roots = _get_roots(pipeline)
-        initial = list_variables(roots)
-        runs = [run_chain(pipeline, batch, self._devices) for batch in batches]
-        current = list_variables(roots)
-        names = describe_variables([current[key] for key in list_changes(initial, current)])
-        repeat_pass = partial(run_chain, pipeline, batches[0], self._devices)
-        # In reverse order, a stage finds another batch's values in any variable that an earlier stage sets for it.
-        parts = [repeat_pass((runs[0], stage)) for stage in reversed(range(len(pipeline.stages)))][::-1]
-        outputs, norms = [part.outputs[0] for part in parts], [part.gradient_norms[0] for part in parts]
-        stages = self._list_changed_stages(runs[0], runs[0]._replace(outputs=outputs, gradient_norms=norms))
-        if not stages and runs[0].gradient_dtypes <= {torch.float32, torch.float64}:
-            errors = (
-                _measure_error(*pair)
-                for stage, expected in enumerate(runs[0].outputs)
-                for pair in zip(
-                    [*expected, runs[0].gradient_norms[stage]], [*outputs[stage], norms[stage]], strict=True
+    def __init__(self, batch: Batch, run: DryRun, chain: ChainProfile, devices: Sequence[torch.device]) -> None:
+        """`run` is that of `batch`, with prepared targets."""
+        self._batch, self._run, self._chain, self._devices = batch, run, chain, devices
+        self._stages = range(len(devices))[::-1]
+        self._baselines: dict[int, _Baseline] = {}
+        self._inputs: dict[int, ProbeRecord] = {}
+
+    def record_baselines(self, pipeline: Pipeline, previous: Mapping[int, ProbeRecord]) -> None:
+        """`previous` has the job's records. Their inputs are kept if they still fit, so that results are comparable."""
+        for stage in self._stages:
+            module, device = pipeline.stages[stage], self._devices[stage]
+            inputs = describe_inputs(*self._create_inputs(pipeline, stage)[:2], device)
+            is_kept = stage in previous and _list_shapes(previous[stage]) == _list_shapes(inputs)
+            self._inputs[stage] = previous[stage] if is_kept else inputs
+            probe_outputs = partial(record_probe, module, self._inputs[stage], device)
+            with PrecisionMeter() as meter:  # Other weights fill each cache, as an earlier evaluation does.
+                _capture_error(partial(probe_outputs, variant=1))
+            training = self._probe_gradients(pipeline, stage)
+            self._baselines[stage] = _Baseline(
+                training, _capture_error(probe_outputs), meter.is_float32, _compute_fixed_checksum(module)
+            )
+
+    def require_same_passes(self, pipeline: Pipeline, cause: str) -> None:
+        """Repeat the probes of the first build, after `cause`."""
+        for stage in self._stages:
+            self._require_same_gradients(pipeline, stage, cause)
+
+    def check_new_build(self, pipeline: Pipeline) -> list[ProbeRecord | None]:
+        """Return each stage's record. `pipeline` has made no pass, like that of a worker or an evaluator."""
+        records: list[ProbeRecord | None] = [None] * len(self._stages)
+        for stage in self._stages:
+            module, device, baseline = pipeline.stages[stage], self._devices[stage], self._baselines[stage]
+            if _compute_fixed_checksum(module) != baseline.fixed_checksum:
+                logger.warning("Builds of stage %d are not compared: their buffers or frozen parameters differ.", stage)
+                continue
+            probe_outputs = partial(record_probe, module, self._inputs[stage], device)
+            record = _capture_error(probe_outputs)
+            self._require_same_gradients(pipeline, stage, "earlier passes, another stage or unseeded random numbers")
+            if isinstance(record, Exception) or isinstance(baseline.evaluation, Exception):
+                error = record if isinstance(record, Exception) else baseline.evaluation
+                logger.warning("Builds of stage %d are not compared: with drawn inputs it raises %r", stage, error)
+                continue
+            with suppress(Exception):  # The noise may make an input invalid.
+                record = calibrate_tolerance(module, record, device, is_float32=baseline.is_float32)
+            # A cache that only a training pass fills is still that of the initial weights in `record`.
+            if record.is_mismatch(baseline.evaluation) and probe_outputs().is_mismatch(baseline.evaluation):
+                raise ConfigError(
+                    f"stage {stage} returns other values in evaluation mode after an evaluation of other weights, so "
+                    "it keeps a cache or other state that is not saved. Clear a cache in train() or in each training "
+                    f"pass. As for other state: {STATE_REMEDY}"
                 )
-            )
-            self._tolerance = min(self._tolerance, max(_DEVICE_TOLERANCE_MIN, _NOISE_MARGIN * max(errors)))
-        if names and not stages:  # a cache, unless it keeps something of the first batch
-            unused = rebuild_pipeline()
-            load_tensors(unused, get_unsplit_model(pipeline).state_dict(), "the factory's first result")
-            stages = self._list_changed_stages(runs[-1], run_chain(unused, batches[-1], self._devices))
-        if stages:
-            raise ConfigError(
-                f"stage {stages[0]} returns other values when a forward pass is repeated, so it depends on state "
-                f"({names or 'such as a random generator that is not created in __init__'}). {STATE_REMEDY}. "
-                f"{_SHARING_REMEDY}"
-            )
+            records[stage] = record
+        return records
 
-        def has_changed() -> bool:
-            return bool(self._list_changed_stages(runs[0], repeat_pass()))
-
-        with report_user_errors("the model"):
-            if names:
-                require_no_counters(roots, repeat_pass, has_changed, self._microbatch_count)
-            require_no_external_state(roots, has_changed, self._microbatch_count)
-        return runs
-
-    def list_recomputed_stages(self, pipeline: Pipeline, runs: Sequence[tuple[Batch, DryRun]]) -> list[int]:
-        """Return the stages whose backward pass may be wrong after the forward pass of another batch."""
-        (batch, run), (other_batch, other_run) = runs[0], runs[-1]
-        stages = set(run.checkpointed_stages)
-        for stage in set(range(len(pipeline.stages) - 1)) - stages:
-            run_other = partial(run_chain, pipeline, other_batch, self._devices, (other_run, stage))
-            with suppress(ConfigError):  # autograd raises if a saved tensor was overwritten
-                (norms,) = run_chain(pipeline, batch, self._devices, (run, stage), run_other).gradient_norms
-                if not self._is_different(run.gradient_norms[stage], norms):
-                    continue
-            stages.add(stage)
-        return sorted(stages)
-
-    def check_loss(self, pipeline: Pipeline, loss: Loss, batch: Batch, other_batch: Batch) -> None:
-        device, generators = self._devices[-1], find_module_generators(loss.module)
-        run = run_chain(pipeline, batch, self._devices)
-        loss.module.to(device)
-        sample = [tensor.to(device) for tensor in run.outputs[-1]], loss.prepare_targets(run.targets, device)
-
-        def compute_results() -> list[Tensor]:
-            means: list[Tensor] = []
-
-            def record_mean(arguments: Any) -> Tensor:
-                means.append(loss.call_function(arguments))
-                return means[0]
-
-            with borrow_module(loss.module, device), seed_generators(0, device, generators):
-                gradient = compute_output_gradient(record_mean, loss.create_arguments(loss.signature, *sample))
-            loss.module.to(device)
-            return [means[0], gradient]
-
-        with report_user_errors("the loss"):
-            expected = compute_results()
-            run_chain(pipeline, other_batch, self._devices)
-            run_chain(pipeline, batch, self._devices, (run, len(pipeline.stages) - 1))
-
-            def has_changed() -> bool:
-                return any(map(self._is_different, expected, compute_results()))
-
-            if has_changed():
-                raise ConfigError(f"it depends on earlier calls or stages. {STATE_REMEDY}. {_SHARING_REMEDY}")
-            require_no_counters({"loss": loss.function}, compute_results, has_changed, self._microbatch_count)
-            require_no_external_state({"loss": loss.function}, has_changed, self._microbatch_count)
-
-    def check_step_hooks(
-        self, pipeline: Pipeline, optimizers: Sequence[torch.optim.Optimizer], batch: Batch, expected: DryRun
-    ) -> None:
-        """A hook runs only in the process of its stage's leader, so it must not change what a pass computes."""
-        if not (hooks := [hook for optimizer in optimizers for hook in list_step_hooks(optimizer)]):
+    def _require_same_gradients(self, pipeline: Pipeline, stage: int, cause: str) -> None:
+        expected, actual = self._baselines[stage].training, self._probe_gradients(pipeline, stage)
+        if isinstance(expected, Exception) or isinstance(actual, Exception):
+            if type(expected) is type(actual):
+                return
+            difference = f"raises {expected if isinstance(expected, Exception) else actual!r}"
+        elif (distance := measure_distance(expected, actual)) > select_tolerance(self._devices[stage]):
+            difference = f"differs by {distance:.2g} of its norm"
+        else:
             return
-        run_hooks = partial(run_step_hooks, optimizers, get_unsplit_model(pipeline))
-
-        def has_changed() -> bool:
-            run_hooks()
-            return bool(self._list_changed_stages(expected, run_chain(pipeline, batch, self._devices)))
-
-        require_no_counters(_get_roots(pipeline) | {"hooks": hooks}, run_hooks, has_changed, self._microbatch_count)
-
-    def _list_changed_stages(self, first: DryRun, second: DryRun) -> list[int]:
-        results = (
-            [[*outputs, norms] for outputs, norms in zip(run.outputs, run.gradient_norms, strict=True)]
-            for run in (first, second)
+        name = f"stage {stage}" + (" or the loss" if stage == self._stages[0] else "")
+        raise ConfigError(
+            f"{name} depends on state that is not saved: one of two passes with the same inputs, weights and seed "
+            f"{difference}, because of {cause}. {STATE_REMEDY}"
         )
-        return [stage for stage, pair in enumerate(zip(*results, strict=True)) if any(map(self._is_different, *pair))]
 
-    def _is_different(self, first: Tensor, second: Tensor) -> bool:
-        return first.shape != second.shape or _measure_error(first, second) > self._tolerance
+    def _probe_gradients(self, pipeline: Pipeline, stage: int) -> Array | Exception:
+        module, device = pipeline.stages[stage], self._devices[stage]
+
+        def compute_fingerprints() -> Array:
+            with borrow_module(module, device):
+                return run_probe(module, self._create_inputs(pipeline, stage), device, is_training=True).fingerprints
+
+        return _capture_error(compute_fingerprints)
+
+    def _create_inputs(self, pipeline: Pipeline, stage: int) -> ProbeInputs:
+        run, device, is_last = self._run, self._devices[stage], stage == self._stages[0]
+        if stage:
+            tensors = move_outputs(run.outputs[stage - 1], device)
+        else:
+            tensors, _ = convert_first_inputs(
+                pipeline.stages[0], self._batch, device, pass_lengths=pipeline.pass_lengths
+            )
+        compute_loss = partial(Loss(pipeline, self._chain).compute_sum, targets=run.targets) if is_last else None
+        return ProbeInputs(tensors, copy_named_inputs(run.input_names[stage], run.targets, device), compute_loss)
+
+
+def _capture_error(function: Callable[[], T]) -> T | Exception:
+    """Drawn values may be invalid for the user's code."""
+    try:
+        return function()
+    except Exception as error:
+        if is_out_of_memory(error):
+            raise
+        return error.with_traceback(None)
+
+
+def _list_shapes(record: ProbeRecord) -> list[object]:
+    return [(name, item.dtype, item.shape) for name, item in (*enumerate(record.inputs), *record.named_inputs.items())]
+
+
+def _compute_fixed_checksum(module: nn.Module) -> int:
+    tensors = (item for item in module.state_dict(keep_vars=True).values() if not item.requires_grad)
+    return sum(zlib.crc32(item.numpy(force=True).ravel().data) for item in tensors)
+
+
+def list_recomputed_stages(
+    pipeline: Pipeline, runs: Sequence[tuple[Batch, DryRun]], devices: Sequence[torch.device]
+) -> list[int]:
+    """Return the stages whose backward pass may be wrong after the forward pass of another batch."""
+    (batch, run), (other_batch, other_run) = runs[0], runs[-1]
+    stages = set(run.checkpointed_stages)
+    for stage in set(range(len(pipeline.stages) - 1)) - stages:
+        run_other = partial(run_chain, pipeline, other_batch, devices, (other_run, stage))
+        is_precise = devices[stage].type == "cpu" or run.gradient_dtypes <= {torch.float32, torch.float64}
+        tolerance = _GRADIENT_TOLERANCES[devices[stage].type] if is_precise else select_tolerance(devices[stage])
+        with suppress(ConfigError):  # autograd raises if a saved tensor was overwritten
+            (norms,) = run_chain(pipeline, batch, devices, (run, stage), run_other).gradient_norms
+            if not _measure_error(run.gradient_norms[stage], norms) > tolerance:
+                continue
+        stages.add(stage)
+    return sorted(stages)
 
 
 def _measure_error(first: Tensor, second: Tensor) -> float:
-    """Return the relative error, or 0 if it is undefined."""
-    first, second = first.detach().float(), second.detach().float()
-    return float(((first - second).norm() / first.norm()).nan_to_num(0.0))
-
-
-def _get_roots(pipeline: Pipeline) -> dict[str, Any]:
-    return {f"stages[{index}]": stage for index, stage in enumerate(pipeline.stages)}
+    return float((first - second).norm() / first.norm())

@@ -1,0 +1,78 @@
+"""The recorded probes of a PyTorch model. The job record keeps them, so that each later build can be compared."""
+
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from kinetic.backends.pytorch.fingerprint import measure_distance
+from kinetic.errors import ConfigError
+from kinetic.interfaces import ModelProfile
+
+# Relative errors. journal/behavioural-probe.md has the margins of real models.
+CPU_FLOAT32_TOLERANCE, DEFAULT_TOLERANCE = 1e-4, 2e-2
+
+
+class ModelChangedError(ConfigError):
+    """This process builds another model than the job has recorded. Other machines may still build that one."""
+
+
+class InputSpec(Struct, frozen=True, array_like=True):
+    """An input of a stage without its contents, because the job record is part of every checkpoint."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    low: float | int
+    high: float | int
+    data: bytes  # the values of an integer vector such as lengths; of other integers, a bit for those above `low`
+    is_on_host: bool
+
+
+class ProbeRecord(Struct, frozen=True, array_like=True):
+    """A stage's outputs in evaluation mode, for drawn parameters and inputs."""
+
+    inputs: list[InputSpec]
+    named_inputs: dict[str, InputSpec]
+    fingerprints: list[list[float]]  # one for each output
+    tolerance: float  # it is above `CPU_FLOAT32_TOLERANCE` if the outputs are sensitive to rounding errors
+    device: str  # the type, the model and the version of PyTorch
+    is_random: bool  # whether the pass draws random numbers, which depend on `device`
+
+    def is_mismatch(self, other: "ProbeRecord") -> bool:
+        """Return False if the two cannot be compared."""
+        if (self.inputs, self.named_inputs) != (other.inputs, other.named_inputs):
+            return False
+        if self.is_random and self.device != other.device:
+            return False
+        distance = measure_distance(np.array(self.fingerprints), np.array(other.fingerprints))
+        return distance > max(self.tolerance, other.tolerance)
+
+
+def encode_probes(records: Sequence[ProbeRecord | None]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(records))
+
+
+def decode_probes(profile: ModelProfile) -> dict[int, ProbeRecord]:
+    """Return the records by stage. A job of format version 4 or earlier has none."""
+    if not (data := msgspec.convert((profile.chain or {}).get("probes", b""), bytes)):
+        return {}
+    records = msgspec.msgpack.decode(zlib.decompress(data), type=list[ProbeRecord | None])
+    return {stage: record for stage, record in enumerate(records) if record}
+
+
+def list_changed_stages(saved: ModelProfile, current: ModelProfile) -> list[int]:
+    records = decode_probes(current)
+    return [
+        stage for stage, old in decode_probes(saved).items() if stage in records and old.is_mismatch(records[stage])
+    ]
+
+
+def describe_changed_stage(stage: int) -> str:
+    return (
+        f"model.factory builds a stage {stage} that computes other outputs than when the job was started or resumed, "
+        "so a file, an environment variable or a library that it uses differs, or it draws unseeded random numbers. "
+        "Restore that, or to adopt the change, stop the job and resume it. Pipeline(verify_passes=False) disables "
+        "this check"
+    )
