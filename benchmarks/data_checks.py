@@ -1,11 +1,14 @@
 """Measure what the checks of a data factory cost: python -m benchmarks.data_checks RECORDINGS_DIRECTORY.
 
 Each corpus is read as a first-stage worker reads it, with and without `data.verify_values`, and by a plain
-`DataLoader` in the same process. The three alternate. Times are CPU time, from epoch 1 on.
+`DataLoader` in the same process. Times are CPU time, from epoch 1 on. Run it on one core, so that a job's start uses
+no other process.
 """
 
 import argparse
 import itertools
+import json
+import random
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,7 +25,7 @@ from kinetic.runtime.registration import resolve_job
 
 EXAMPLE_COUNTS = {"memory": (2_000, 100_000), "files": (300, 15_000)}
 MICROBATCH_FRAMES = {"memory": 64, "files": 700}
-HOP_SAMPLES, ROUND_COUNT, ROUND_SECONDS = 80, 3, 2.0
+HOP_SAMPLES, ROUND_COUNT = 80, 3
 
 
 class Examples(torch.utils.data.Dataset[Any]):
@@ -80,48 +83,52 @@ def iterate_loader(corpus: Corpus, batch_size: int) -> Iterator[int]:
         yield from (len(batch[1]) for batch in loader)
 
 
-def measure_example_seconds(example_counts: Iterator[int]) -> float:
-    started_at, example_count = time.process_time(), 0
-    while (seconds := time.process_time() - started_at) < ROUND_SECONDS:
-        example_count += next(example_counts)
-    return seconds / example_count
+def measure_example_seconds(iterators: list[Iterator[int]], duration_seconds: float) -> list[float]:
+    """Each iterator reads one microbatch in turn, in a random order, so that all see the same machine."""
+    seconds, example_counts = [0.0] * len(iterators), [0] * len(iterators)
+    while sum(seconds) < duration_seconds:
+        for index in random.sample(range(len(iterators)), len(iterators)):
+            started_at = time.process_time()
+            example_counts[index] += next(iterators[index])
+            seconds[index] += time.process_time() - started_at
+    return [total / count for total, count in zip(seconds, example_counts, strict=True)]
 
 
-def measure_corpus(arguments: dict[str, Any]) -> str:
-    settings = [f"data.arguments.{name}={value}" for name, value in arguments.items()]
-    settings = [item.replace("=True", "=true").replace("=False", "=false") for item in settings]
+def measure_corpus(arguments: dict[str, Any], round_seconds: float) -> str:
+    settings = [f"data.arguments.{name}={json.dumps(value)}" for name, value in arguments.items()]
     settings += ["model.stages=2", "training.epochs=20", "data.factory=benchmarks.data_checks:build_corpus"]
     settings += [f"data.microbatch_frames={MICROBATCH_FRAMES[arguments['source']]}"]
-    iterators, start_times = [], []
+    iterators = []
     for verifies_values in ("false", "true"):
-        config, started_at = load_config(None, [*settings, f"data.verify_values={verifies_values}"]), time.monotonic()
+        config = load_config(None, [*settings, f"data.verify_values={verifies_values}"])
+        started_at = time.process_time()
         job = resolve_job(config, [], None, None)
-        created_at = time.monotonic()
+        created_at = time.process_time()
         verify_worker_data(job, dataset := open_job_dataset(job.config))
-        start_times.append(f"{created_at - started_at:.1f} + {time.monotonic() - created_at:.1f}")
+        start_times = f"{created_at - started_at:.1f} + {time.process_time() - created_at:.1f}"
         epoch_microbatches = job.plan.microbatch_count // 20
         iterators.append(iterate_worker(dataset, epoch_microbatches))
     batch_size = arguments["count"] / epoch_microbatches
     iterators.append(iterate_loader(build_corpus(**arguments), round(batch_size)))
-    rounds = [[1e3 * batch_size * measure_example_seconds(item) for item in iterators] for _ in range(ROUND_COUNT)]
-    ranges = [f"{min(column):.2f}-{max(column):.2f}" for column in zip(*rounds, strict=True)]
-    overhead = sum(item[1] for item in rounds) / sum(item[0] for item in rounds) - 1
-    return " | ".join([*ranges, f"{overhead:+.1%}", *start_times])
+    rounds = [measure_example_seconds(iterators, round_seconds) for _ in range(ROUND_COUNT)]
+    columns = [[1e3 * batch_size * seconds for seconds in column] for column in zip(*rounds, strict=True)]
+    ranges = [f"{min(column):.2f}-{max(column):.2f}" for column in columns]
+    return " | ".join([*ranges, f"{sum(columns[1]) / sum(columns[0]) - 1:+.1%}", start_times])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("recordings_directory", type=Path)
-    directory = str(parser.parse_args().recordings_directory.absolute())
+    parser.add_argument("--seconds", type=float, default=6.0, help="the duration of each of the three rounds")
+    parser.add_argument("--scale", type=float, default=1.0, help="a factor on the number of examples")
+    options = parser.parse_args()
     torch.set_num_threads(1)
-    print(
-        "Corpus | ms a microbatch: unchecked | checked | plain | checks | start of job + worker, s: unchecked | checked"
-    )
+    print("Corpus | ms a microbatch: unchecked | checked | plain | checks | s to start a job + a worker")
     for source, counts in EXAMPLE_COUNTS.items():
-        for count, is_augmented in itertools.product(counts, (False, True)):
-            row = measure_corpus(
-                {"source": source, "count": count, "directory": directory, "is_augmented": is_augmented}
-            )
+        for count, is_augmented in itertools.product([round(item * options.scale) for item in counts], (False, True)):
+            directory = str(options.recordings_directory.absolute())
+            arguments = {"source": source, "count": count, "directory": directory, "is_augmented": is_augmented}
+            row = measure_corpus(arguments, options.seconds)
             print(f"{source}, {count:,}{', augmented' * is_augmented} | {row}", flush=True)
 
 

@@ -40,6 +40,7 @@ CASES = [
     create_case(
         "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline \| none \| 1 "
     ),
+    create_case("data_checks", ["recordings", "--seconds=0.01", "--scale=0.01"], r"files, 150, augmented \| [\d.]+-"),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
     create_case("link_cost", ["--count=2"], r'"tls": \{"30": \d+'),
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
@@ -104,6 +105,7 @@ def test_every_documented_benchmark_has_a_test():
 @pytest.mark.parametrize(("module", "arguments", "expected_pattern"), CASES)
 def test_benchmark_prints_its_result(run_benchmark, tmp_path, module, arguments, expected_pattern):
     write_digit_archive(tmp_path / "digits.tar")
+    shutil.unpack_archive(tmp_path / "digits.tar", tmp_path, filter="data")
     write_shards(tmp_path / "shards", 4096)
     output = run_benchmark(module, *arguments)
     assert re.search(expected_pattern, output), output
