@@ -47,14 +47,15 @@ def select_versions(
     risks = list(missing_domains.values()) if len(missing_domains) >= quorum else []
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
-    empty_stages = [stage for stage in range(plan.stage_count) if stage not in versions]
-    lost_stages = set(empty_stages if risks and versions else ())
+    empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
+    risks += [f"stage {stage} would start from its initial weights" for stage in empty_stages]
+    lost_stages = []
     for stage, evidence in _find_lost_commits(plan, versions, stored, has_checkpoint):
         if stage in versions:
             risks.append(f"stage {stage}'s newest valid version has step {versions[stage].state.step}, but {evidence}")
         else:
-            lost_stages.add(stage)
-    obstacles = [f"no disk that has reported has a valid version of stage {stage}" for stage in sorted(lost_stages)]
+            lost_stages.append(stage)
+    obstacles = [f"no disk that has reported has a valid version of stage {stage}" for stage in lost_stages]
     if (domain_count := len({report.host for report in reports})) < plan.durable_copies:
         obstacles.append(f"only {domain_count} of durable_copies={plan.durable_copies} failure domains have reported")
     return Selection(roster, _limit_complete_batches(plan, versions), quorum - 1, tuple(risks), tuple(obstacles))
