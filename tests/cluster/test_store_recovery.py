@@ -8,6 +8,7 @@ import pytest
 from kinetic import api
 from kinetic.errors import KineticError
 from kinetic.protocol.roster import ROSTER_KEY
+from kinetic.runtime.fenced_store import get_trust_prefix
 from tests.cluster.support import THROTTLED, run_command, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 
@@ -205,7 +206,9 @@ def test_rolling_restart_needs_no_recovery_unless_one_is_forced(create_cluster_j
             etcd.stop_member(index - 1)
             etcd.start_member(index - 1)
             etcd.wait_until_healthy()
-        wait_until(lambda count=3 + index: len(job.run.store.list_records("processes/")) == count)
+        wait_until(
+            lambda count=3 + index: len(job.run.store.list_records(get_trust_prefix(job.run.job.run_id))) == count
+        )
     saved_records = job.wait_for_progress()
     assert not any(record.epoch for record in saved_records.values())
     assert api.recover_run(job.job_file, force=True).is_recovered

@@ -11,13 +11,15 @@ from kinetic.config import load_config
 from kinetic.errors import FencedError, StoreUnavailableError
 from kinetic.protocol.host import Guard
 from kinetic.protocol.records import CONTROL_KEY, JOB_KEY
+from kinetic.protocol.recovery.state import STATE_KEY, TRUSTED_PROCESS, RecoveryState
 from kinetic.runtime.access import read_control, update_control
-from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.runtime.job import create_job, read_job
 from kinetic.runtime.network.framing import PeerError
 from kinetic.runtime.network.handshake import Handshake
 from kinetic.runtime.registration import resume_job
 from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.runtime.storage.etcd_store import EtcdStore
 from kinetic.runtime.storage.store import GuardError
 from tests.etcd import EtcdCluster
 
@@ -121,3 +123,54 @@ def test_resume_is_a_failure_only_to_workers_of_earlier_releases(store, job):
     assert read_control(store)[0].failure is None
     update_control(store, lambda control: replace(control, failure="stage 0: NaN"))
     assert read_control(store)[0].failure == "stage 0: NaN"
+
+
+def open_training_store(store, job):
+    write_job(store, job)
+    fenced_store = FencedStore(store, job, is_worker=True)
+    assert fenced_store.add_trust([]) and store.swap_record(STATE_KEY, 0, msgspec.json.encode(RecoveryState()))
+    fenced_store.require_epoch(0)
+    return fenced_store
+
+
+@pytest.mark.parametrize("state", [RecoveryState(0, "another worker"), RecoveryState(20_000)])
+def test_recovery_fences_the_workers_of_the_previous_epoch(store, job, state):
+    fenced_store = open_training_store(store, job)
+    assert fenced_store.swap_record("key", 0, b"value", Guard("key", b"")) is None
+    assert fenced_store.swap_record("key", 0, b"value")
+    store.swap_record(STATE_KEY, store.get_records([STATE_KEY])[STATE_KEY].revision, msgspec.json.encode(state))
+    assert_requests_fail(store, fenced_store, RecoveryStartedError, "rebuilt from the disks")
+
+
+@pytest.mark.parametrize("options", [{}, {"uses_tls": True, "password": "secret"}], ids=["plain", "login"])
+def test_swap_at_a_revision_from_before_a_restore_is_refused(tmp_path, job, options):
+    """Bug 469: a restored etcd gives the same revision to another value."""
+    with EtcdCluster(tmp_path / "etcd", **options) as etcd:
+        if etcd.password:
+            etcd.add_user("worker")  # without the root role
+        with closing(etcd.open_store(**{"username": "worker"} if etcd.password else {})) as store:
+            fenced_store = open_training_store(store, job)
+            snapshot = etcd.save_data(tmp_path / "snapshot")
+            revision = fenced_store.swap_record("key", 0, b"earlier term")
+            etcd.replace_data(snapshot)
+            assert not FencedStore(store, job, is_worker=True).check_trust()
+            assert store.swap_record("key", 0, b"later term") == revision
+            with pytest.raises(RecoveryStartedError):
+                fenced_store.swap_record("key", revision, b"stale")
+            assert FencedStore(store, job, is_worker=True).swap_record("key", revision, b"", TRUSTED_PROCESS) is None
+            assert store.get_records(["key"])["key"].value == b"later term"
+
+
+def test_trust_does_not_pass_to_a_restored_copy_beside_the_running_store(tmp_path, job):
+    with EtcdCluster(tmp_path / "first") as first, EtcdCluster(tmp_path / "second") as second:
+        url = f"etcd://127.0.0.1:{first.client_ports[0]},127.0.0.1:{second.client_ports[0]}/job"
+        with (
+            closing(first.open_store()) as store,
+            closing(second.open_store()) as copy,
+            closing(EtcdStore(url)) as both,
+        ):
+            open_training_store(store, job)
+            for key, record in store.list_records("").items():
+                copy.swap_record(key, 0, record.value)
+            assert FencedStore(both, job, is_worker=True).check_trust(asks_all=True)
+            assert not FencedStore(copy, job, is_worker=True).check_trust()

@@ -1,0 +1,205 @@
+"""The recovery procedure on real data directories, which hold versions without a model."""
+
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+from pyroaring import BitMap
+
+from kinetic.config import load_config
+from kinetic.monitor.audit.block_index import BlockIndex
+from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.ledger import decode_ids, encode_ids
+from kinetic.protocol.records import (
+    FORMAT_VERSION,
+    JOB_KEY,
+    UNCOMMITTED_TERMS_MAX,
+    Commit,
+    CommitId,
+    CommitRecord,
+    Member,
+    RecordBlock,
+    Roster,
+    StageState,
+    get_commit_record_key,
+)
+from kinetic.protocol.tensor_format import encode_tensors
+from kinetic.protocol.version_format import compute_checksum, encode_block, encode_version, verify_version
+from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.job import create_job, encode_job
+from kinetic.runtime.recovery.operator import recover_local_run
+from kinetic.runtime.storage.disk import Disk, DiskReader, Identity
+from kinetic.runtime.storage.embedded_store import open_embedded_store
+from tests.cluster.support import corrupt_file, hash_files
+
+NAMES = {"a": "0000-00", "b": "0000-01", "c": "0001-00", "d": "0001-01"}  # directories by worker id
+
+
+class RunDirectory:
+    def __init__(self, path):
+        settings = ["model.stages=2", "cluster.replicas=2", "cluster.durable_copies=2"]
+        self.path, self.job, self._parent_ids = path, create_job(load_config(None, settings), []), {}
+        self.store = FencedStore(open_embedded_store(path / "store"), self.job, is_worker=True)
+        self.store.unfenced.swap_record(JOB_KEY, 0, encode_job(self.job))
+        for worker_id in NAMES:
+            (disk := self.open_disk(worker_id)).save_identity(Identity(FORMAT_VERSION, self.job.run_id, worker_id))
+            disk.write_roster(Roster(0, 1, NAMES))
+
+    def get_directory(self, worker_id):
+        return self.path / "workers" / NAMES[worker_id]
+
+    def get_version_path(self, worker_id, stage, commit):
+        return DiskReader(self.get_directory(worker_id)).get_version_path(stage, commit.id)
+
+    def open_disk(self, worker_id):
+        return Disk(self.get_directory(worker_id), worker_id, NAMES[worker_id], 1 << 20)
+
+    def write_version(self, stage, commit_id, step, worker_ids, *, complete_count=0, has_checksum=True, **fields):
+        """Write a child of the stage's previous version, which has applied one batch in each step."""
+        batches, complete = encode_ids(BitMap(range(step))), encode_ids(BitMap(range(complete_count)))
+        state = StageState(step=step, applied=batches, fed_back=batches, complete=complete, **fields)
+        tensors = {"weight": np.full(4096, step, np.float32)}
+        data = encode_version(state, tensors)
+        if not has_checksum:
+            data = b"".join(encode_tensors(tensors | {"state": np.frombuffer(msgspec.msgpack.encode(state), np.uint8)}))
+        commit = Commit(CommitId(*commit_id), compute_checksum(data), tuple(worker_ids), state)
+        parent_id, self._parent_ids[stage] = self._parent_ids.get(stage), commit.id
+        block = encode_block(RecordBlock(stage, commit.id, parent_id, state, [], 1, 1))
+        for worker_id in worker_ids:
+            request = CopyRequest(stage, commit.id, commit.sha256, (), block, parent_id, ())
+            self.open_disk(worker_id).write_version(request, data)
+        return commit
+
+    def write_record(self, stage, commit, **fields):
+        record = CommitRecord(commit.id.term, Member("a", "address", "host", 0), commit, **fields)
+        assert self.store.swap_record(get_commit_record_key(stage), 0, msgspec.msgpack.encode(record))
+
+    def read_record(self, stage):
+        key = get_commit_record_key(stage)
+        return msgspec.msgpack.decode(self.store.get_records([key])[key].value, type=CommitRecord)
+
+    def recover(self, *, accepts_loss=False):
+        return recover_local_run(self.store, self.job, self.path, accepts_loss=accepts_loss)
+
+    def assert_recovers(self, stage, expected):
+        """The version must get a new id and two valid copies, and the step records must lead to it."""
+        assert self.recover().is_recovered
+        record = self.read_record(stage)
+        assert record.is_vacant and record.commit.id == (record.epoch, 0)
+        assert record.epoch >= expected.id.term + UNCOMMITTED_TERMS_MAX
+        assert (record.commit.sha256, record.commit.state) == (expected.sha256, expected.state)
+        disks = [DiskReader(path) for path in self.path.glob("workers/*")]
+        paths = [path for disk in disks if (path := disk.get_version_path(stage, record.commit.id)).exists()]
+        assert [compute_checksum(path.read_bytes()) for path in paths] == [expected.sha256] * 2
+        index = BlockIndex(self.path / "spool", [path.read_bytes() for path in self.path.glob("workers/*/records/*")])
+        assert index.find_lost_commit(stage, record.commit.id) is None
+        assert expected.id in [block.parent for block, _ in index.select_chain(stage, record.commit.id).read_blocks()]
+
+
+@pytest.fixture
+def run(tmp_path):
+    return RunDirectory(tmp_path)
+
+
+def test_last_commit_is_found_although_the_store_and_its_leader_lack_it(run):
+    """Bug 427."""
+    run.write_record(0, run.write_version(0, (1, 1), 10, "ab"))
+    run.assert_recovers(0, run.write_version(0, (1, 2), 20, "bc"))
+
+
+def test_version_with_one_copy_is_copied_before_the_store_names_it(run):
+    """Bug 462."""
+    run.write_record(0, run.write_version(0, (1, 1), 10, "ab"))
+    run.assert_recovers(0, commit := run.write_version(0, (1, 2), 20, "a"))
+    shutil.rmtree(run.get_directory("a"))
+    run.assert_recovers(0, commit)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_damaged_version_is_not_adopted(run, has_checksum):
+    """Bug 463."""
+    run.write_record(0, saved := run.write_version(0, (1, 1), 10, "ab", has_checksum=has_checksum))
+    corrupt_file(run.get_version_path("a", 0, run.write_version(0, (1, 2), 20, "a", has_checksum=has_checksum)))
+    run.assert_recovers(0, saved)
+
+
+def test_newest_term_is_found_without_the_directory_of_its_leader(run):
+    """Bug 464."""
+    run.write_record(0, run.write_version(0, (2, 1), 20, "ab"))
+    run.write_version(0, (3, 1), 30, "ca")
+    newest = run.write_version(0, (3, 2), 40, "ca")
+    shutil.rmtree(run.get_directory("c"))
+    run.assert_recovers(0, newest)
+
+
+def test_first_stage_issues_again_what_a_later_stage_has_lost(run):
+    """Bug 449."""
+    run.write_version(1, (1, 1), 10, "cd")
+    run.write_version(0, (1, 1), 30, "ab", complete_count=25)
+    expected = hash_files(run.path / "workers")
+    assert "lacks batches that the first stage has recorded as complete" in run.recover().describe_state()
+    assert not run.recover().is_recovered and hash_files(run.path / "workers").items() >= expected.items()
+    report = run.recover(accepts_loss=True)
+    assert report.is_recovered and report.risks and report.saved_steps == (30, 10)
+    assert decode_ids(run.read_record(0).commit.state.complete) == BitMap(range(10))
+    assert run.recover().is_recovered
+    assert decode_ids(run.read_record(0).commit.state.complete) == BitMap(range(10))
+
+
+def test_earlier_stage_that_was_rolled_back_alone_is_noticed(run):
+    run.write_version(0, (1, 1), 10, "ab")
+    run.write_version(1, (1, 1), 30, "cd", upstream_id=CommitId(1, 3))
+    assert run.recover().risks == ("stage 0's newest valid version has step 10, but stage 1 has seen a later one",)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_loss_of_every_copy_needs_the_flag(run, is_damaged):
+    run.write_version(1, (1, 1), 10, "cd")
+    run.write_version(0, (1, 1), 10, "ac")
+    commit = run.write_version(0, (1, 2), 20, "ab")
+    for worker_id in "ab":
+        if is_damaged:
+            corrupt_file(run.get_version_path(worker_id, 0, commit))
+        else:
+            shutil.rmtree(run.get_directory(worker_id))
+    report = run.recover()
+    assert (
+        not report.is_recovered
+        and [name in risk for name, risk in zip(["0000-00", "0000-01"], report.risks, strict=True)] == [True] * 2
+    )
+    assert run.get_directory("a").exists() == is_damaged
+    assert run.recover(accepts_loss=True).saved_steps == (10, 10)
+    assert run.recover().is_recovered
+
+
+def test_stage_that_has_saved_never_starts_again_from_its_initial_weights(run):
+    run.write_record(0, commit := run.write_version(0, (1, 1), 10, "ab"))
+    for worker_id in "ab":
+        run.get_version_path(worker_id, 0, commit).unlink()
+    report = run.recover(accepts_loss=True)
+    assert not report.is_recovered and "has a valid version of stage 0" in report.describe_state()
+    assert run.read_record(0).commit == commit
+
+
+def test_files_without_a_checksum_are_confirmed_by_a_second_copy(run):
+    run.assert_recovers(0, commit := run.write_version(0, (1, 1), 10, "ab", has_checksum=False))
+    corrupt_file(run.get_version_path("a", 0, commit))
+    run.assert_recovers(0, commit)
+
+
+@pytest.mark.parametrize(("later_count", "keeps_pin"), [(0, True), (1, True), (2, False)])
+def test_pins_are_kept_only_from_a_current_record(run, later_count, keeps_pin):
+    pin = run.write_version(0, (1, 1), 10, "ab", pinned_cut=10)
+    run.write_record(0, pin, pins=(pin,))
+    for index in range(later_count):
+        run.write_version(0, (1, 2 + index), 20 + index, "ab")
+    assert run.recover().is_recovered and run.read_record(0).pins == (pin,) * keeps_pin
+
+
+def test_every_changed_byte_and_every_truncation_of_a_version_is_noticed():
+    data = encode_version(state := StageState(step=3), {"weight": np.ones(4, np.float32)})
+    assert verify_version(data) == (state, True)
+    for index in range(len(data)):
+        for damaged in (data[:index], data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]):
+            assert not (verify_version(damaged) or (None, False))[1]
