@@ -94,7 +94,6 @@ def test_watchdog_ends_the_wait_for_a_hung_step(create_job, cluster_settings, ac
     assert any("a pass or step has not returned" in command.read_output() for command in job.commands)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug 340: a leader without the interpreter lock announces no exit")
 def test_followers_wait_for_a_leader_whose_step_holds_the_interpreter_lock(create_job, cluster_settings):
     changes = {"model.arguments.holds_lock": True, "cluster.replicas": 2, "cluster.durable_copies": 4}
     assert_steps_are_saved(*stop_in_long_step(create_job, "interrupt", 30, cluster_settings | changes))

@@ -76,6 +76,7 @@ class JobQueue:
 
 class Process:
     is_exiting = False  # like `get_running_job`, for a `Watchdog`
+    is_leaving = False
 
     def __init__(self, cluster, machine):
         self._cluster, self.scheduler, self.machine = cluster, cluster.scheduler, machine
@@ -141,7 +142,7 @@ class Process:
     @property
     def load(self):
         machine = self.machine
-        return ProcessLoad(slowdown=machine.slowdown if machine.is_contended else 1.0)
+        return ProcessLoad(slowdown=machine.slowdown if machine.is_contended else 1.0, is_leaving=self.is_leaving)
 
     def get_running_job(self, queue):
         """Stands for the `Activity` that a `Watchdog` reads."""

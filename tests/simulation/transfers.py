@@ -47,7 +47,7 @@ class FileService:
             for commit_id, sha256 in checksums
             if compute_checksum(disk.files.get((stage, commit_id), b"")) == sha256
         ]
-        self._call_later(0, on_result, CheckResult(disk.worker_id, disk.host, valid_ids))
+        self._call_later(0, on_result, CheckResult(disk.worker_id, disk.host, valid_ids, self._process.is_leaving))
 
     def survey_disk(self, address, epoch, on_result):
         self._call_service(address, ("serve_survey", epoch), on_result)

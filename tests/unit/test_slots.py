@@ -47,20 +47,30 @@ class SlotTable:
     async def probe_process(self, address, timeout_seconds):
         return "busy" if address in self.busy_addresses else None
 
+    def write_heartbeats(self, stages, step=0):
+        for stage in stages:
+            if members := [member for slot, member in self.members.items() if slot.stage == stage]:
+                reports = tuple(ReplicaReport(member, None, *[0] * 9, {}, ProcessLoad()) for member in members)
+                record = CommitRecord(1, members[0], replicas=reports, step=step, failed_disks=self.failed_disks[stage])
+                self.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(record))
+
     def poll_slots(self, timeout_count, host="a", heartbeat_period=1):
         """Return the slot that the spare takes within `timeout_count` failure timeouts."""
         for index in range(timeout_count):
             self.now += PLAN.failure_timeout_seconds
-            for stage in range(PLAN.stage_count):
-                if index and (index + stage) % heartbeat_period:
-                    continue
-                if members := [member for slot, member in self.members.items() if slot.stage == stage]:
-                    reports = tuple(ReplicaReport(member, None, *[0] * 9, {}, ProcessLoad()) for member in members)
-                    record = CommitRecord(1, members[0], replicas=reports, failed_disks=self.failed_disks[stage])
-                    self.write_record(get_commit_record_key(stage), msgspec.msgpack.encode(record))
+            self.write_heartbeats(stage for stage in range(2) if not (index and (index + stage) % heartbeat_period))
             if slot := self.spare.claim_slot(host):
                 return slot
         return None
+
+    def poll_moves(self, timeout_count, slot):
+        """Return whether the spare, which holds `slot`, leaves it within `timeout_count` failure timeouts."""
+        for _ in range(timeout_count):
+            self.now += PLAN.failure_timeout_seconds
+            self.write_heartbeats(range(2))
+            if self.spare.is_move_check_due and self.spare.move_to_unserved_stage(slot):
+                return True
+        return False
 
 
 @pytest.fixture
@@ -212,35 +222,68 @@ def test_replacement_that_starts_first_waits_for_the_other_machines(table, tmp_p
     assert table.poll_slots(2) == Slot(1, 1)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("has_other_stage_returned", [False, True])
 def test_replacement_that_chose_among_silent_stages_leaves_only_for_one_that_stays_silent(
-    table, tmp_path, has_other_stage_returned
+    table, tmp_path, has_other_stage_returned, is_restarted
 ):
     members = dict(table.members)
     create_partial_table(table, tmp_path / "partial", [Slot(1, 0)])
     record = CommitRecord(1, table.members.pop(Slot(0, 0)), step=5)
     table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(record))
     slot = table.poll_slots(10)
+    if is_restarted:
+        table.spare = SlotFinder(table.store, PLAN, "spare", None)
+        assert table.spare.claim_slot("d") == slot
     table.members[slot] = Member("spare", "address", "d", slot.number)
-    assert table.poll_slots(1) == slot and not table.spare.release_surplus_slot(slot)
-    table.members[Slot(slot.stage, 0)] = members[Slot(slot.stage, 0)]
-    if has_other_stage_returned:
-        assert SlotFinder(table.store, PLAN, members[Slot(1 - slot.stage, 0)].worker_id, None).announce_start()
-    assert table.poll_slots(1) == slot
-    assert table.spare.release_surplus_slot(slot) != has_other_stage_returned
+    assert not table.poll_moves(30, slot)
+    for stage in range(2) if has_other_stage_returned else [slot.stage]:
+        table.members[Slot(stage, 0)] = members[Slot(stage, 0)]
+    assert table.poll_moves(30, slot) != has_other_stage_returned
+    assert table.spare.claim_slot("d") == Slot(slot.stage if has_other_stage_returned else 1 - slot.stage, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 373: a restart loses the list of silent stages")
-def test_restarted_replacement_leaves_for_a_stage_that_stays_silent(table, tmp_path):
-    members = dict(table.members)
-    create_partial_table(table, tmp_path / "partial", [Slot(1, 0)])
-    record = CommitRecord(1, table.members.pop(Slot(0, 0)), step=5)
-    table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(record))
-    slot = table.poll_slots(10)
-    table.spare = SlotFinder(table.store, PLAN, "spare", None)
-    table.members[slot] = Member("spare", "address", "d", slot.number)
-    table.members[Slot(slot.stage, 0)] = members[Slot(slot.stage, 0)]
-    assert any(table.poll_slots(1) != slot or table.spare.release_surplus_slot(slot) for _ in range(30))
+def test_one_worker_moves_to_a_dead_stage_but_only_after_a_spare_would_have(table):
+    table.write_heartbeats(range(2))
+    del table.members[Slot(1, 0)], table.members[Slot(1, 1)]
+    finders = {slot: SlotFinder(table.store, PLAN, member.worker_id, None) for slot, member in table.members.items()}
+    moves = []
+    for index in range(40):
+        table.now += PLAN.failure_timeout_seconds
+        table.write_heartbeats(range(2))
+        for slot, finder in list(finders.items()):
+            if not index:
+                assert finder.claim_slot("a") == slot
+            elif finder.is_move_check_due and finder.move_to_unserved_stage(slot):
+                moves.append((index, finders.pop(slot).claim_slot("a")))
+                table.members[moves[-1][1]] = replace(table.members.pop(slot), slot=0)
+    assert [slot for _, slot in moves] == [Slot(1, 0)] and moves[0][0] > 9
+
+
+def test_replacement_prefers_a_dead_stage_to_the_dead_first_slot_of_a_live_stage(table):
+    table.write_heartbeats(range(2))
+    del table.members[Slot(0, 0)], table.members[Slot(1, 0)], table.members[Slot(1, 1)]
+    assert table.poll_slots(12) == Slot(1, 0)
+
+
+def test_spare_takes_a_released_slot_at_once(table):
+    assert table.poll_slots(2) is None
+    holder = SlotFinder(table.store, PLAN, table.members[Slot(1, 0)].worker_id, None)
+    holder.announce_exit(is_released=False)
+    assert table.poll_slots(1) is None
+    holder.announce_exit(is_released=True)
+    holder.announce_exit(is_released=False)  # The supervisor's write may come last.
+    assert table.poll_slots(1) == Slot(1, 0)
+
+
+def test_workers_get_their_released_slots_back_although_a_spare_starts_first(table):
+    table.write_heartbeats(range(2), step=5)
+    finders = {slot: SlotFinder(table.store, PLAN, member.worker_id, None) for slot, member in table.members.items()}
+    for finder in finders.values():
+        finder.announce_exit(is_released=True)
+    table.members = {}
+    assert table.poll_slots(6) is None
+    assert all(finder.claim_slot("a") == slot for slot, finder in finders.items())
 
 
 def create_three_stage_table(table, directory):

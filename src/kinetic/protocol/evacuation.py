@@ -23,6 +23,7 @@ from kinetic.protocol.roster import list_location_guards
 # Each is a number of failure timeouts.
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
 _STORE_TIMEOUTS = 4  # without an answer of the store, after which no location can be changed
+_ANSWER_TIMEOUTS = 1  # after which a round continues without a disk's answer
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
 
@@ -72,6 +73,8 @@ class Evacuation:
         return now - max(self._started_at, copied_at) > _IDLE_TIMEOUTS * timeout_seconds
 
     def handle_tick(self) -> None:
+        for item in self._stages.values():
+            item.handle_tick()
         has_idle_stage = any(
             stage not in self._stages or not self._stages[stage].is_running for stage in self._host.get_newest_ids()
         )
@@ -121,7 +124,7 @@ class _StageEvacuation:
         self, plan: Plan, member: Member, host: EvacuationHost, stage: int, on_progress: Callable[[], None]
     ) -> None:
         self._plan, self._member, self._host, self._stage, self._on_progress = plan, member, host, stage, on_progress
-        self.is_running = self.is_copying = False
+        self.is_running = self.is_copying = self._has_copied = False
         self.copied_at = -math.inf
         self._first_id: CommitId | None = None  # later versions do not extend the timeout, since they never end
         self._excluded_ids = {member.worker_id}  # of the disks that are leaving or silent, or have failed to write
@@ -129,13 +132,22 @@ class _StageEvacuation:
         self._started_at = self._settled_at = -math.inf  # the start of the current round, and of the last that settled
         self._settled_id: CommitId | None = None  # the newest file then; None if all staying disks had the newest
         self._record = CommitRecord(0, member)
-        self._versions: list[Commit] = []  # those that list this disk
+        self._versions: list[Commit] = []  # once this disk has answered, those that it holds or that list it
         self._member_ids: set[str] = set()  # of the stages' replicas, since only their disks take copies
         self._answers: dict[Member, set[CommitId]] = {}  # the valid files of this disk and of the staying ones
-        self._pending_count, self._has_new_exclusion = 0, False
+        self._has_new_candidates = False  # the next round would ask other disks
+        self._awaited_disks: set[Member] = set()
+        self._late_disks: set[Member] = set()  # They are not asked again until they answer, and no round awaits them.
 
     def is_settled(self, since: float, newest_id: CommitId) -> bool:
         return self._settled_at >= since and self._settled_id in (None, newest_id)
+
+    def handle_tick(self) -> None:
+        """Continue without a disk that is late, as when a pass holds its worker's interpreter lock."""
+        is_late = self._host.now - self._started_at > _ANSWER_TIMEOUTS * self._plan.failure_timeout_seconds
+        if is_late and self._awaited_disks and self._member not in self._awaited_disks:
+            self._late_disks, self._awaited_disks = self._late_disks | self._awaited_disks, set()
+            self._start_copy()
 
     def start_round(
         self,
@@ -150,21 +162,21 @@ class _StageEvacuation:
             self._newest_id, self._newest_seen_at = newest_id, started_at
         self._first_id = self._first_id or newest_id
         self._started_at, self._record, self._member_ids = started_at, record, member_ids
-        self._versions = [version for version in record.list_versions() if self._member.worker_id in version.locations]
-        self._answers, self._has_new_exclusion = {}, False
+        self._versions = record.list_versions()
+        self._answers, self._has_new_candidates, self._has_copied = {}, False, False
         if not self._versions:
             self._settle()
             return
         asked_disks = [self._member, *self._select_disks(disks)]
         checksums = [(version.id, version.sha256) for version in self._versions]
-        self.is_running, self._pending_count = True, len(asked_disks)
+        self.is_running, self._awaited_disks = True, set(asked_disks)
         for disk in asked_disks:
             self._host.check_versions(disk.address, self._stage, checksums, partial(self._handle_check, disk))
 
     def _select_disks(self, disks: Sequence[Member]) -> list[Member]:
         """Return the listed disks, and one in each of some other failure domains. Each exclusion adds a domain."""
         listed_ids = {worker_id for version in self._versions for worker_id in version.locations}
-        disks = [disk for disk in disks if disk.worker_id not in self._excluded_ids]
+        disks = [disk for disk in disks if disk.worker_id not in self._excluded_ids and disk not in self._late_disks]
         disks.sort(
             key=lambda disk: (
                 disk.worker_id not in self._member_ids,
@@ -179,16 +191,20 @@ class _StageEvacuation:
         return [disk for disk in disks if disk.worker_id in listed_ids or disk in candidates]
 
     def _handle_check(self, disk: Member, result: CheckResult | None) -> None:
-        if result and result.worker_id == disk.worker_id and (disk is self._member or not result.is_leaving):
-            self._answers[disk] = set(result.valid_ids)
-        else:
+        if not (result and result.worker_id == disk.worker_id) or (result.is_leaving and disk is not self._member):
             self._exclude_disk(disk)
-        self._pending_count -= 1
-        if not self._pending_count:
-            self._start_copy()
+        elif disk in self._awaited_disks:
+            self._answers[disk] = set(result.valid_ids)
+        if disk in self._late_disks:  # This round must not settle without it.
+            self._late_disks.remove(disk)
+            self._has_new_candidates = True
+        if disk in self._awaited_disks:
+            self._awaited_disks.remove(disk)
+            if not self._awaited_disks:
+                self._start_copy()
 
     def _exclude_disk(self, disk: Member) -> None:
-        self._has_new_exclusion |= disk.worker_id not in self._excluded_ids
+        self._has_new_candidates |= disk.worker_id not in self._excluded_ids
         self._excluded_ids.add(disk.worker_id)
 
     def _list_holders(self, version: Commit) -> list[Member]:
@@ -207,6 +223,9 @@ class _StageEvacuation:
         return [disk for disk in self._answers if is_needed and disk is not self._member and disk.host not in hosts]
 
     def _start_copy(self) -> None:
+        # Another worker that has seen this disk's file may be about to list it.
+        own_id, own_files = self._member.worker_id, self._answers.get(self._member, set())
+        self._versions = [item for item in self._versions if item.id in own_files or own_id in item.locations]
         for version in sorted(self._versions, key=lambda version: len(self._list_holders(version))):
             if targets := [disk for disk in self._list_targets(version) if disk.worker_id in self._member_ids]:
                 target = min(targets, key=lambda disk: zlib.crc32((self._member.worker_id + disk.worker_id).encode()))
@@ -222,6 +241,7 @@ class _StageEvacuation:
         if result.worker_id == target.worker_id:
             self._host.log_event(f"{subject} is copied from this leaving disk to {target.address}")
             self._answers[target].add(version.id)
+            self._has_copied = True
             if self._first_id and version.id <= self._first_id:
                 self.copied_at = self._host.now
         else:
@@ -231,19 +251,25 @@ class _StageEvacuation:
 
     def _select_locations(self, version: Commit) -> Commit:
         holder_ids = [disk.worker_id for disk in self._list_holders(version)][: self._plan.durable_copies]
-        if len(holder_ids) < self._plan.durable_copies:
+        if len(holder_ids) < self._plan.durable_copies or self._has_copied:  # The target may have begun to leave.
             holder_ids += [worker_id for worker_id in version.locations if worker_id not in holder_ids]
         return version if set(holder_ids) == set(version.locations) else replace(version, locations=tuple(holder_ids))
 
     def _read_record(self) -> None:
         if any(self._select_locations(version) is not version for version in self._versions):
             self._host.read_records([get_commit_record_key(self._stage)], self._swap_locations)
-        elif self._has_new_exclusion:
+        elif self._has_new_candidates or self._has_copied:
             self._end_round(has_progress=True)
         else:
             self._end_round(has_progress=False)
-            if not any(map(self._list_targets, self._versions)):  # else a spare is about to take a slot
+            if not any(map(self._expects_target, self._versions)):
                 self._settle()
+
+    def _expects_target(self, version: Commit) -> bool:
+        """Return whether a spare that is about to take a slot, or a late disk, could take a copy of `version`."""
+        return bool(self._list_targets(version)) or any(
+            disk.worker_id not in version.locations for disk in self._late_disks
+        )
 
     def _swap_locations(self, records: Records | None) -> None:
         key = get_commit_record_key(self._stage)
@@ -271,7 +297,9 @@ class _StageEvacuation:
     def _settle(self) -> None:
         commit = self._record.commit
         is_pending = self._newest_id.term == self._record.term and (not commit or self._newest_id > commit.id)
-        if commit in self._versions:  # Too few disks stay, so the following commits go to each of them as well.
+        if (
+            commit and self._member.worker_id in commit.locations
+        ):  # Too few disks stay, so the following commits go to each of them as well.
             self._settled_at, self._settled_id = self._started_at, None
         elif (
             is_pending

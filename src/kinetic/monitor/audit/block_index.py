@@ -1,7 +1,6 @@
 """Collects one copy of each step record block from all disks, and selects the acknowledged ones."""
 
 import os
-import zlib
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -9,20 +8,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from msgspec import Struct
 
 from kinetic.protocol.records import CommitId
 from kinetic.protocol.version_format import StoredBlock, decode_stored_block
 from kinetic.runtime.storage.disk import hash_block, read_segment_version, split_segment
+from kinetic.runtime.storage.record_index import decode_block_header
 
 _PREFETCH_COUNT = 48  # two rounds of `Run.fetch_segments`
 _Location = tuple[int, int, int]  # a block's offset and size in the spool, and its segment's format version
-
-
-class _BlockHeader(Struct, gc=False):
-    stage: int
-    id: tuple[int, int]
-    parent: tuple[int, int] | None
 
 
 class Chain(NamedTuple):
@@ -52,12 +45,9 @@ class BlockIndex:
         self._entries = defaultdict(dict)
         self.conflicts: list[tuple[int, CommitId]] = []  # stages and ids whose copies differ
         self.damaged_count = self.byte_count = 0
-        decoder = msgspec.msgpack.Decoder(_BlockHeader)
         with spool_path.open("wb") as spool:
             for data, format_version in _iterate_distinct_blocks(segments):
-                try:
-                    header = decoder.decode(zlib.decompress(data))
-                except (zlib.error, msgspec.DecodeError):
+                if not (header := decode_block_header(data)):
                     self.damaged_count += 1
                     continue
                 entry = header.parent, (self.byte_count, len(data), format_version)

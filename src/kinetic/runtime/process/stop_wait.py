@@ -10,6 +10,7 @@ from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.runtime.job import Job
 from kinetic.runtime.network.network import Network
+from kinetic.runtime.process.slots import is_worker_leaving
 from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.transfer import fetch_identity
@@ -47,8 +48,10 @@ async def _wait_for_leader(
             request = asyncio.create_task(fetch_identity(network, commit_record.leader.address))
             while not request.done():  # The link has a timeout, which is long if a step holds the interpreter lock.
                 if job.config.cluster.store and not (is_stopped or is_leaving) and time.monotonic() > deadline:
-                    request.cancel()  # This may be the only machine that exits.
-                    return
+                    is_leaving = await asyncio.to_thread(is_worker_leaving, store, commit_record.leader.worker_id)
+                    if not is_leaving:  # This may be the only machine that exits.
+                        request.cancel()
+                        return
                 activity.extend_exit()
                 await asyncio.wait([request], timeout=job.plan.heartbeat_seconds)
             reply = request.result()

@@ -14,11 +14,13 @@ import resource
 import signal
 import subprocess
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -36,9 +38,11 @@ from kinetic.runtime.model_sources import freeze_sources, read_imported_sources
 from kinetic.runtime.planning import select_spill_threshold
 from kinetic.runtime.process.forks import die_with_parent, isolate_forks, mark_descendants, terminate_orphans
 from kinetic.runtime.process.logs import flush_logs
+from kinetic.runtime.process.slots import SlotFinder
 from kinetic.runtime.process.stop_wait import compute_stop_seconds
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
+from kinetic.runtime.storage.disk import read_identity
 from kinetic.streams import ignore_write_errors, print_without_blocking
 from kinetic.text import escape_text
 
@@ -184,6 +188,14 @@ def _is_run_stopped(assignment: Assignment) -> bool:
     return False
 
 
+def _announce_exit(assignment: Assignment) -> None:
+    """Make other leaving machines wait for a leader here whose step holds the interpreter lock."""
+    with suppress(KineticError, OSError), _open_store(assignment) as store:
+        for spec in assignment.workers:
+            if identity := read_identity(Path(spec.data_directory)):
+                SlotFinder(store, assignment.job.plan, identity.worker_id, spec.stage).announce_exit(is_released=False)
+
+
 def _record_failure(assignment: Assignment, failure: str) -> None:
     """A run on one machine ends with its workers. On a cluster, spares can replace them."""
     if assignment.access.run_directory:
@@ -223,6 +235,8 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
         number = signal.sigwait(signals)
         if number == signal.SIGTERM and result is None:
             result = stop_workers(ExitCode.STOPPED)
+            if not assignment.access.run_directory:
+                threading.Thread(target=_announce_exit, args=(assignment,), daemon=True).start()
         elif number == signal.SIGALRM:
             _kill_hung_workers(workers, plan.failure_timeout_seconds)
             if result is not None:

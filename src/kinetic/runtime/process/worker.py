@@ -39,6 +39,7 @@ from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
+from kinetic.runtime.process.departure import Departure
 from kinetic.runtime.process.drain import drain_pipeline
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
@@ -54,6 +55,7 @@ from kinetic.runtime.registration import require_finished_job
 from kinetic.runtime.storage.clones import transfer_versions
 from kinetic.runtime.storage.disk import Disk, load_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, open_directory
+from kinetic.runtime.storage.record_repair import RecordRepair
 from kinetic.runtime.storage.spill import SpillFiles
 from kinetic.runtime.storage.transfer import fetch_worker_id
 from kinetic.text import escape_text
@@ -134,6 +136,7 @@ class Worker:
         driver.versions.is_leading = lambda: bool(driver.group and any(node.leader for node in driver.group.nodes))
         await self._open_port(driver)
         disk.save_identity(replace(self._identity, port=parse_address(driver.network.address)[1]))
+        record_repair = RecordRepair(self._plan, self._store, driver.network, disk)
         training = asyncio.create_task(self._join_job(driver, disk))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
         exit_code = ExitCode.STOPPED
@@ -144,9 +147,16 @@ class Worker:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.cancel)
             with suppress(asyncio.CancelledError):
                 await stopping
+        departure = None
+        if training.cancelled() and self._has_epoch and not self._access.run_directory:
+            member = Member(disk.worker_id, driver.network.address, disk.host, 0)
+            departure = Departure(self._plan, member, self._store, driver.versions, disk, self._activity)
         if exit_code == ExitCode.STOPPED:
             await drain_pipeline(self._job, self._store, driver, self._activity)
-        await self._leave_job(driver, disk)
+        await self._leave_job(driver, disk, releases_slot=departure is not None)
+        if departure:
+            await departure.wait_for_copies(record_repair)
+        await driver.network.close()
         return exit_code
 
     async def _open_port(self, driver: Driver) -> None:
@@ -341,7 +351,7 @@ class Worker:
                     logger.warning("a spare has taken stage %d, slot %d", *slot)
                     return ExitCode.EVICTED
             finder = self._slot_finder
-            if finder.is_move_check_due and await self._call_store(partial(finder.release_surplus_slot, slot)):
+            if finder.is_move_check_due and await self._call_store(partial(finder.move_to_unserved_stage, slot)):
                 logger.info("leaving stage %d for a stage that has no worker", slot.stage)
                 return ExitCode.EVICTED
 
@@ -417,11 +427,14 @@ class Worker:
             stages |= {(self._slot.stage - offset) % plan.stage_count for offset in range(plan.disk_stage_count + 1)}
         return sorted(stages)
 
-    async def _leave_job(self, driver: Driver, disk: Disk) -> None:
+    async def _leave_job(self, driver: Driver, disk: Disk, *, releases_slot: bool) -> None:
         """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
         plan, started_at = self._plan, time.monotonic()
         deadline = started_at + self._job.exit_seconds
         await self._save_steps(driver, self._job.exit_seconds)
+        if releases_slot:  # Only now, since a spare would replace a leader that is still saving.
+            with suppress(KineticError):
+                await asyncio.to_thread(self._slot_finder.announce_exit, is_released=True)
         stages = self._list_writing_stages(disk)
         await wait_for_leaders(self._job, self._store, driver.network, self._activity, stages, is_stopped=False)
         while time.monotonic() < min(
@@ -429,7 +442,6 @@ class Worker:
             max(started_at + self._job.snapshot_seconds, driver.versions.written_at + 3 * plan.heartbeat_seconds),
         ):
             await asyncio.sleep(plan.tick_seconds)
-        await driver.network.close()
 
 
 def _get_exit_code(control: Control) -> ExitCode | None:

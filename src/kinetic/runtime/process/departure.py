@@ -1,0 +1,122 @@
+"""Runs the `Evacuation` of a cluster's worker that got SIGTERM. Its nodes may have closed, or never have existed."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
+from typing import Literal, TypeVar
+
+import msgspec
+
+from kinetic.errors import KineticError
+from kinetic.protocol.evacuation import Evacuation
+from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Records
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import WORKER_PREFIX, CommitId, Member, Roster, WorkerRecord
+from kinetic.runtime.process.slots import read_holders
+from kinetic.runtime.process.watchdog import Activity
+from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.record_repair import RecordRepair
+from kinetic.runtime.storage.store import Store
+from kinetic.runtime.storage.versions import VersionService
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+class Departure:
+    """The `EvacuationHost`. The copies start to move at once, beside the leader's last commit."""
+
+    def __init__(
+        self, plan: Plan, member: Member, store: Store, versions: VersionService, disk: Disk, activity: Activity
+    ) -> None:
+        self._plan, self._store, self._versions, self._disk, self._activity = plan, store, versions, disk, activity
+        versions.is_leaving = True
+        self._evacuation = Evacuation(plan, member, self)
+        self._tasks = {asyncio.create_task(self._tick_periodically())}
+
+    async def wait_for_copies(self, record_repair: RecordRepair) -> None:
+        """Return once disks that stay have this disk's versions and step records, or no further disk can be found."""
+        started_at, has_sent_records = time.monotonic(), False
+        while not self._evacuation.has_timed_out():
+            self._activity.extend_exit()
+            if self._evacuation.list_unsettled_stages(started_at):
+                has_sent_records = False
+                await asyncio.sleep(self._plan.tick_seconds)
+            elif has_sent_records:
+                return
+            else:  # They follow the versions. A commit may arrive meanwhile, so the versions are checked once more.
+                await record_repair.send_blocks(self._activity.extend_exit)
+                has_sent_records = True
+        if stages := self._evacuation.list_unsettled_stages(started_at):
+            names = ", ".join(map(str, stages))
+            logger.warning("saved versions of stage %s could not be moved, so keep this data directory", names)
+
+    @property
+    def now(self) -> float:
+        return time.monotonic()
+
+    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
+        logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
+
+    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
+        self._start_task(self._call_store(partial(self._store.get_records, keys)), on_result)
+
+    def swap_record(
+        self,
+        key: str,
+        revision: int,
+        value: bytes,
+        on_result: Callable[[int | None], None],
+        guards: Sequence[Guard] = (),
+    ) -> None:
+        self._start_task(self._call_store(partial(self._store.swap_record, key, revision, value, *guards)), on_result)
+
+    def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
+        self._start_task(self._versions.write_roster(address, roster), on_result)
+
+    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
+        self._start_task(self._versions.copy_version(address, request), on_result)
+
+    def check_versions(
+        self,
+        address: str,
+        stage: int,
+        checksums: list[tuple[CommitId, str]],
+        on_result: Callable[[CheckResult | None], None],
+    ) -> None:
+        self._start_task(self._versions.check_versions(address, stage, checksums), on_result)
+
+    def get_newest_ids(self) -> Mapping[int, CommitId]:
+        return self._disk.get_newest_ids()
+
+    def list_disks(self, on_result: Callable[[Sequence[Member] | None], None]) -> None:
+        self._start_task(self._call_store(self._read_disks), on_result)
+
+    def _read_disks(self) -> list[Member]:
+        # In this order, a spare that takes a slot meanwhile is in one of the two.
+        records = self._store.list_records(WORKER_PREFIX).values()
+        holder_ids = {holder.worker_id for holder in read_holders(self._store).values() if not holder.is_released}
+        workers = (msgspec.msgpack.decode(record.value, type=WorkerRecord) for record in records)
+        return [worker.member for worker in workers if worker.stage is None or worker.member.worker_id in holder_ids]
+
+    async def _tick_periodically(self) -> None:
+        while True:
+            self._evacuation.handle_tick()
+            await asyncio.sleep(self._plan.tick_seconds)
+
+    async def _call_store(self, request: Callable[[], T]) -> T | None:
+        try:
+            return await asyncio.to_thread(request)
+        except KineticError as error:
+            logger.warning("%s", error)
+            return None
+
+    def _start_task(self, awaitable: Awaitable[T], on_result: Callable[[T], None]) -> None:
+        async def await_result() -> None:
+            on_result(await awaitable)
+
+        task = asyncio.create_task(await_result())
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

@@ -1,0 +1,204 @@
+"""Decides from successive reads of the store which slot a worker takes. It has no I/O.
+
+A slot's holder is *present* while there is recent evidence of it: a heartbeat that lists it, a write of its slot, or a
+probe that finds it busy. A slot is *vacant* if it is free, released, or has been without evidence for the replacement
+timeout. A stage without a present holder is *unserved*. Spares go to the stage with the fewest workers, and a stage
+that stays unserved gets a worker of another stage.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from functools import reduce
+from typing import NamedTuple
+
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import CommitRecord, Member
+
+SLOT_PREFIX = "slots/"
+# Each is a number of failure timeouts.
+RENEWAL_TIMEOUTS = 2  # the period with which a starting worker renews its slot
+_PRESENCE_TIMEOUTS = 2 * RENEWAL_TIMEOUTS
+_REPLACEMENT_TIMEOUTS = 7  # outlasts a restart
+_MOVE_TIMEOUTS = _REPLACEMENT_TIMEOUTS + 3  # so that spares go first
+
+
+class Slot(NamedTuple):
+    stage: int
+    number: int
+
+    @property
+    def key(self) -> str:
+        return f"{SLOT_PREFIX}{self.stage:04d}/{self.number:04d}"
+
+
+class Holder(NamedTuple):
+    worker_id: str
+    revision: int  # of the slot's record
+    is_released: bool
+
+
+class SlotPolicy:
+    def __init__(self, plan: Plan, stages: Iterable[int]) -> None:
+        self._plan, self._now = plan, -math.inf
+        self._slots = {stage: [Slot(stage, number) for number in range(plan.replica_count)] for stage in stages}
+        self._holders: Mapping[Slot, Holder] = {}
+        self._records: Mapping[int, tuple[CommitRecord, int]] = {}  # with their revisions
+        self._listings: dict[Slot, tuple[int, Member]] = {}  # the stage that lists each holder, and as which member
+        self._observed_at = math.inf  # the time of the first observation
+        self._seen_at: dict[Slot, float] = {}  # the last evidence of each holder
+        self._heard_at: dict[int, float] = {}  # the last evidence of each stage's leader
+        self._served_at: dict[int, float] = {}  # the last evidence of any holder of each stage
+        self._surplus: tuple[Slot, int, float] | None = None  # a slot, its revision, and since when it is not needed
+
+    def add_observation(
+        self,
+        now: float,
+        holders: Mapping[Slot, Holder],
+        records: Mapping[int, tuple[CommitRecord, int]],
+        isolated_stages: Collection[int],
+    ) -> None:
+        """The heartbeats of `isolated_stages` are no evidence, since their replicas cannot train."""
+        previous_holders, previous_records, is_first = self._holders, self._records, self._observed_at == math.inf
+        self._now, self._holders, self._records = now, holders, records
+        self._observed_at = min(self._observed_at, now)
+        self._listings = {
+            slot: (stage, member)
+            for stage, (record, _) in records.items()
+            for member in record.get_members()
+            if (holder := holders.get(slot := self._get_home_slot(stage, member)))
+            and holder.worker_id == member.worker_id
+        }
+        if not is_first:
+            self.mark_present(slot for slot, holder in holders.items() if holder != previous_holders.get(slot))
+            for stage in records.keys() - isolated_stages:
+                if _is_heartbeat(previous_records.get(stage), records[stage]):
+                    self.mark_heard(stage)
+
+    @property
+    def has_seen_every_stage(self) -> bool:
+        return self._slots.keys() <= self._served_at.keys()
+
+    def mark_present(self, slots: Iterable[Slot]) -> None:
+        for slot in slots:
+            self._seen_at[slot] = self._served_at[slot.stage] = self._now
+
+    def mark_heard(self, stage: int) -> None:
+        """Record that the leader of `stage` is running, and with it the replicas that it lists."""
+        self._heard_at[stage] = self._now
+        self.mark_present(slot for slot, (other, _) in self._listings.items() if other == stage)
+
+    def list_silent_stages(self) -> list[int]:
+        """Return the stages without a new heartbeat. A pass that holds the interpreter lock may have stopped it."""
+        stages = self._slots.keys() & self._records.keys() if self._now > self._observed_at else ()
+        return [stage for stage in stages if self._heard_at.get(stage) != self._now]
+
+    def list_silent_holders(self) -> list[Slot]:
+        """Return the unlisted holders that have stopped renewing. A build may be holding the interpreter lock."""
+        return [
+            slot
+            for slot, holder in self._holders.items()
+            if not (slot in self._listings or holder.is_released) and self._count_timeouts(slot) > _PRESENCE_TIMEOUTS
+        ]
+
+    def count_present_holders(self) -> Counter[int]:
+        """Return each stage's count. Before the job's first step, a holder needs no evidence until it times out."""
+        is_running = any(record.step for record, _ in self._records.values())
+        return Counter(
+            slot.stage
+            for slot, holder in self._holders.items()
+            if not holder.is_released
+            and (slot in self._seen_at or not is_running)
+            and self._count_timeouts(slot) <= (_PRESENCE_TIMEOUTS if is_running else _REPLACEMENT_TIMEOUTS)
+        )
+
+    def list_unserved_stages(self) -> list[int]:
+        counts = self.count_present_holders()
+        return [stage for stage in self._slots if not counts[stage]]
+
+    def rank_slots(self, host: str) -> list[tuple[int, Slot]]:
+        """Return the slots that a spare in the failure domain `host` may take now, each after its stage's worker count.
+
+        While several stages are unserved, it takes only a slot of one whose own machines cannot be about to start.
+        """
+        counts, unserved_stages = self.count_present_holders(), self.list_unserved_stages()
+        surplus_slot = self._update_surplus_slot(host)
+        stages = unserved_stages or list(self._slots)
+        if len(unserved_stages) > 1:
+            stages = [stage for stage in unserved_stages if self._is_abandoned(stage)]
+        ranked_slots = sorted(
+            (counts[stage] + index, slot)
+            for stage in stages
+            for index, slot in enumerate(self._list_vacant_slots(stage))
+        )
+        return [(0, surplus_slot)] if surplus_slot and not (ranked_slots or unserved_stages) else ranked_slots
+
+    def select_move(self, own_slot: Slot) -> Slot | None:
+        """Return the slot of an unserved stage for which the holder of `own_slot` leaves its own.
+
+        All workers choose the same slot, so that only one moves. The followers of the largest stages try first.
+        """
+        if own_slot not in self._listings or (counts := self.count_present_holders())[own_slot.stage] < 2:
+            return None
+        stage, member = self._listings[own_slot]
+        timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
+        timeout_count += RENEWAL_TIMEOUTS * (self._records[stage][0].leader == member)
+        limit = self._now - timeout_count * self._plan.failure_timeout_seconds
+        stages = [stage for stage in self._slots if self._served_at.get(stage, self._observed_at) < limit]
+        return next((slot for stage in stages if not counts[stage] for slot in self._list_vacant_slots(stage)), None)
+
+    def _count_timeouts(self, slot: Slot) -> float:
+        """Return for how many failure timeouts there has been no evidence of the holder of `slot`."""
+        return (self._now - self._seen_at.get(slot, self._observed_at)) / self._plan.failure_timeout_seconds
+
+    def _is_abandoned(self, stage: int) -> bool:
+        """Return whether each holder of `stage` has timed out, or has released its slot since the first observation."""
+        return all(
+            self._count_timeouts(slot) > _REPLACEMENT_TIMEOUTS or (holder.is_released and slot in self._seen_at)
+            for slot in self._slots[stage]
+            if (holder := self._holders.get(slot))
+        )
+
+    def _list_vacant_slots(self, stage: int) -> list[Slot]:
+        """Free slots come first. One spare is enough to find out whether a stage without a leader can continue."""
+        holders = {slot: self._holders[slot] for slot in self._slots[stage] if slot in self._holders}
+        slots = [slot for slot in self._slots[stage] if slot not in holders]
+        slots += [slot for slot, holder in holders.items() if holder.is_released]
+        expired = [slot for slot in holders if slot not in slots and self._count_timeouts(slot) > _REPLACEMENT_TIMEOUTS]
+        timeout_seconds = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
+        if self._now - self._heard_at.get(stage, -math.inf) <= timeout_seconds:
+            return slots + expired
+        return slots or (expired[:1] if len(expired) == len(holders) else [])
+
+    def _update_surplus_slot(self, host: str) -> Slot | None:
+        """Return a slot whose disk is failing or redundant, once the job has long needed the failure domain `host`."""
+        records, slot = [record for record, _ in self._records.values()], None
+        if self._listings.keys() == self._holders.keys() and len(records) == self._plan.stage_count:
+            failed_ids = set.intersection(*(set(record.failed_disks) for record in records))
+            hosts = {member.worker_id: member.host for record in records for member in record.get_members()}
+            counts = Counter(other_host for worker_id, other_host in hosts.items() if worker_id not in failed_ids)
+            if host not in counts and len(counts) < self._plan.durable_copies:
+                members = {slot: member for slot, (_, member) in self._listings.items()}
+                failed_slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
+                slot = max(failed_slots or [slot for slot in members if counts[members[slot].host] > 1], default=None)
+        if not slot:
+            self._surplus = None
+            return None
+        if not self._surplus or self._surplus[:2] != (slot, self._holders[slot].revision):
+            self._surplus = slot, self._holders[slot].revision, self._now
+        return (
+            slot if self._now - self._surplus[2] > _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds else None
+        )
+
+    def _get_home_slot(self, stage: int, member: Member) -> Slot:
+        """A guest's slot number encodes the stage and the slot from which it is lent."""
+        quotient, number = divmod(member.slot, self._plan.replica_count)
+        return Slot(quotient - 1 if quotient else stage, number)
+
+
+def _is_heartbeat(previous: tuple[CommitRecord, int] | None, current: tuple[CommitRecord, int]) -> bool:
+    """Return whether the stage's own leader has written `current`. Other workers change only locations."""
+    if not previous or previous[1] == current[1]:
+        return not previous
+    old, new = previous[0], current[0]
+    return old == new or reduce(CommitRecord.replace_version, new.list_versions(), old) != new

@@ -1,0 +1,88 @@
+"""Machines that get SIGTERM move their versions and step records, and give their slots to spares."""
+
+import shutil
+
+import pytest
+
+from kinetic import api
+from tests.cluster.support import THROTTLED, read_manifest, wait_until
+from tests.cluster.test_copies import wait_for_copies
+
+
+def start_spare(job, name):
+    spare = job.start_worker(name)
+    wait_until(lambda: "waiting as a spare" in spare.read_output(), spare.read_output)
+    return spare
+
+
+def remove_machines(job, machines):
+    """Send SIGTERM to `machines`, which are by name, and delete their disks once they have exited."""
+    for machine in machines.values():
+        machine.process.terminate()
+    for name, machine in machines.items():
+        assert machine.wait_for_exit() == 0 and "could not be moved" not in machine.read_output(), job.describe_state()
+        shutil.rmtree(job.directory / name)
+
+
+def test_job_continues_after_all_holders_of_a_stage_leave_together(create_job, cluster_settings):
+    settings = {"model.stages": 1, "cluster.replicas": 4, "cluster.durable_copies": 2}
+    job = create_job(cluster_settings | THROTTLED | settings)
+    machines = {name: job.start_worker(name) for name in "abcd"}
+    job.wait_for_replicas()
+    with job.check_promises():
+        job.export_checkpoint("checkpoint")
+        record, workers = job.run.read_commit_records()[0], job.run.read_workers()
+        remove_machines(job, {(name := workers[item].member.host): machines[name] for item in record.commit.locations})
+        job.wait_for_progress()
+    assert job.run.fetch_versions({0: job.run.read_commit_records()[0].pins[-1]})
+    job.assert_audit_passes()
+
+
+def test_spares_get_the_result_of_a_job_whose_machines_all_leave_together(create_job, cluster_settings, tmp_path):
+    job = create_job(cluster_settings | {"model.stages": 2, "cluster.replicas": 1}, microbatch_count=200)
+    machines = {name: job.start_worker(name) for name in "ab"}
+    api.export_checkpoint(job.job_file, tmp_path / "expected", is_final=True)
+    for name in "cd":
+        start_spare(job, name)
+    remove_machines(job, machines)
+    api.export_checkpoint(job.job_file, tmp_path / "final", is_final=True)
+    assert read_manifest(tmp_path / "final")["files"] == read_manifest(tmp_path / "expected")["files"]
+    job.assert_audit_passes()
+
+
+def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_back(create_job, cluster_settings):
+    job = create_job(cluster_settings | THROTTLED | {"model.stages": 2})
+    machines = [job.start_worker(name) for name in "abcd"]
+    expected = {stage: set(record.get_members()) for stage, record in job.wait_for_replicas().items()}
+    for machine in machines:
+        machine.process.terminate()
+    for machine in machines:
+        assert machine.wait_for_exit() == 0 and "could not be moved" not in machine.read_output(), job.describe_state()
+    for name in "dcba":
+        job.start_worker(name)
+    job.wait_for_progress()
+    assert {stage: set(record.get_members()) for stage, record in job.wait_for_replicas().items()} == expected
+
+
+def test_stage_without_a_worker_gets_one_from_another_stage(create_job, cluster_settings):
+    settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
+    job = create_job(cluster_settings | THROTTLED | settings)
+    machines = {name: job.start_worker(name) for name in "abcd"}
+    members = job.wait_for_replicas()[1].get_members()
+    remove_machines(job, {member.host: machines[member.host] for member in members})
+    job.wait_for_progress()
+    job.assert_audit_passes()
+
+
+@pytest.mark.parametrize("microbatch_count", [200, 10**8], ids=["finished", "running"])
+def test_audit_verifies_every_step_after_each_disk_is_lost_in_turn(create_job, cluster_settings, microbatch_count):
+    job = create_job(cluster_settings | THROTTLED | {"cluster.replicas": 1}, microbatch_count)
+    machines = [job.start_worker(f"old{stage}", "--stage", stage) for stage in range(3)]
+    job.wait_for_commit_records(lambda records: all(record.commit.state.step >= 50 for record in records.values()))
+    for stage, machine in enumerate(machines):
+        machine.kill_group()
+        shutil.rmtree(job.directory / f"old{stage}")
+        job.start_worker(f"new{stage}", "--stage", stage)
+        job.wait_for_commit_records(lambda records, stage=stage: records[stage].leader.host == f"new{stage}")
+        wait_for_copies(job)
+    job.assert_audit_passes()

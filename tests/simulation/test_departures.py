@@ -1,0 +1,72 @@
+"""Machines that get SIGTERM move their copies before they exit."""
+
+import pytest
+
+from kinetic.protocol.evacuation import Evacuation
+from tests.simulation.departures import Departure, list_holders, remove_machines, start_replacements
+from tests.simulation.model import Violation
+from tests.simulation.runs import check_audit, finish_job, start_training
+from tests.simulation.scenario import create_cluster
+from tests.simulation.test_copies import count_all_copies, create_finished_cluster
+from tests.simulation.test_scripted import take_checkpoint
+
+
+def create_running_cluster(seed=0):
+    cluster = create_cluster(
+        seed, stage_count=2, replica_count=5, durable_copies=3, host_count=10, microbatch_count=600
+    )
+    take_checkpoint(start_training(cluster))
+    assert not cluster.is_finished()
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_versions_and_pins_have_all_their_copies_when_their_holders_have_left(seed):
+    cluster = create_running_cluster(seed)
+    remove_machines(cluster, list_holders(cluster, 1))
+    assert set(count_all_copies(cluster).values()) == {3}
+    finish_job(cluster)
+    check_audit(cluster)
+
+
+def test_checker_reports_holders_that_exit_without_moving_their_copies(monkeypatch):
+    monkeypatch.setattr(Evacuation, "list_unsettled_stages", lambda evacuation, since: [])
+    monkeypatch.setattr(Evacuation, "handle_tick", lambda evacuation: None)
+    cluster = create_running_cluster()
+    with pytest.raises(Violation, match="last copy"):
+        remove_machines(cluster, list_holders(cluster, 1))
+
+
+def test_one_distant_disk_that_stays_gets_every_version():
+    cluster = create_finished_cluster("a b c d e f g h i j")
+    expected = dict.fromkeys(count_all_copies(cluster), 1)
+    remove_machines(cluster, cluster.machines[1:])
+    assert count_all_copies(cluster) == expected
+
+
+def test_copies_move_within_a_failure_domain_and_bypass_full_and_blocked_disks():
+    cluster = create_finished_cluster("abcabcabc")
+    holders = list_holders(cluster, 0)
+    others = [machine for machine in cluster.machines if machine not in holders]
+    others[0].disk.is_full = True
+    next(item for item in others if item.disk.host != others[0].disk.host).process.block_for(10)
+    remove_machines(cluster, holders)
+    assert set(count_all_copies(cluster).values()) == {3}
+
+
+def test_spares_get_the_versions_of_a_job_whose_machines_all_leave():
+    cluster = create_finished_cluster("a b c")
+    expected, machines = dict.fromkeys(count_all_copies(cluster), 3), list(cluster.machines)
+    start_replacements(cluster, machines)
+    remove_machines(cluster, machines)
+    assert count_all_copies(cluster) == expected
+
+
+@pytest.mark.parametrize("has_store", [True, False])
+def test_all_machines_exit_without_a_long_wait_if_none_stays(has_store):
+    cluster, ready_machines = create_running_cluster(), []
+    cluster.store.outages.append(lambda address: not has_store)
+    for machine in cluster.machines:
+        Departure(cluster, machine, lambda machine=machine: ready_machines.append(machine))
+    cluster.scheduler.run_for((2 if has_store else 6) * cluster.plan.failure_timeout_seconds)
+    assert len(ready_machines) == len(cluster.machines)
