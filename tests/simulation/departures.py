@@ -1,5 +1,6 @@
 """Machines that get SIGTERM, and the checker that their departure costs no saved version its last copy."""
 
+import math
 from functools import partial
 
 from kinetic.protocol.evacuation import Evacuation
@@ -7,6 +8,7 @@ from kinetic.protocol.records import Member
 from kinetic.protocol.version_format import compute_checksum
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_until
+from tests.simulation.recovery import Operator, read_roster
 
 _SAVE_TIMEOUTS = 2  # a leader's time for its last commit, in addition to the commit's usual duration
 
@@ -99,9 +101,10 @@ def list_holders(cluster, stage):
     return [machine for machine in cluster.machines if machine.disk.worker_id in locations]
 
 
-def remove_random_groups(cluster):
+def remove_random_groups(cluster, faults):
     """Remove a stage's holders, its replicas, a third or all of the machines, several times. New ones replace them."""
     random, timeout_seconds = cluster.random, cluster.plan.failure_timeout_seconds
+    Operator(cluster, faults)  # A roster of which fewer than a quorum stay admits no replacement.
     for _ in range(random.randint(1, 4)):
         if random.random() < 0.6:
             cluster.request_checkpoint()
@@ -113,13 +116,19 @@ def remove_random_groups(cluster):
         has_spares = len(group) == len(machines) or random.random() < 0.3
         if has_spares:
             start_replacements(cluster, group)
+        faults.ends_at = math.inf  # The operator acts only afterwards.
         remove_machines(cluster, group, spread_seconds=random.choice([0, 0.1, 2]) * timeout_seconds)
         if not has_spares:
             start_replacements(cluster, group)
-        run_until(cluster, partial(has_all_replicas, cluster))
+        faults.ends_at = cluster.scheduler.now
+        run_until(cluster, partial(has_all_replicas, cluster), faults)
         check_last_copies(cluster)
 
 
 def has_all_replicas(cluster):
     member_ids = {member.worker_id for record in cluster.commit_records.values() for member in record.get_members()}
-    return all(machine.disk.worker_id in member_ids for machine in cluster.machines)
+    member_ids &= read_roster(cluster.store.server).active.hosts.keys()
+    return all(
+        machine.disk.worker_id in member_ids and machine.process and machine.process.hosts
+        for machine in cluster.machines
+    )

@@ -12,6 +12,7 @@ from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
 from tests.simulation.checkers import has_overlap
 from tests.simulation.cluster import Cluster
+from tests.simulation.departures import remove_random_groups
 from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.legacy import install_legacy_commit_records
 from tests.simulation.model import STASH_BYTES, Blob, Violation
@@ -359,6 +360,11 @@ def start_run(scenario, random, is_tracing):
         run_with_moving_lag(cluster := create_cluster(microbatch_count=3 * plan.microbatch_count))
         return cluster, "runs with moving lag"
     cluster = create_cluster()
+    if 0.6 <= draw < 0.66:
+        remove_random_groups(start_training(cluster), faults := Faults(cluster))
+        finish_job(cluster)
+        cluster.statistics.update({f"{name} after departures": count for name, count in faults.counts.items()})
+        return cluster, "runs with leaving machines"
     if 0.42 <= draw < 0.46:
         run_with_long_faults(cluster)
         return cluster, "runs with long faults"
