@@ -124,15 +124,16 @@ def test_stage_with_emptied_data_directories_continues_from_a_borrowed_disk(crea
 
 def test_stage_waits_while_every_copy_is_corrupt_and_continues_from_one_valid_copy(create_job):
     job = create_job({"cluster.replicas": 1, **THROTTLED})
-    launcher = job.start_training()
+    job.start_training()
     with job.check_promises():
         job.wait_for_progress()
-        launcher.kill_group()
-        commit, paths = job.run.read_commit_records()[1].commit, list_version_files(job, 1)
-        assert len(paths) == 3
-        for path in paths:
-            corrupt_file(path)
-        job.start_training()
+        (pid,) = job.get_pids(1)
+        with stop_processes([pid]):
+            commit, paths = job.run.read_commit_records()[1].commit, list_version_files(job, 1)
+            assert len(paths) == 3
+            for path in paths:
+                corrupt_file(path)
+            os.kill(pid, signal.SIGKILL)
         commit_records = job.wait_for_commit_records(
             lambda commit_records: (commit_records[1].pause_reason or "").count("is damaged") == 3
         )
@@ -143,17 +144,33 @@ def test_stage_waits_while_every_copy_is_corrupt_and_continues_from_one_valid_co
         assert decode_ids(commit_records[1].commit.state.applied) > decode_ids(commit.state.applied)
 
 
-def test_lost_store_is_an_error_and_not_a_new_job(create_job):
+def test_run_is_refused_while_every_copy_is_corrupt_and_continues_from_one_valid_copy(create_job):
+    job = create_job({"cluster.replicas": 1, **THROTTLED})
+    launcher = job.start_training()
+    job.wait_for_progress()
+    launcher.process.terminate()
+    launcher.wait_for_exit()
+    commit, paths = job.run.read_commit_records()[1].commit, list_version_files(job, 1)
+    for path in paths:
+        corrupt_file(path)
+    hashes = hash_files(job.run_directory / "workers")
+    assert_refusal(job.run_training(), "0002-00 has a damaged file", "kinetic recover --accept-loss")
+    assert hash_files(job.run_directory / "workers") == hashes and job.run.read_commit_records()[1].commit == commit
+    corrupt_file(paths[-1])
+    job.start_training()
+    assert decode_ids(job.wait_for_progress()[1].commit.state.applied) > decode_ids(commit.state.applied)
+    job.assert_audit_passes()
+
+
+def test_run_continues_without_its_store(create_job):
     job = create_job({"cluster.replicas": 1, **THROTTLED})
     launcher = job.start_training()
     job.wait_for_replicas()
     launcher.kill_group()
-    store_directory = job.run_directory / "store"
-    backup_directory = store_directory.rename(job.directory / "backup")
-    hashes = hash_files(job.run_directory / "workers")
-    assert_refusal(job.run_training(), "the store has no job")
-    assert hash_files(job.run_directory / "workers") == hashes
-    shutil.rmtree(store_directory, ignore_errors=True)
-    backup_directory.rename(store_directory)
+    saved_records = job.run.read_commit_records()
+    shutil.rmtree(job.run_directory / "store")
     job.start_training()
+    records = job.wait_for_commit_records(lambda _: True)
+    assert all(records[stage].commit.state.step >= item.commit.state.step for stage, item in saved_records.items())
     job.wait_for_progress()
+    job.assert_audit_passes()

@@ -32,7 +32,7 @@ def find_record_file(job, key_pattern):
 
 
 def test_truncated_records_are_named_and_the_run_continues_without_them(job):
-    for key_pattern in ("job", "control", "heads%2F0001", "workers*"):
+    for key_pattern in ("job", "control", "heads%2F0001", "workers*", "roster", "recovery%2Fstate"):
         path = find_record_file(job, key_pattern)
         data = path.read_bytes()
         for byte_count in (0, len(data) // 2):
@@ -40,46 +40,29 @@ def test_truncated_records_are_named_and_the_run_continues_without_them(job):
             with pytest.raises(DataError, match="is damaged"):
                 api.get_status(job.run_directory)
         assert_refusal(job.run_training(), f"{path.parent} is damaged")
-        if key_pattern == "job":
-            path.write_bytes(data)
-        else:
-            shutil.rmtree(path.parent)
+        shutil.rmtree(path.parent)
     assert job.run_training().returncode == 0
     job.assert_audit_passes()
 
 
-def test_changed_ledger_is_refused_instead_of_applying_a_batch_twice(job):
+def test_changed_ledger_is_rebuilt_instead_of_applying_a_batch_twice(job):
     path = find_record_file(job, "heads%2F0001")
     fields = msgspec.msgpack.decode(path.read_bytes())
     state = fields["commit"]["state"]
     state["applied"] = encode_ids(decode_ids(state["applied"])[:-1])
     path.write_bytes(msgspec.msgpack.encode(fields))
-    training = job.start_training()
-    assert training.wait_for_exit() == 1 and f"{path.parent} is damaged" in training.read_output()
-    shutil.rmtree(path.parent)
     assert job.run_training().returncode == 0
     job.assert_audit_passes()
 
 
 @pytest.mark.parametrize("is_truncated", [True, False])
-def test_remedy_promises_no_rebuild_from_damaged_version_files(job, is_truncated):
-    for directory in job.run_directory.glob("workers/*/commit-records"):  # Release 0.3.0 wrote none.
-        shutil.rmtree(directory)
+def test_record_is_not_rebuilt_from_damaged_version_files(job, is_truncated):
     data = next(job.run_directory.glob("workers/*/versions/0001/*.safetensors")).read_bytes()
-    for index, directory in enumerate(job.run_directory.glob("workers/*/versions/0001")):
-        damaged_data = data[: len(data) // 2] if is_truncated else data[:-1] + bytes([index])
+    for directory in job.run_directory.glob("workers/*/versions/0001"):
+        damaged_data = data[: len(data) // 2] if is_truncated else data[:-1] + bytes([data[-1] ^ 1])
         (directory / "999-1.safetensors").write_bytes(damaged_data)
-    find_record_file(job, "heads%2F0001").write_bytes(b"")
-    assert_refusal(job.run_training(), "is damaged", "start a new run from a checkpoint")
-
-
-def test_remedy_promises_no_rebuild_from_a_stale_copy_of_the_commit_record(job):
-    for path in job.run_directory.glob("workers/*/commit-records/0001"):
-        record = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=CommitRecord)
-        stale_record = replace(record, commit=replace(record.commit, id=CommitId(0, 1)))
-        path.write_bytes(zlib.compress(msgspec.msgpack.encode(stale_record)))
-    find_record_file(job, "heads%2F0001").write_bytes(b"")
-    assert_refusal(job.run_training(), "is damaged", "start a new run from a checkpoint")
+    shutil.rmtree(find_record_file(job, "heads%2F0001").parent)
+    assert_refusal(job.run_training(), "has a damaged file", "--accept-loss")
 
 
 def test_directory_of_another_program_gets_no_worker(job):

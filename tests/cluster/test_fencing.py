@@ -63,14 +63,13 @@ def train_and_stop(job):
     launcher.wait_for_exit()
 
 
-def test_running_workers_write_nothing_to_an_empty_store_and_continue_when_its_data_returns(cluster_job, etcd):
-    machine = cluster_job.start_worker("machine", "--processes", 2)
-    cluster_job.wait_for_progress()
-    exchange_etcd_data(etcd)
-    store = etcd.open_store()
-    wait_until(lambda: store.list_records("") or machine.read_output().count("no longer has the job") > 100)
-    assert store.list_records("") == {}
-    exchange_etcd_data(etcd)
+def test_running_workers_keep_their_steps_in_an_empty_store_and_when_its_older_data_returns(cluster_job, etcd):
+    cluster_job.start_worker("machine", "--processes", 2)
+    for _ in range(2):
+        saved = cluster_job.wait_for_progress()[1]
+        exchange_etcd_data(etcd)
+        record = cluster_job.wait_for_commit_records(lambda records, term=saved.term: records[1].epoch > term)[1]
+        assert record.commit.state.step >= saved.commit.state.step
     cluster_job.wait_for_progress()
     cluster_job.assert_audit_passes()
 

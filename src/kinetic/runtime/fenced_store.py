@@ -50,7 +50,11 @@ class FencedStore:
         return self._send_request(partial(self.unfenced.list_records, prefix))
 
     def swap_record(self, key: str, expected_revision: int, value: bytes, *guards: Guard) -> int | None:
-        return self._send_conditionally(partial(self.unfenced.swap_record, key, expected_revision, value), guards)
+        """An empty `value` also deletes the record."""
+        revision = self._send_conditionally(partial(self.unfenced.swap_record, key, expected_revision, value), guards)
+        if revision and not value:
+            self.delete_record(key, revision)
+        return revision
 
     def delete_record(self, key: str, expected_revision: int) -> None:
         self._send_request(partial(self.unfenced.delete_record, key, expected_revision))

@@ -1,0 +1,153 @@
+"""The steps that change the roster. Each is a compare-and-swap, and any process completes a pending change."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from kinetic.protocol.host import StoreHost
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.procedures import StepError, gather_calls, overwrite_record, read_records, swap_record
+from kinetic.protocol.records import WORKER_PREFIX, CommitRecord, Member, Roster, WorkerRecord, get_commit_record_key
+from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, RosterRecord, compute_quorum, count_domains
+
+_LEAVE_TIMEOUTS, _LEAVE_ATTEMPTS_MAX = 2, 32  # bound the time that a leaving worker spends on the roster
+# From this many disks for each copy, leaving workers would contend for the record, and are not needed for a quorum.
+_LEAVE_DISKS_PER_COPY_MAX = 8
+
+
+class Membership(NamedTuple):
+    """What the commit records say about the disks."""
+
+    hosts: dict[str, str]  # the failure domains of all stages' members, by worker id
+    leaving_ids: set[str]  # among them
+    listed_ids: set[str]  # of the disks that a commit lists
+
+
+class RosterEditor:
+    """It works on the record that `read_roster` has read last, and raises `StepError` if that has changed."""
+
+    def __init__(self, plan: Plan, host: StoreHost) -> None:
+        self._plan, self._host = plan, host
+        self.record, self._revision = RosterRecord(), 0
+        self.problem: str | None = None  # why the pending change cannot be completed
+
+    async def read_membership(self) -> Membership:
+        records = await read_records(self._host, list(map(get_commit_record_key, range(self._plan.stage_count))))
+        commit_records = [msgspec.msgpack.decode(value, type=CommitRecord) for value, _ in records.values()]
+        claimed = [record for record in commit_records if not record.is_vacant]
+        return Membership(
+            {member.worker_id: member.host for record in claimed for member in record.get_members()},
+            {report.member.worker_id for record in claimed for report in record.replicas if report.load.is_leaving},
+            {worker_id for record in commit_records if record.commit for worker_id in record.commit.locations},
+        )
+
+    async def read_workers(self, worker_ids: Sequence[str]) -> list[Member]:
+        records = await read_records(self._host, [WORKER_PREFIX + worker_id for worker_id in worker_ids])
+        return [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
+
+    async def read_roster(self, membership: Membership) -> Roster:
+        """Return the active roster, after completing a pending change."""
+        value, self._revision = (await read_records(self._host, [ROSTER_KEY])).get(ROSTER_KEY, (b"{}", 0))
+        self.record = msgspec.json.decode(value, type=RosterRecord)
+        await self._complete_change(membership)
+        return self.record.active
+
+    async def add_disks(self, epoch: int, hosts: Mapping[str, str], membership: Membership) -> bool:
+        """Return whether the keys of the disks in `hosts` may now be written, under `record.guard`."""
+        active = self.record.active
+        if not hosts.items() <= active.hosts.items():
+            # It adds the members of all stages, so that a job's start takes few changes.
+            others = {name: host for name, host in membership.hosts.items() if name not in membership.leaving_ids}
+            roster = Roster(epoch, active.number + 1, {**others, **active.hosts, **hosts})
+            if count_domains(roster, roster.hosts) < self._plan.durable_copies:
+                return False
+            await self._write_record(replace(self.record, pending=roster, retiring_ids=()))
+            await self._complete_change(membership)
+        elif not hosts.keys().isdisjoint(self.record.retiring_ids):
+            await self._write_record(replace(self.record, retiring_ids=()))
+        return True
+
+    async def remove_disks(self, worker_ids: Collection[str], membership: Membership) -> None:
+        """Remove those of the disks that no commit lists, together with any that another process is removing."""
+        active = self.record.active
+        if not (removed_ids := self._select_removable([*self.record.retiring_ids, *worker_ids], membership)):
+            return
+        if removed_ids != self.record.retiring_ids:
+            await self._write_record(replace(self.record, retiring_ids=removed_ids))
+        for worker_id in removed_ids:
+            await overwrite_record(self._host, DISK_PREFIX + worker_id, b"", [self.record.guard])
+        membership = await self.read_membership()  # From now on, no commit record adds one of these disks.
+        if removed_ids := self._select_removable(removed_ids, membership):
+            hosts = {worker_id: host for worker_id, host in active.hosts.items() if worker_id not in removed_ids}
+            await self._write_record(replace(self.record, pending=Roster(active.epoch, active.number + 1, hosts)))
+            await self._complete_change(membership)
+            self._host.log_event(f"the disks of the workers {', '.join(removed_ids)} have left the roster")
+
+    async def leave_roster(self, worker_id: str) -> None:
+        """Remove the disk of a worker that exits for good, while it and the others that leave can form a quorum."""
+        deadline = self._host.now + _LEAVE_TIMEOUTS * self._plan.failure_timeout_seconds
+        for _ in range(_LEAVE_ATTEMPTS_MAX):
+            with suppress(StepError):
+                roster = await self.read_roster(membership := await self.read_membership())
+                if len(roster.hosts) <= _LEAVE_DISKS_PER_COPY_MAX * self._plan.durable_copies:
+                    await self.remove_disks([worker_id], membership)
+                return
+            if self.problem or self._host.now > deadline:
+                return
+
+    def _select_removable(self, worker_ids: Sequence[str], membership: Membership) -> tuple[str, ...]:
+        """`durable_copies` failure domains remain, also before the first commit."""
+        active = self.record.active
+        remaining_ids = set(active.hosts)
+        for worker_id in worker_ids:
+            is_surplus = count_domains(active, remaining_ids - {worker_id}) >= self._plan.durable_copies
+            if is_surplus and worker_id not in membership.listed_ids:
+                remaining_ids.discard(worker_id)
+        return tuple(sorted(active.hosts.keys() - remaining_ids))
+
+    async def _complete_change(self, membership: Membership) -> None:
+        """Activate the pending roster, if there is one, once enough disks have it."""
+        active, copy_count = self.record.active, self._plan.durable_copies
+        if not (pending := self.record.pending):
+            self.problem = None
+            return
+        # The first roster has no predecessor, so it goes to as many of its own domains as a version does.
+        roster, quorum = (active, compute_quorum(active, copy_count)) if active.hosts else (pending, copy_count)
+        worker_ids, written_ids = _order_disks(roster, membership), list[str]()
+
+        def has_quorum(results: dict[str, str | None]) -> bool:
+            return count_domains(roster, [*written_ids, *filter(None, results.values())]) >= quorum
+
+        while not has_quorum({}):
+            if not worker_ids:
+                self.problem = (
+                    f"no disk can join, since only {count_domains(roster, written_ids)} of the roster's failure "
+                    f"domains can be written and {quorum} are needed; if the others are lost, run "
+                    "`kinetic recover --force`"
+                )
+                raise StepError(self.problem)
+            members, worker_ids = await self.read_workers(worker_ids[: 2 * copy_count]), worker_ids[2 * copy_count :]
+            calls = {item.worker_id: partial(self._host.write_roster, item.address, pending) for item in members}
+            written_ids += filter(None, (await gather_calls(calls, has_quorum)).values())
+        self.problem = None
+        await self._write_record(RosterRecord(active=pending))
+
+    async def _write_record(self, record: RosterRecord) -> None:
+        record = replace(record, version=self.record.version + 1)
+        self._revision = await swap_record(self._host, ROSTER_KEY, self._revision, msgspec.json.encode(record))
+        self.record = record
+
+
+def _order_disks(roster: Roster, membership: Membership) -> list[str]:
+    """Return the worker ids of `roster`: members that stay first, and each domain's first disk before any second."""
+    staying_ids = membership.hosts.keys() - membership.leaving_ids
+    ranks, counts = {}, Counter[str]()
+    for worker_id in sorted(roster.hosts, key=lambda worker_id: worker_id not in staying_ids):
+        ranks[worker_id] = worker_id not in staying_ids, counts[roster.hosts[worker_id]]
+        counts[roster.hosts[worker_id]] += 1
+    return sorted(ranks, key=ranks.__getitem__)
