@@ -1,16 +1,13 @@
 """A damaged record in a run directory's store is refused with its path, and the printed remedy loses nothing."""
 
 import shutil
-import zlib
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import DataError
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.records import CommitId, CommitRecord
 from tests.cluster.support import assert_refusal
 
 

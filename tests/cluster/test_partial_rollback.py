@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from kinetic import api
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import assert_refusal, run_command
 
@@ -13,7 +12,6 @@ SETTINGS = {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 
 
 def resume_with_one_newer_directory(job, newer_stage):
     """Return the result of `kinetic train`."""
-
 
     def train_until_step(step):
         command = job.start_training()

@@ -1,27 +1,19 @@
 """A leader's part in the roster: it admits the disks that it may use, and at the first stage removes unused ones."""
 
 import math
-from collections import Counter
 from collections.abc import Collection, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
-import msgspec
-from msgspec.structs import replace
-
-from kinetic.protocol.roster_editor import RosterEditor
 from kinetic.protocol.context import Context
-from kinetic.protocol.procedures import Procedure, StepError, gather_calls, overwrite_record, read_records, swap_record
-from kinetic.protocol.records import WORKER_PREFIX, CommitRecord, Member, Roster, WorkerRecord, get_commit_record_key
+from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
+from kinetic.protocol.records import Member
 from kinetic.protocol.roster import (
     DISK_PREFIX,
-    ROSTER_KEY,
-    RosterRecord,
-    compute_quorum,
-    count_domains,
     encode_disk_value,
 )
+from kinetic.protocol.roster_editor import RosterEditor
 
 # In failure timeouts.
 _REMOVAL_TIMEOUTS = 8  # the absence after which a disk leaves the roster; it outlasts a restart
@@ -90,8 +82,12 @@ class RosterKeeper:
             return
         # `disks` may come from an old view of another stage, so only present members in their present domain count.
         membership = await self._editor.read_membership()
-        workers = await self._editor.read_workers(sorted((lacking_ids & membership.hosts.keys()) - membership.leaving_ids))
-        if not (hosts := {item.worker_id: item.host for item in workers if not self.is_admitted(item.worker_id, item.host)}):
+        workers = await self._editor.read_workers(
+            sorted((lacking_ids & membership.hosts.keys()) - membership.leaving_ids)
+        )
+        if not (
+            hosts := {item.worker_id: item.host for item in workers if not self.is_admitted(item.worker_id, item.host)}
+        ):
             return
         await self._editor.read_roster(membership)
         if not await self._editor.add_disks(epoch, hosts, membership):

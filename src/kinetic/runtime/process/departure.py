@@ -13,7 +13,9 @@ from kinetic.errors import KineticError
 from kinetic.protocol.evacuation import Evacuation
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Records
 from kinetic.protocol.plan import Plan
+from kinetic.protocol.procedures import Procedure
 from kinetic.protocol.records import WORKER_PREFIX, CommitId, Member, Roster, WorkerRecord
+from kinetic.protocol.roster_editor import RosterEditor
 from kinetic.runtime.process.slots import read_holders
 from kinetic.runtime.process.watchdog import Activity
 from kinetic.runtime.storage.disk import Disk
@@ -45,6 +47,7 @@ class Departure:
                 has_sent_records = False
                 await asyncio.sleep(self._plan.tick_seconds)
             elif has_sent_records:
+                await self._leave_roster()
                 return
             else:  # They follow the versions. A commit may arrive meanwhile, so the versions are checked once more.
                 await record_repair.send_blocks(self._activity.extend_exit)
@@ -100,6 +103,12 @@ class Departure:
         holder_ids = {holder.worker_id for holder in read_holders(self._store).values() if not holder.is_released}
         workers = (msgspec.msgpack.decode(record.value, type=WorkerRecord) for record in records)
         return [worker.member for worker in workers if worker.stage is None or worker.member.worker_id in holder_ids]
+
+    async def _leave_roster(self) -> None:
+        procedure = Procedure(RosterEditor(self._plan, self).leave_roster(self._disk.worker_id))
+        while procedure.is_running:
+            self._activity.extend_exit()
+            await asyncio.sleep(self._plan.tick_seconds / 4)
 
     async def _tick_periodically(self) -> None:
         while True:
