@@ -20,7 +20,7 @@ from torch import nn
 from torch.optim import lr_scheduler
 
 from kinetic.backends.pytorch.rate_owners import RateOwningOptimizer
-from kinetic.backends.pytorch.schedulers import list_step_hooks
+from kinetic.backends.pytorch.torch_internals import list_step_hooks
 from kinetic.errors import ConfigError, DataError
 from kinetic.learning.schedule import StepRate
 from kinetic.pytorch import Pipeline

@@ -8,7 +8,6 @@ from functools import partial
 import torch
 from msgspec.structs import replace
 from torch import nn
-from torch.nn.utils.parametrizations import _SpectralNorm
 
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.buffer_changes import ASSIGN_RULE, BufferRule
@@ -20,6 +19,7 @@ from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_nam
 from kinetic.backends.pytorch.naming import HEAD_PREFIX
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
+from kinetic.backends.pytorch.torch_internals import is_spectral_norm
 from kinetic.interfaces import Batch, Tensors
 
 logger = logging.getLogger(__name__)
@@ -85,4 +85,4 @@ def _compute_buffers(function: TrialFunction, values: Tensors) -> Tensors:
 def _is_singular_vector(layer: nn.Module, attribute: str) -> bool:
     """The power iteration of a spectral norm converges to the same vectors at any rate."""
     is_legacy = attribute.endswith(("_u", "_v")) and hasattr(layer, f"{attribute[:-2]}_orig")
-    return is_legacy or isinstance(layer, _SpectralNorm)
+    return is_legacy or is_spectral_norm(layer)

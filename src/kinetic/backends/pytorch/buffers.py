@@ -13,12 +13,12 @@ import msgspec
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.nn.modules.batchnorm import _BatchNorm
 from torch.utils.hooks import RemovableHandle
 
 from kinetic.backends.pytorch.buffer_changes import BufferChange, apply_change, apply_mean_change, get_weights
 from kinetic.backends.pytorch.cached_modules import factory_values, get_factory_value
 from kinetic.backends.pytorch.fingerprint import compute_fingerprint, list_mismatches
+from kinetic.backends.pytorch.torch_internals import has_forward_hooks, is_batch_norm, set_forward_hooks
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array
@@ -29,7 +29,7 @@ _BATCH_NORM_TYPES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatc
 _BATCH_NORM_FORWARDS = [layer_type.forward for layer_type in _BATCH_NORM_TYPES]
 # Relative to a tensor's norm. A table of sinusoids multiplies the rounding error of a frequency by the position.
 _PARAMETER_TOLERANCE, _BUFFER_TOLERANCE = 1e-5, 1e-3
-_HOOK_ID = -1  # constant, because `torch.compile` compiles a layer again if its hooks have other ids
+_HOOK_ID = -1
 
 # By name of a BatchNorm buffer: the number of batches, and the float64 sum of their statistics.
 BufferSums = dict[str, tuple[int, Array]]
@@ -159,15 +159,11 @@ def allow_single_frame_batches(module: nn.Module) -> list[RemovableHandle]:
         duplicated.clear()
         return output[:1] if is_duplicated and isinstance(output, Tensor) else None
 
-    handles = []
-    for layer in module.modules():
-        if isinstance(layer, _BatchNorm) and _HOOK_ID not in layer._forward_pre_hooks:
-            layer._forward_pre_hooks[_HOOK_ID], layer._forward_hooks[_HOOK_ID] = switch_mode, restore_mode
-            layer._forward_hooks_always_called[_HOOK_ID] = True
-            others = [layer._forward_hooks, layer._forward_hooks_always_called]
-            handles.append(RemovableHandle(layer._forward_pre_hooks, extra_dict=others))
-            handles[-1].id = _HOOK_ID
-    return handles
+    return [
+        set_forward_hooks(layer, _HOOK_ID, switch_mode, restore_mode, always_call=True)
+        for layer in module.modules()
+        if is_batch_norm(layer) and not has_forward_hooks(layer, _HOOK_ID)
+    ]
 
 
 class LeaderBuffers:

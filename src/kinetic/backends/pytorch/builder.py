@@ -16,6 +16,7 @@ from kinetic.backends.pytorch.buffer_changes import BufferRule
 from kinetic.backends.pytorch.buffer_policy import BufferPolicy
 from kinetic.backends.pytorch.cached_modules import move_idle_layers_to_host
 from kinetic.backends.pytorch.encoder_head import EncoderHead, EncoderHeadLoss, is_encoder_stage
+from kinetic.backends.pytorch.extra_state import register_extra_states
 from kinetic.backends.pytorch.factory import (
     attach_loss,
     build_lazy_stages,
@@ -79,6 +80,9 @@ class PipelineBuilder:
         elif is_lazy(pipeline):
             with lock_generators():
                 pipeline = build_lazy_stages(pipeline, stages or range(len(pipeline.stages)), seed)
+        for module in (get_unsplit_model(pipeline), pipeline.loss):
+            if isinstance(module, nn.Module):
+                register_extra_states(module)
         pipeline = attach_loss(pipeline)
         name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
         move_idle_layers_to_host(get_unsplit_model(pipeline))

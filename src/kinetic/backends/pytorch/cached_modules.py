@@ -11,6 +11,7 @@ from weakref import WeakKeyDictionary
 from torch import nn
 
 from kinetic.backends.pytorch.loading import load_module_state
+from kinetic.backends.pytorch.torch_internals import move_own_tensors_to_host
 
 # For each cached layer that a stage of this process has run: the factory's values of the attributes that passes change.
 factory_values: WeakKeyDictionary[nn.Module, dict[str, Any]] = WeakKeyDictionary()
@@ -35,7 +36,7 @@ def move_idle_layers_to_host(model: nn.Module) -> None:
         return
     for layer in model.modules():
         if layer not in factory_values:
-            layer._apply(lambda tensor: tensor.cpu(), recurse=False)  # type: ignore[no-untyped-call]
+            move_own_tensors_to_host(layer)
 
 
 @contextmanager

@@ -7,7 +7,6 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.boundary import (
@@ -19,6 +18,7 @@ from kinetic.backends.pytorch.boundary import (
     move_outputs,
 )
 from kinetic.backends.pytorch.buffers import allow_single_frame_batches
+from kinetic.backends.pytorch.extra_state import require_constant_extra_states
 from kinetic.backends.pytorch.factory import report_user_errors
 from kinetic.backends.pytorch.frame_head import get_frame_shape
 from kinetic.backends.pytorch.frames import arrange_frames, find_frame_axes
@@ -36,6 +36,11 @@ from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
 from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.splitting import measure_layer
+from kinetic.backends.pytorch.torch_internals import (
+    has_saved_tensor_hooks,
+    is_persistent,
+    list_gradient_dtypes,
+)
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 
@@ -128,9 +133,8 @@ def run_chain(
 def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tensor], outputs: list[Tensor]) -> None:
     """Add the results of one stage's backward pass to `run`."""
     nodes = list(iterate_graph(outputs))
-    run.gradient_dtypes.update(item.dtype for node in nodes for item in node._input_metadata)
-    saved = (getattr(node, name) for node in nodes for name in dir(node) if name.startswith("_raw_saved_"))
-    if any(getattr(item, "unpack_hook", None) for item in tree_leaves(list(saved))):
+    run.gradient_dtypes.update(dtype for node in nodes for dtype in list_gradient_dtypes(node))
+    if any(map(has_saved_tensor_hooks, nodes)):
         run.checkpointed_stages.add(stage)
     leaf_ids = [{id(getattr(node, "variable", None)) for node in iterate_graph([output])} for output in outputs]
     run.dependencies.append([{index for index, item in enumerate(inputs) if id(item) in ids} for ids in leaf_ids])
@@ -251,7 +255,7 @@ def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
         (owner, name, buffer, buffer.clone())
         for owner in module.modules()
         for name, buffer in owner.named_buffers(recurse=False, remove_duplicate=False)
-        if name not in owner._non_persistent_buffers_set
+        if is_persistent(owner, name)
     ]
     module.to(device)
     parameters = {name: (parameter, parameter.detach().clone()) for name, parameter in module.named_parameters()}
@@ -266,6 +270,7 @@ def borrow_module(module: nn.Module, device: torch.device) -> Iterator[None]:
                 or not item.to(device).equal(parameters[name][1])
             ):
                 raise create_modification_error(name)
+        require_constant_extra_states(module)
     finally:
         for handle in handles:
             handle.remove()

@@ -13,9 +13,9 @@ import numpy as np
 import torch
 from msgspec import Struct
 from torch import Tensor
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.buffer_changes import BufferRule
+from kinetic.backends.pytorch.torch_internals import tree_leaves
 from kinetic.interfaces import Tensors
 
 APPLIED_IDS_NAME = "optimizer/applied_ids"

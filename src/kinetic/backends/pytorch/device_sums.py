@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from kinetic.backends.pytorch.torch_internals import add_tensors, compute_norms
 from kinetic.learning.accumulator import SKETCH_SIZE
 from kinetic.learning.layout import Array
 from kinetic.learning.sums import Statistics, add_statistics, create_sums
@@ -31,7 +32,7 @@ class DeviceSum:
             pair for pair in zip(torch.split(self._vector, self._sizes), gradients, strict=True) if pair[1] is not None
         ]
         if pairs:
-            torch._foreach_add_([part for part, _ in pairs], [gradient for _, gradient in pairs], alpha=factor)
+            add_tensors([part for part, _ in pairs], [gradient for _, gradient in pairs], alpha=factor)
         self._flags = [flag or gradient is not None for flag, gradient in zip(self._flags, gradients, strict=True)]
 
     def take_encoded(self, dtype_name: str, trailer: bytes = b"") -> bytes:
@@ -61,7 +62,7 @@ class DeviceOperations:
 
     def check_gradients(self, gradients: Sequence[Any]) -> None:
         if tensors := [gradient for gradient in gradients if gradient is not None]:
-            require_finite(torch.stack(torch._foreach_norm(tensors)).square().sum().item(), "the weight gradient")
+            require_finite(torch.stack(compute_norms(tensors)).square().sum().item(), "the weight gradient")
 
     def sketch_gradients(self, gradients: Sequence[Any], sizes: Sequence[int], seed: int) -> tuple[Array, float]:
         padding = self._signs.numel() - sum(sizes)

@@ -19,6 +19,13 @@ from kinetic.backends.pytorch.loading import load_module_state
 from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.pipeline import Pipeline, StageWithLoss, get_unsplit_model
 from kinetic.backends.pytorch.seeding import derive_seed, seed_generators
+from kinetic.backends.pytorch.torch_internals import (
+    EXTRA_STATE_NAME,
+    get_children,
+    has_post_accumulate_hooks,
+    list_gradient_hooks,
+    set_children,
+)
 from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Dataset, Tensors
 from kinetic.learning.settings import ModelSettings
@@ -112,10 +119,10 @@ def attach_loss(pipeline: Pipeline) -> Pipeline:
     if not any(tensor.requires_grad or id(tensor) in model_ids for tensor in tensors):
         return replace(pipeline, model=model)
     if any(id(tensor) not in model_ids for tensor in tensors):
-        if LOSS_NAME in model._modules:
+        if LOSS_NAME in get_children(model):
             raise ConfigError(f"Pipeline.model has another submodule named {LOSS_NAME!r}: add Pipeline.loss to it")
         model = copy.copy(model)  # the user's `nn.Sequential` must not gain a layer
-        model._modules = model._modules | {LOSS_NAME: loss}
+        set_children(model, {**get_children(model), LOSS_NAME: loss})
     return replace(pipeline, stages=[*pipeline.stages[:-1], StageWithLoss(pipeline.stages[-1], loss)], model=model)
 
 
@@ -175,7 +182,7 @@ def _check_tensor(name: str, tensor: Any) -> None:
         raise ConfigError(f"state_dict entry {name!r} has type {type(tensor).__name__}; only tensors can be saved")
     if nn.parameter.is_lazy(tensor):
         raise ConfigError(f"{name!r} belongs to a lazy module: call the model once in the factory to initialize it")
-    if tensor._post_accumulate_grad_hooks:
+    if has_post_accumulate_hooks(tensor):
         raise ConfigError(f"{name!r} has a post-accumulate-grad hook, which would never run: use register_hook")
     is_wrong_parameter = isinstance(tensor, nn.Parameter) and tensor.dtype != torch.float32
     if is_wrong_parameter or tensor.dtype == torch.bfloat16 or tensor.is_complex():
@@ -185,7 +192,7 @@ def _check_tensor(name: str, tensor: Any) -> None:
 def require_linear_hooks(model: nn.Module) -> None:
     """A parameter's hook gets each microbatch's part of the gradient, and never their sum."""
     for name, parameter in model.named_parameters():
-        for hook in (parameter._backward_hooks or {}).values():
+        for hook in list_gradient_hooks(parameter):
             small, large = (hook(torch.full_like(parameter, value)) for value in (2.0**-20, 2.0**20))
             if small is not None and large is not None and not torch.allclose(2.0**40 * small, large):
                 raise ConfigError(
@@ -239,13 +246,14 @@ def load_tensors(
 ) -> None:
     """Load every saved tensor of the model. As in `safetensors.torch.save_model`, a tied one needs only one name.
 
-    The loss module keeps its initial values if `tensors` has none for it, as in a pretrained model's file.
+    The loss module and an extra state keep their values if `tensors` lacks them, as in a pretrained model's file.
     """
     state = get_unsplit_model(pipeline).state_dict(keep_vars=True)
     loaded_ids = {id(state[name]) for name in tensors if name in state}
     if isinstance(pipeline.loss, nn.Module):
         loss_ids = set(map(id, pipeline.loss.state_dict(keep_vars=True).values()))
         loaded_ids |= loss_ids if loaded_ids.isdisjoint(loss_ids) else set()
+    loaded_ids |= {id(tensor) for name, tensor in state.items() if name.endswith(EXTRA_STATE_NAME)}
     problems = {
         "missing": [name for name, tensor in state.items() if id(tensor) not in loaded_ids],
         "unexpected": [name for name in tensors if name not in state],

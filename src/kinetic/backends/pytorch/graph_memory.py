@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.checks import iterate_graph
+from kinetic.backends.pytorch.torch_internals import list_sparse_parts, tree_leaves
 
 # Measured with glibc. A recurrent layer has several nodes and tiny tensors for each frame, so these exceed its values.
 _NODE_BYTES, _TENSOR_BYTES = 640, 768
@@ -53,7 +53,7 @@ def _list_memory_blocks(value: Any) -> list[tuple[int, int]]:
     if value.layout == torch.strided:
         return [(value.untyped_storage().data_ptr(), value.untyped_storage().nbytes())]
     if value.layout == torch.sparse_coo:
-        return _list_memory_blocks(value._indices()) + _list_memory_blocks(value._values())
+        return [block for part in list_sparse_parts(value) for block in _list_memory_blocks(part)]
     if value.is_mkldnn:
         return [(id(value), value.numel() * value.element_size())]
     values = value.values()  # of a compressed or jagged layout, with at most one int64 index each

@@ -30,6 +30,7 @@ from kinetic.backends.pytorch.profile import ChainProfile, Denominator
 from kinetic.backends.pytorch.reference_rows import select_reference_rows
 from kinetic.backends.pytorch.target_axis import Evaluate, needs_flat_targets
 from kinetic.backends.pytorch.target_layouts import reject_mask_of_last_axis
+from kinetic.backends.pytorch.torch_internals import get_node_number
 from kinetic.backends.pytorch.user_metrics import create_user_metrics
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
@@ -188,7 +189,7 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
     others = tuple(item.detach().requires_grad_(item.is_floating_point()) for item in arguments.other_outputs or ())
     copy = dataclasses.replace(arguments, outputs=outputs, other_outputs=arguments.other_outputs and others)
     copy = copy.copy_to(outputs.device)
-    first_node_number = next(iterate_graph([copy.outputs]))._sequence_nr()
+    first_node_number = get_node_number(next(iterate_graph([copy.outputs])))
     mean = loss.call_function(copy)
     if not mean.requires_grad:
         raise ConfigError("its result has no gradient")
@@ -199,7 +200,7 @@ def _check_function(pipeline: Pipeline, loss: Loss, arguments: Arguments) -> boo
             raise ConfigError(f"it modified its buffer {name!r}, which is not saved: add the loss to Pipeline.model")
     if _refers_to_layers(loss, saved_layers.difference(loss.module.modules())):
         return True  # a stored value may have no graph, or one of weights only
-    if any(node._sequence_nr() < first_node_number for node in iterate_graph([mean])):
+    if any(get_node_number(node) < first_node_number for node in iterate_graph([mean])):
         return True
     leaves = [node.variable for node in iterate_graph([mean]) if hasattr(node, "variable")]
     output_ids = set(map(id, (outputs, *others)))

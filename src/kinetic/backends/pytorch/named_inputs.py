@@ -10,6 +10,7 @@ from torch import Tensor, nn
 
 from kinetic.backends.pytorch.boundary import Targets, convert_batch
 from kinetic.backends.pytorch.pipeline import StageWithLoss
+from kinetic.backends.pytorch.torch_internals import get_uncompiled
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 
@@ -21,7 +22,7 @@ _LENGTHS_PATTERN = re.compile(r"len(s|gths?)?(?![a-z])")  # as in `seq_len` or `
 def get_signature(function: Callable[..., Any]) -> inspect.Signature:
     if isinstance(function, StageWithLoss):
         return get_signature(function.stage)
-    function = getattr(function, "_orig_mod", function)  # of `torch.compile`
+    function = get_uncompiled(function)
     try:
         return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
     except ValueError:  # a built-in function or a traced module

@@ -8,12 +8,11 @@ import numpy as np
 import torch
 from torch import nn
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.optimizer_factory import has_attached_code
 from kinetic.backends.pytorch.parameters import create_layout
-from kinetic.backends.pytorch.schedulers import list_step_hooks
 from kinetic.backends.pytorch.seeding import CPU, seed_generators
+from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.data.factory.seeding import find_generators, iterate_objects
 from kinetic.errors import ConfigError

@@ -8,7 +8,6 @@ from typing import Any
 import torch
 from torch import nn
 from torch.optim.lr_scheduler import LRScheduler
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.pipeline import OptimizerFactory, Pipeline, SchedulerFactory
 from kinetic.backends.pytorch.rate_owners import RateOwningOptimizer, ScheduledOptimizer
@@ -16,10 +15,10 @@ from kinetic.backends.pytorch.registered_state import require_stateful
 from kinetic.backends.pytorch.schedulers import (
     capture_schedulers,
     discard_unreturned_schedulers,
-    list_step_hooks,
     require_scheduler,
     select_schedulers,
 )
+from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
 from kinetic.errors import ConfigError
 from kinetic.learning.settings import TrainingSettings
 

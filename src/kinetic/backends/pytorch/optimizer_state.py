@@ -7,16 +7,16 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.rate_owners import RATE_REMEDY, RateSource, assign_rates
 from kinetic.backends.pytorch.state_encoding import StateEncoder, decode_state
+from kinetic.backends.pytorch.torch_internals import STEP_FLAG_NAME, tree_leaves
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
 
 _PREFIX = "optimizer/torch"
 _STANDARD_ENTRIES = ("state", "param_groups")
-_UNSAVED_ATTRIBUTES = (*_STANDARD_ENTRIES, "defaults", "_opt_called")
+_UNSAVED_ATTRIBUTES = (*_STANDARD_ENTRIES, "defaults", STEP_FLAG_NAME)
 _PARAMETER_KEYS = ("params", "param_names")
 _OLD_RATE_KEY = "kinetic_own_lr"  # in format 4: the rate that the user's code had assigned to the group, or None
 

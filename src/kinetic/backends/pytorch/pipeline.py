@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler
 
 from kinetic.backends.pytorch.splitting import split_by_parameters
+from kinetic.backends.pytorch.torch_internals import get_children, has_module_hooks
 from kinetic.errors import ConfigError
 
 LossName = Literal["cross_entropy", "regression", "ctc"]
@@ -116,7 +117,7 @@ def split_sequential(model: nn.Sequential, stages: int | Sequence[int]) -> list[
     """
     if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
         raise ConfigError(f"split_sequential needs an nn.Sequential with its usual forward, not {type(model).__name__}")
-    if model._forward_pre_hooks or model._forward_hooks or model._backward_pre_hooks or model._backward_hooks:
+    if has_module_hooks(model):
         raise ConfigError("the hooks of an nn.Sequential do not run once it is split: register them on its layers")
     layers = get_layers(model)
     if isinstance(stages, int):
@@ -136,5 +137,4 @@ def get_unsplit_model(pipeline: Pipeline) -> nn.Module:
 
 
 def get_layers(module: nn.Module) -> list[tuple[str, nn.Module]]:
-    # named_children() would drop the second use of a layer, such as a shared activation.
-    return [(name, layer) for name, layer in module._modules.items() if layer is not None]
+    return [(name, layer) for name, layer in get_children(module).items() if layer is not None]

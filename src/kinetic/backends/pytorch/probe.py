@@ -7,7 +7,6 @@ zero hides its branch, and because no process keeps the initial weights.
 
 import logging
 import math
-import sys
 import time
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -26,6 +25,7 @@ from kinetic.backends.pytorch.fingerprint import compute_fingerprint, measure_di
 from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.parameters import compute_gradients
 from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
+from kinetic.backends.pytorch.torch_internals import is_compiler_imported
 from kinetic.errors import ConfigError
 from kinetic.learning.layout import Array
 
@@ -121,8 +121,8 @@ def use_evaluation_mode(modules: Sequence[nn.Module]) -> Iterator[None]:
 
 
 def disable_compilation() -> AbstractContextManager[object]:
-    """Compiling a stage for another mode takes much longer than a pass. Only `torch.compile` imports that module."""
-    return torch.compiler.set_stance("force_eager") if "torch._dynamo" in sys.modules else nullcontext()
+    """Compiling a stage for another mode takes much longer than a pass."""
+    return torch.compiler.set_stance("force_eager") if is_compiler_imported() else nullcontext()
 
 
 def run_probe(

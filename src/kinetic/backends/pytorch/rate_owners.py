@@ -7,6 +7,7 @@ import torch
 from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler
 
+from kinetic.backends.pytorch.torch_internals import STEP_FLAG_NAME, get_step_post_hooks
 from kinetic.errors import ConfigError
 from kinetic.learning.schedule import StepRate
 
@@ -26,7 +27,7 @@ class ScheduledOptimizer:
 
     def advance_schedulers(self, step: int) -> None:
         # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
-        vars(self.optimizer)["_opt_called"] = True
+        vars(self.optimizer)[STEP_FLAG_NAME] = True
         while self._schedulers and self._scheduler_step < step:
             self._scheduler_step += 1
             for scheduler in self._schedulers:
@@ -80,7 +81,7 @@ class RateOwningOptimizer:
             return
         parameters = [item for group in self.optimizer.param_groups for item in group["params"]]
         self._factor, self._previous = rate.rule_factor, [(item, item.detach().clone()) for item in parameters]
-        hooks: dict[Any, Any] = getattr(self.optimizer, "_optimizer_step_post_hooks", {})
+        hooks = get_step_post_hooks(self.optimizer)
         ordered_hooks = {__name__: self._scale_change, **hooks}
         hooks.clear()
         hooks.update(ordered_hooks)

@@ -6,15 +6,10 @@ from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
-from torch.utils._pytree import tree_leaves
 
+from kinetic.backends.pytorch.torch_internals import tree_leaves
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
-
-
-def list_step_hooks(optimizer: torch.optim.Optimizer) -> list[Any]:
-    tables = (getattr(optimizer, f"_optimizer_step_{kind}_hooks", {}) for kind in ("pre", "post"))
-    return [hook for table in tables for hook in table.values()]
 
 
 def select_schedulers(

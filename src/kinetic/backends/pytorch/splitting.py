@@ -7,8 +7,8 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils._pytree import tree_leaves, tree_map_only
 
+from kinetic.backends.pytorch.torch_internals import tree_leaves, tree_map_only
 from kinetic.errors import ConfigError
 
 Layers = Sequence[tuple[str, nn.Module]]  # with their names
