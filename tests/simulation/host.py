@@ -70,15 +70,15 @@ class NodeHost:
         self._cluster.store.start_swap(self.process, (key, revision, value, guards), handle_swap)
 
     def create_snapshot(self, commit_id, state, dump_state, on_result):
-        def publish_snapshot(data):
-            self.process.files.snapshot = (self.stage, commit_id), data
-            on_result(compute_checksum(data))
+        self.run_step(lambda: ((self.stage, commit_id), encode_version(state, dump_state())), on_result)
 
-        self.release_snapshot()
-        self.run_step(lambda: encode_version(state, dump_state()), publish_snapshot)
+    def serve_snapshot(self, snapshot, on_result):
+        self.process.files.snapshot = snapshot
+        on_result(compute_checksum(snapshot[1]))
 
-    def release_snapshot(self):
-        self.process.files.snapshot = None
+    def release_snapshot(self, snapshot):
+        if self.process.files.snapshot is snapshot:
+            self.process.files.snapshot = None
 
     def load_version(self, commit, addresses, on_result):
         def handle_file(data):

@@ -1,12 +1,14 @@
 """Under `backprop`, a replayed batch uses the weights of its own step at every stage. All times are simulated."""
 
+from functools import partial
+
 import pytest
 
 from kinetic.protocol.messages import Backward
+from kinetic.protocol.stage.recomputation import select_start_pin
 from tests.simulation.faults import Faults
-from tests.simulation.model import Violation
-from tests.simulation.progress import await_recovery, run_for
-from tests.simulation.runs import finish_job, run_seed, start_training
+from tests.simulation.progress import await_recovery, run_for, run_until
+from tests.simulation.runs import check_audit, finish_job, run_seed, start_training
 from tests.simulation.scenario import create_cluster
 
 
@@ -68,26 +70,52 @@ def test_backprop_is_exact_with_an_overdue_replica_and_no_fault():
     run_seed(6149)
 
 
-@pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (1, 2)])
+@pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (20 * 2000, 11), (1, 4)])
 def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer_bytes, count_max):
     cluster = start_exact_run(buffer_bytes=buffer_bytes, microbatch_count=10**6)
-    run_for(cluster, 30)
+    for _ in range(300):
+        run_for(cluster, 0.1)
+        assert max(len(host.node.replica.history) for host in cluster.get_hosts()) <= count_max
     assert cluster.commit_records[0].step > 2 * count_max
-    assert max(len(host.node.replica.history) for host in cluster.get_hosts()) <= count_max
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 56: a restart loses the weights before the saved step")
-def test_backprop_is_exact_after_a_crash_of_every_worker():
-    cluster = start_exact_run(commit_seconds=1.0)
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize("seed", range(3))
+def test_backprop_is_exact_after_a_crash_of_every_worker(seed, replica_count):
+    cluster = start_exact_run(seed, replica_count=replica_count, commit_seconds=1.0)
     faults = Faults(cluster)
     for _ in range(6):
         cluster.scheduler.run_for(3.03)
         for machine in cluster.machines:
             faults.restart_machine(machine, 0.01, is_power_loss=False)
         await_recovery(cluster, faults)
+    finish_job(cluster, faults)
+    check_audit(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 56: a crash loses the unsent gradient of a saved step")
+@pytest.mark.parametrize("gap_seconds", [0.3, 0.9, 1.4, 2.1])
+def test_backprop_is_exact_if_the_stages_exit_or_crash_one_after_another(gap_seconds):
+    cluster = start_exact_run(replica_count=1, commit_seconds=1.0)
+    faults = Faults(cluster)
+    for index in range(12):
+        cluster.scheduler.run_for(gap_seconds)
+        machine = cluster.machines[index % 3]
+        restart = partial(faults.restart_machine, machine, 0.1, is_power_loss=index % 4 == 0)
+        faults.stop_gracefully(machine, restart) if index % 2 and machine.process else restart()
+    finish_job(cluster, faults)
+    check_audit(cluster)
+
+
+def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():
+    cluster = start_training(create_cluster(rule="backprop", replica_count=1, microbatch_count=1200))
+    run_until(cluster, lambda: select_start_pin(cluster.plan, cluster.commit_records[1]))
+    faults, pin = Faults(cluster), select_start_pin(cluster.plan, cluster.commit_records[1])
+    for machine in cluster.machines:
+        faults.restart_machine(machine, 0.01, is_power_loss=False)
+        machine.disk.files.pop((1, pin.id), None)
+    finish_job(cluster, faults)
+
+
 def test_backprop_is_exact_if_a_sole_replica_saves_a_step_and_crashes_before_sending_its_gradient():
     cluster = start_exact_run(replica_count=1, commit_seconds=0.2)
     faults, machine = Faults(cluster), cluster.machines[1]
@@ -100,6 +128,5 @@ def test_backprop_is_exact_if_a_sole_replica_saves_a_step_and_crashes_before_sen
     finish_job(cluster, faults)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 56: weights that exceed buffer_bytes are not kept")
 def test_backprop_is_exact_after_a_crash_with_a_small_buffer():
     inject_faults(start_exact_run(commit_seconds=1.0, buffer_bytes=1), 0, "leader crash")

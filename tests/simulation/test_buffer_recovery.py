@@ -150,3 +150,21 @@ def test_large_batch_stays_within_the_limit_during_its_pass(monkeypatch):
     cluster = start_training(create_cluster_with_a_large_batch(monkeypatch, 40, 90 * BATCH_BYTES))
     Faults(cluster).block_links(lambda *_: True, 10)
     cluster.scheduler.run_for(9)
+
+
+@pytest.mark.parametrize("allows_old_weights", [False, True])
+@pytest.mark.parametrize("stage", [0, 1])
+def test_stage_trains_through_an_outage_until_every_replica_is_full(stage, allows_old_weights):
+    """The fast replica has four times the share of the others, so its buffer fills first."""
+    shape = {"replica_count": 3, "batches_per_step": 6, "allows_old_weights": allows_old_weights}
+    limits = {"buffer_bytes": 100 * BATCH_BYTES, "microbatch_count": 1500, "outruns_slower_stages": False}
+    cluster = create_cluster(**shape, **limits)
+    cluster.get_machines(stage)[1].slowdown = 0.25
+    faults = Faults(start_training(cluster))
+    cluster.scheduler.run_for(3)
+    faults.inject_stage_cutoff(40, stage=stage + 1)
+    cluster.scheduler.run_for(39)
+    reports = cluster.commit_records[stage].replicas
+    assert min(report.buffer_bytes for report in reports) > 0.9 * cluster.plan.buffer_bytes
+    finish_job(cluster, faults)
+    check_audit(cluster)

@@ -166,3 +166,30 @@ def test_request_does_not_pause_stages_that_cannot_save(request_seconds):
     cluster.machines[2].disk.is_full = False
     await_checkpoint(cluster)
     check_audit(cluster)
+
+
+@pytest.mark.parametrize("fsync_seconds", [0.01, 0.5])
+def test_request_waits_for_a_part_of_a_backlog_that_formed_within_one_commit_period(fsync_seconds):
+    costs = {"pass_seconds": 0.002, "fsync_seconds": fsync_seconds}
+    cluster = start_backlog(1, 6, stage_count=2, max_staleness_steps=400, commit_seconds=10, **costs)
+    applied_count = cluster.commit_records[1].step * cluster.plan.batches_per_step
+    assert count_saved_batches(cluster) and cluster.checkers.window.get_lead_steps() > 300
+    cluster.request_checkpoint()
+    await_checkpoint(cluster)
+    assert (cluster.checkpoints[0].cut - applied_count) // cluster.plan.batches_per_step <= 400 / 4
+    check_audit(cluster)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_request_shares_the_unreached_cut_of_another_exporter(is_killed):
+    cluster = start_backlog(1, 20, max_staleness_steps=400)
+    scale_slowdown(cluster, 1, 10)
+    run, cuts = SimulatedRun(cluster), []
+    with closing(ExportLease(run, 1000)) as first, closing(ExportLease(run, 1000)) as second:
+        for lease in (first, second):
+            assert lease.issue_request()
+            run_until(cluster, lambda request=lease.request: cluster.commit_records[0].find_requested_cut(request))
+            cuts.append(cluster.commit_records[0].find_requested_cut(lease.request))
+            if is_killed:
+                lease._is_closed.set()  # The entry stays in the store.
+    assert cuts[0] == cuts[1] > count_saved_batches(cluster)

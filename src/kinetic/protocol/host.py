@@ -129,14 +129,14 @@ class Host(StoreHost, Protocol):
         commit_id: CommitId,
         state: StageState,
         dump_state: Callable[[], Tensors],
-        on_result: Callable[[str], None],
+        on_result: Callable[[Any], None],
     ) -> None:
-        """Encode a version file, calling `dump_state` in the queue of `run_step`. The result is the file's SHA-256.
+        """Encode a version file, calling `dump_state` in the queue of `run_step`. The result is a handle of it."""
 
-        Disks can pull the file until `release_snapshot` or the next `create_snapshot`.
-        """
+    def serve_snapshot(self, snapshot: Any, on_result: Callable[[str], None]) -> None:
+        """Let disks pull this file instead of the previous one. The result is its SHA-256."""
 
-    def release_snapshot(self) -> None: ...
+    def release_snapshot(self, snapshot: Any) -> None: ...
 
     def check_versions(
         self,

@@ -78,14 +78,14 @@ class Report(_Message):
 
 class Sync(_Message):
     term: int
-    base_term: int  # with `base_step`, the saved weights from which this term started
+    base_term: int  # with `base_step`, the saved or pinned weights from which this term steps
     base_step: int
     saved_step: int
     accepted: list[bytes]  # the ledgers, by kind
     saved_updates: bytes
     saved_feedback: bytes
     saved_complete: bytes
-    complete_step: int  # every stage has saved the batches of the steps below this one
+    common_cut: int  # see `CommitRecord`; 0 if there is none
     routing: Routing
     is_lagging: bool
     may_shed: bool  # the stage lags although its guests are counted
@@ -152,7 +152,7 @@ class Receipt(_Message):
     byte_count: int
 
 
-# Between the replicas of a stage, on a link for each request.
+# From a follower to its leader, on a link for each request.
 
 
 class WeightsRequest(_Message):

@@ -44,15 +44,17 @@ class Node:
         """Only tree reduction needs `reducer`."""
         self.context = context = Context(plan, stage, member, host, self._open_link)
         self._host, self._reducer = host, reducer
+        self.replica = Replica(context, model, spill)
+        self.replica.history.is_leading = lambda: self.leader is not None
         self._create_leader = partial(
             Leader,
             context,
             create_optimizer=create_optimizer,
             read_initial_state=read_initial_state,
             keeper=RosterKeeper(context),
+            history=self.replica.history,
         )
         self._local_messages: deque[tuple[LocalLink, Message | None]] = deque()
-        self.replica = Replica(context, model, spill)
         self.leader: Leader | None = None
         self.is_slot_contested = False  # another worker has asked to join in this node's slot
         self._relay: Relay | None = None
@@ -64,7 +66,7 @@ class Node:
         self.synced_at = self._reported_at = host.now
         self._reported_slowdown = 1.0
         self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
-        self._reported_state: tuple[bool, bool, float, bool] | None = None
+        self._reported_state: tuple[bool, bool, bool, float, bool] | None = None
 
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
@@ -160,12 +162,6 @@ class Node:
             if not messages:
                 return
 
-    def start_drain(self) -> None:
-        """Claim no further term and issue no further step, but keep training."""
-        self._election.suspend_claims(math.inf)
-        if self.leader:
-            self.leader.start_drain()
-
     def prepare_exit(self) -> bool:
         """Claim no further term. Return whether this node has no unsaved steps, so that it may exit."""
         self._election.suspend_claims(math.inf)
@@ -193,7 +189,7 @@ class Node:
         replica, now = self.replica, self._host.now
         if now > self._report_deadline:
             return
-        state = replica.is_stranded, replica.is_slow, replica.time_share, self._host.load.is_leaving
+        state = replica.is_stranded, replica.is_slow, replica.is_full, replica.time_share, self._host.load.is_leaving
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
         source = replica.inbox if isinstance(replica.inbox, SourceInbox) else None
         is_due |= source is not None and bool(source.returned)

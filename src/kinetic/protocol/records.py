@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
-from kinetic.protocol.ledger import EMPTY_IDS
+from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
 FORMAT_VERSION = 5
@@ -26,7 +26,6 @@ TERM_MAX = 2**32 - 1
 UNCOMMITTED_TERMS_MAX = 10_000
 
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
-DrainState = Literal["running", "ended"]
 
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
 
@@ -60,6 +59,7 @@ class Control(Struct, frozen=True):
     resume_count: int = 0
     resumed_terms: dict[int, int] = {}  # by stage; the leaders up to these terms ended before the last resume
     rejected_cut: int = 0  # the newest cut that an exporter has excluded; requests are served by later ones
+    sample_id: int = 0  # while it is not 0, the stages pin a cut for an evaluation
     fences_earlier_releases: bool = False  # whether the record is stored with `EARLIER_RELEASE_FAILURE`
 
     def __post_init__(self) -> None:
@@ -112,6 +112,11 @@ class Commit(Struct, frozen=True):
     state: StageState
 
 
+class Sample(NamedTuple):
+    id: int  # see `Control.sample_id`
+    cut: int
+
+
 class ProcessLoad(Struct, frozen=True, array_like=True):
     """Measurements of a worker process, taken by the runtime."""
 
@@ -153,6 +158,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     is_shedding: bool = False
     time_share: float = 1.0  # of its process, which lends the rest to another stage
     usual_contention: float = 1.0  # `load.slowdown`, or the previous stage's value if that is at most half as high
+    is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
 
 
 class CommitRecord(Struct, frozen=True):
@@ -163,6 +169,8 @@ class CommitRecord(Struct, frozen=True):
     commit: Commit | None = None
     pins: tuple[Commit, ...] = ()  # the versions at checkpoint cuts, oldest first
     requested_cuts: tuple[tuple[int, int], ...] | None = None  # first stage only; see `list_requested_cuts`
+    sample: Sample | None = None  # first stage only
+    common_cut: int | None = None  # under `backprop`, a cut that every stage has pinned; see `stage.recomputation`
     epoch: int = 0  # the term of the last recovery
     restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
     # The rest is informational, and every heartbeat rewrites it.
@@ -179,7 +187,7 @@ class CommitRecord(Struct, frozen=True):
     copy_count: int | None = None  # the fewest failure domains that have confirmed a version; None until checked
     failed_disks: tuple[str, ...] = ()  # while nothing can be saved, the workers whose disks fail to write
     has_low_disk: bool = False  # a worker of this stage or of a later one reports `is_disk_low`
-    drain_state: DrainState | None = None  # of a leader that exits under `backprop`; see `runtime.process.drain`
+    history_limit: int = 0  # under `backprop`, the leader can keep the weights of the batches below this one
 
     @property
     def is_vacant(self) -> bool:
@@ -205,6 +213,16 @@ class CommitRecord(Struct, frozen=True):
     def find_requested_cut(self, request: int) -> int | None:
         """Return the oldest retained cut that serves `request`."""
         return next((cut for served_request, cut in self.list_requested_cuts() if served_request >= request), None)
+
+    def count_saved_batches(self) -> int:
+        return len(decode_ids(self.commit.state.applied)) if self.commit else 0
+
+    def find_pin(self, cut: int | None) -> Commit | None:
+        return next((pin for pin in self.pins if pin.state.pinned_cut == cut), None)
+
+    def has_missed_cut(self, cut: int) -> bool:
+        """Return whether the stage has reached `cut` without a pin, which can happen after a failover."""
+        return self.count_saved_batches() >= cut and not self.find_pin(cut)
 
     def list_versions(self) -> list[Commit]:
         """Return the commit, and then the other pinned versions."""

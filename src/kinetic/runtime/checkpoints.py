@@ -78,7 +78,7 @@ def _fetch_cut(
                 # A recovery may have dropped the pins, or the request may have the number of an earlier one.
                 epoch, lease.request, has_requested = first_record.epoch, 0, False
             if not has_requested:
-                saved_count = _count_saved_batches(commit_records)
+                saved_count = min((item.count_saved_batches() for item in commit_records.values()), default=0)
             if first_record and first_record.commit and not is_final:
                 lease.skip_served_requests(first_record.commit.state.checkpoint_request)
             if run.is_complete(commit_records):
@@ -93,11 +93,10 @@ def _fetch_cut(
             elif is_final or revision == first_revision or (is_queued := not lease.issue_request()):
                 selected = {}
             else:
-                selected, has_requested = _select_pins(commit_records, lease.request), True
-                if _is_cut_missed(commit_records, selected) or (
-                    0 in selected and selected[0].state.pinned_cut < saved_count
-                ):
-                    lease.reject_cut(selected[0].state.pinned_cut)
+                cut, has_requested = first_record.find_requested_cut(lease.request) if first_record else None, True
+                selected = select_pins(commit_records, cut)
+                if cut and (cut < saved_count or any(item.has_missed_cut(cut) for item in commit_records.values())):
+                    lease.reject_cut(cut)
                     selected = {}
             versions = {stage: tensors for stage, tensors in versions.items() if selected.get(stage) == commits[stage]}
             commits = selected
@@ -152,30 +151,9 @@ def _require_readable(run: Run, stage: int) -> None:
     )
 
 
-def _count_saved_batches(commit_records: Mapping[int, CommitRecord]) -> int:
-    commits = (commit_record.commit for commit_record in commit_records.values())
-    return min((len(decode_ids(commit.state.applied)) if commit else 0 for commit in commits), default=0)
-
-
-def _select_pins(commit_records: Mapping[int, CommitRecord], request: int) -> dict[int, Commit]:
-    """Return the pins of the oldest retained cut that serves `request`, for those stages that have passed it."""
-    cut = commit_records[0].find_requested_cut(request) if 0 in commit_records else None
-    return {
-        stage: pin
-        for stage, commit_record in commit_records.items()
-        for pin in commit_record.pins
-        if pin.state.pinned_cut == cut
-    }
-
-
-def _is_cut_missed(commit_records: Mapping[int, CommitRecord], pins: Mapping[int, Commit]) -> bool:
-    """Return whether a stage has passed the cut of `pins` without a pin, which can happen after a failover."""
-    commits = [
-        commit_record.commit
-        for stage, commit_record in commit_records.items()
-        if commit_record.commit and stage not in pins
-    ]
-    return 0 in pins and any(len(decode_ids(commit.state.applied)) > pins[0].state.pinned_cut for commit in commits)
+def select_pins(commit_records: Mapping[int, CommitRecord], cut: int | None) -> dict[int, Commit]:
+    """Return the pins of `cut`, for those stages that have passed it."""
+    return {stage: pin for stage, commit_record in commit_records.items() if (pin := commit_record.find_pin(cut))}
 
 
 def _describe_stage(
@@ -195,7 +173,7 @@ def _describe_stage(
 def _record_manifest(run: Run, commits: Mapping[int, Commit], request: int = 0) -> None:
     """Name the checkpoint's versions in the store, where the audit checks them. A later request reuses the key."""
     state = commits[0].state
-    is_pin = len(decode_ids(state.applied)) == state.pinned_cut
+    is_pin = len(decode_ids(state.applied)) == state.pinned_cut < run.plan.batch_count
     key = CHECKPOINT_PREFIX + (
         f"{(request or state.checkpoint_request) % _RECORD_COUNT_MAX:02d}" if is_pin else "final"
     )

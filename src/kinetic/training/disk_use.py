@@ -9,6 +9,7 @@ from kinetic.runtime.job import Job
 from kinetic.runtime.storage.disk import SMALL_VERSION_BYTES
 
 _VERSION_FILES_MAX = 5  # for each stage and copy: the confirmed one, one superseded, one in flight and two pins
+_BACKPROP_PIN_COUNT = 2  # the common cut and the next one
 _PROTECTED_CHECKPOINTS_MAX = 4  # the newest, the best, the last healthy and the one that is being evaluated
 _WORKER_LOG_BYTES = 4 << 20
 _MONITOR_LOG_BYTES = 64 << 20  # with the TensorBoard files
@@ -20,7 +21,8 @@ def describe_disk_use(job: Job, config: JobConfig, output_directory: Path) -> st
     worker_count, state_bytes = plan.stage_count * plan.replica_count, plan.stage_count * job.model_profile.state_bytes
     spill_bytes = max(0, plan.buffer_bytes - (job.spill_threshold_bytes or plan.buffer_bytes))
     periodic_count = max(settings.checkpoint_count, _PROTECTED_CHECKPOINTS_MAX) if settings.checkpoint_seconds else 0
-    file_count = _VERSION_FILES_MAX + plan.advance_pin_count
+    file_count = _VERSION_FILES_MAX + plan.advance_pin_count + bool(settings.evaluate_seconds)  # a sample has a pin
+    file_count += _BACKPROP_PIN_COUNT if plan.rule == "backprop" else 0
     version_bytes = plan.durable_copies * (file_count * state_bytes + plan.stage_count * SMALL_VERSION_BYTES)
     version_bytes += state_bytes  # each leader writes its snapshot before its disk deletes the superseded files
     record_bytes = parse_size("limits.record_bytes", config.limits.record_bytes)

@@ -107,7 +107,8 @@ class ReplicaBuffers:
             self._recent_count_max = max(
                 _RECENT_STEP_COUNT_MIN * replayed_step_microbatches, _RECENT_BYTES // pass_bytes
             )
-        self._leader_id = self._version_leader_id = b""
+        self._version_leader_id = b""
+        self._leader_ids = {b""}  # of the versions so far; a replay can use a version of an earlier leader
         self._last_microbatch = self._version_microbatch = -1
         for layer in state.batch_norms:
             vars(layer)["kinetic_statistics"] = ()
@@ -146,8 +147,9 @@ class ReplicaBuffers:
         `replay_stop` is set if the pass may be a replay with the weight version of its own step. It is the step's next
         microbatch, or -1 if the pass is the step's last.
         """
-        if self._leader_id != self._version_leader_id:  # the unsaved passes were rolled back
-            self._leader_id, self._last_microbatch = self._version_leader_id, self._version_microbatch
+        if self._version_leader_id not in self._leader_ids:  # the unsaved passes were rolled back
+            self._leader_ids.add(self._version_leader_id)
+            self._last_microbatch = self._version_microbatch
             self._current, self._pending, self._recent_starts = {}, {}, {}
         if effect := self._pending.get(ids.start):
             output = self.repeat_pass(function, effect.start_values)

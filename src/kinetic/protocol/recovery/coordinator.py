@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.protocol.host import CopyRequest, CopyResult, Guard, Records
+from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import (
     Procedure,
@@ -296,4 +297,7 @@ def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commi
             files = {(item.worker_id, *file_id) for item in survey.reports.values() for file_id in item.file_ids}
             pins = [pin for pin in record.pins if any((name, stage, pin.id) in files for name in pin.locations)]
     restored_term = epoch if version and record.term < version.id.term else record.restored_term
+    counts = [len(decode_ids(item.state.applied)) for item in survey.selection.versions.values()]
+    if min(counts, default=0) < (record.common_cut or 0):  # A loss of saved steps was accepted.
+        record = replace(record, common_cut=None)
     return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)

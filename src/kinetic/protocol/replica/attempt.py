@@ -45,7 +45,6 @@ class Attempt:
     tags: bytes = b""
     is_returned: bool = False  # the backward pass is done, and the bytes are released
     is_complete_downstream: bool = False
-    is_lost_downstream: bool = False  # it restarts after its backward pass
 
 
 AttemptQueue = list[tuple[int, int, Attempt]]  # a heap of (batch, a unique number, attempt)

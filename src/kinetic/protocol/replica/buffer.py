@@ -58,6 +58,7 @@ class Buffer:
         self.attempts: dict[Attempt, None] = {}  # in order of admission
         self._step_counts: Counter[int] = Counter()
         self._steps = BitMap()
+        self.history_bytes = 0  # of the weights that a leader must keep under `backprop`
         self.byte_count = 0  # of the attempts, and once for each version that they use
         # Both are by the `is_backlogged` of the forward pass.
         self._recent_bytes = {key: deque[int](maxlen=_RECENT_ATTEMPT_COUNT) for key in (False, True)}
@@ -116,7 +117,7 @@ class Buffer:
         attempt_bytes = max(attempt_bytes, self._overflow.byte_count if self._overflow else 0)
         version_bytes = len(version.message.data) if version and not version.reference_count else 0
         interim_bytes = min(len(self.attempts) + attempt_count, self._interim_count_max) * self._output_bytes
-        added_bytes = attempt_count * attempt_bytes + version_bytes + interim_bytes
+        added_bytes = attempt_count * attempt_bytes + version_bytes + interim_bytes + self.history_bytes
         return not self.attempts or self.byte_count + added_bytes <= self._limit_bytes
 
     def add_interim(self, attempt: Attempt, gradient: bytes) -> bool:

@@ -185,7 +185,10 @@ class Contributor:
     def _start_term(self, message: Sync, leader_address: str) -> None:
         self.end_subscription()
         newest = self.version.message if self.version else None
-        if newest and (newest.weights_term != message.base_term or newest.step > message.base_step):
+        steps = [attempt.weights_step for attempts in self._open for attempt in attempts]
+        steps += (step for item in self._pending for step in item.message.steps)
+        is_rolled_back = max(steps, default=-1) > message.base_step
+        if is_rolled_back or (newest and (newest.weights_term != message.base_term or newest.step > message.base_step)):
             for kind in Kind:
                 if self._open[kind]:
                     self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)

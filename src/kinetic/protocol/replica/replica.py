@@ -68,7 +68,7 @@ class Replica:
         self._interim = GradientQueue(self.inbox.has_gradient_credit)
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
         self.term = 0
-        self._saved_step = -1
+        self._saved_step, self._common_cut = -1, 0
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_saved_batch = False
         self._added_at = context.host.now  # the end of the last pass that added to the update
@@ -94,6 +94,12 @@ class Replica:
         return self._meter.slowdown >= LAG_SLOWDOWN
 
     @property
+    def is_full(self) -> bool:
+        """See `ReplicaReport`."""
+        is_lagged = self._has_predictor and self._outbox.has_lag_downstream
+        return is_lagged and self._get_pause(self._contributor.version) == "buffer"
+
+    @property
     def is_busy(self) -> bool:
         return self._meter.is_running
 
@@ -109,18 +115,16 @@ class Replica:
         self._contributor.end_subscription()
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
-        def is_rolled_back(weights_term: int, step: int) -> bool:
-            return step > self._saved_step and not (weights_term == message.base_term and step <= message.base_step)
-
-        self.history.handle_sync(message, leader_address, is_rolled_back)
+        self.history.handle_sync(message, leader_address)
         if message.term != self.term:
-            self.term = message.term
+            self.term, retained_step = message.term, min(self._saved_step, message.base_step - 1)
             for attempt in list(self._attempts):
-                if is_rolled_back(attempt.weights_term, attempt.weights_step):
+                is_ancestor = attempt.weights_term == message.base_term and attempt.weights_step <= message.base_step
+                if attempt.weights_step > retained_step and not is_ancestor:
                     self._restart_attempt(attempt)
         has_new_table = self._sync is not None and message.routing.version > self._sync.routing.version
         self._sync, self._saved_step, self._is_leader_silent = message, message.saved_step, False
-        saved_updates = decode_ids(message.saved_updates)
+        self._common_cut, saved_updates = message.common_cut, decode_ids(message.saved_updates)
         if not self.has_saved_batch:  # A replay of a batch that was saved before is no progress.
             newly_saved = saved_updates - self._saved_updates
             self.has_saved_batch = any(attempt.batch in newly_saved for attempt in self._attempts)
@@ -128,7 +132,7 @@ class Replica:
         self._contributor.handle_sync(message, leader_address)
         self._outbox.set_members(message.routing.addresses.index(self._context.member.address), message.downstream)
         self._announce_route()
-        if has_new_table:
+        if has_new_table or self.is_full:  # A batch may have been on its way when the table changed.
             self._return_surplus(message.routing)
         if (version := self._contributor.version) and version.message.needs_feedback:
             self._restart_lost_attempts(Kind.FEEDBACK)
@@ -162,6 +166,10 @@ class Replica:
         """Send the sums that are due and start the next pass, unless one is running."""
         contributor, version = self._contributor, self._contributor.version
         self.history.limit_bytes(self._buffer.free_bytes, self._buffer.free_memory_bytes)
+        self._buffer.history_bytes = self.history.byte_count if self.history.is_leading() else 0
+        while (oldest := self.inbox.get_oldest()) and oldest.batch < self._common_cut:  # every stage has saved it
+            self.inbox.pop_attempt(oldest)
+            self.inbox.report_complete(oldest)
         if self._meter.is_running or not (self._has_started or (version and self._start_chain(version))):
             return
         attempt = self._select_forward(version) if version else None
@@ -213,6 +221,7 @@ class Replica:
             is_shedding=self._is_shedding(),
             time_share=self.time_share,
             usual_contention=self._meter.usual_contention,
+            is_full=self.is_full,
         )
 
     def check_invariants(self) -> None:
@@ -438,19 +447,22 @@ class Replica:
         self._return_gradient(attempt, gradient, attempt.tags)
         self._buffer.release_attempt(attempt)
         attempt.is_returned = True
-        if attempt.is_lost_downstream:
-            self._restart_attempt(attempt)
-        else:
-            self._finish_attempt(attempt)
+        self._finish_attempt(attempt)
 
     def _handle_complete(self, attempt: Attempt) -> None:
         attempt.is_complete_downstream = True
-        self._finish_attempt(attempt)
+        if attempt.gradient is None and not attempt.is_returned:  # it precedes the common cut, and ran no further
+            self._drop_attempt(attempt)
+            self.inbox.report_complete(attempt)
+        else:
+            self._finish_attempt(attempt)
 
     def _finish_attempt(self, attempt: Attempt) -> None:
         if attempt.is_dropped or not (attempt.is_returned and attempt.is_complete_downstream):
             return
-        if attempt.batch in self._saved_updates and (not self._has_predictor or attempt.batch in self._saved_feedback):
+        is_saved = attempt.batch in self._saved_updates
+        is_saved &= not self._has_predictor or attempt.batch in self._saved_feedback
+        if attempt.batch < self._common_cut if self._plan.rule == "backprop" else is_saved:
             del self._attempts[attempt]
             self.has_saved_batch = True
             self.inbox.report_complete(attempt)
@@ -462,9 +474,6 @@ class Replica:
     def _handle_lost(self, attempt: Attempt) -> None:
         if attempt.gradient is None and not attempt.is_returned:
             self._outbox.submit_attempt(attempt)
-        elif self._plan.rule == "backprop" and not attempt.is_returned:
-            # The next stage may have restarted without the weights that gave this gradient, so it is used first.
-            attempt.is_lost_downstream, attempt.ticket = True, -1
         else:
             self._restart_attempt(attempt)
 

@@ -6,9 +6,13 @@ that an earlier leader has already taken past the cut misses it, and the exporte
 
 A lagging stage would reach such a cut only after its whole backlog. So while there is one, the leader also places
 *advance cuts* without a request, and serves a request with the first of them that the last stage has not reached.
+
+Under `backprop` it places a cut in every commit period, and issues only the steps whose weights every stage can keep
+until a later cut is common; see `recomputation`.
 """
 
 import math
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -16,7 +20,7 @@ from pyroaring import BitMap
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids
 from kinetic.protocol.messages import Assign, Kind
 from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN, Plan
-from kinetic.protocol.records import Control, StageState
+from kinetic.protocol.records import CommitRecord, Control, StageState
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.followers import Follower
 from kinetic.protocol.stage.stepper import Stepper
@@ -28,20 +32,15 @@ class Allocator:
     def __init__(self, plan: Plan, state: StageState, stepper: Stepper, pinned_cuts: list[int]) -> None:
         self._plan, self._stepper = plan, stepper
         self.complete = decode_ids(state.complete)
-        self._issue_limit = 0
-        self.stop_step = math.inf  # once the stage has made this step, only batches that lost their holder are assigned
+        self._issue_limit, self._saved_count = 0, len(decode_ids(state.applied))
+        self._common_cut = self._history_limit = self._missed_cut = 0  # under `backprop`
         self._has_orphans = False  # some batch below the limit may have no holder
         self._served_request = self._cut_request = state.checkpoint_request
         self._served_cut = (state.requested_cut or state.pinned_cut) if state.checkpoint_request else 0
         self._cut = 0  # placed for `_cut_request`
         self._request = self._rejected_cut = 0  # the newest in the control record
-        self._advance_cut_at = -math.inf
+        self._advance_cut_at = self._periodic_cut_at = -math.inf
         self._announced_cuts = pinned_cuts  # later stages may not have reached them, so replays announce them again
-
-    @property
-    def is_drained(self) -> bool:
-        """Whether the stage has applied every batch that this leader has issued."""
-        return len(self._stepper.applied) >= self._issue_limit
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
         self.complete |= batches
@@ -59,13 +58,13 @@ class Allocator:
         if self._find_advance_cut(pinned_cuts):
             return True
         if can_save and self._request > self._served_request and not self._stepper.cuts:
-            self._cut, self._cut_request = self._announce_cut(followers, pinned_cuts), self._request
+            self._cut, self._cut_request = self.announce_cut(followers, pinned_cuts), self._request
         return False
 
     def place_advance_cut(
         self, followers: list[Follower], pinned_cuts: list[int], now: float, period_seconds: float
     ) -> None:
-        """Place a cut if a backlog needs one, but at most one in `period_seconds`."""
+        """Place a cut if a backlog needs one, but on average at most one in `period_seconds`."""
         plan, stepper = self._plan, self._stepper
         lead_steps = stepper.staleness_steps
         if not self._has_backlog():
@@ -75,8 +74,40 @@ class Allocator:
         gap_steps = (len(stepper.applied) - stepper.pinned_cut) // plan.batches_per_step
         gap_steps_min = max(ADVANCE_CUT_STEPS_MIN, _GROWTH_CUT_RATIO * lead_steps // plan.advance_pin_count)
         if gap_steps >= gap_steps_min and len(self._list_unreached_cuts(pinned_cuts)) < plan.advance_pin_count:
-            self._advance_cut_at = now
-            self._announce_cut(followers, pinned_cuts)
+            self._advance_cut_at = (
+                max(self._advance_cut_at, now - plan.advance_pin_count * period_seconds) + period_seconds
+            )
+            self.announce_cut(followers, pinned_cuts)
+
+    def set_common_cut(self, cut: int) -> bool:
+        """Return whether further batches are complete."""
+        count, self._common_cut = len(self.complete), cut
+        self.complete.add_range(0, cut)
+        return len(self.complete) > count
+
+    def update_history_limit(self, records: Sequence[CommitRecord]) -> None:
+        """`records` has every stage's. A stage that has missed the newest cut needs another to free its history."""
+        self._history_limit = min(record.history_limit for record in records)
+        if any(record.has_missed_cut(self._get_newest_cut()) for record in records):
+            self._missed_cut = self._get_newest_cut()
+
+    def place_periodic_cut(
+        self, followers: list[Follower], pinned_cuts: list[int], now: float, period_seconds: float
+    ) -> None:
+        """Once the previous cut is common or missed, place one each period, or when half of the history is full."""
+        if self._get_newest_cut() > max(self._common_cut, self._missed_cut) or self._stepper.is_finished:
+            return
+        is_half_full = 2 * self._issue_limit >= self._common_cut + self._history_limit
+        if is_half_full or now - self._periodic_cut_at >= period_seconds:
+            self._periodic_cut_at = now
+            self.announce_cut(followers, pinned_cuts)
+
+    def announce_cut(self, followers: list[Follower], pinned_cuts: list[int]) -> int:
+        newest_batch = max(self._issue_limit - 1, 0, *(item.held.max() for item in followers if item.held))
+        cut = self._plan.get_step_end(max(self._stepper.step_limit, newest_batch // self._plan.batches_per_step + 1))
+        self._stepper.add_cut(cut)
+        self._announced_cuts = sorted({*pinned_cuts, *self._announced_cuts[-2:], cut})
+        return cut
 
     def assign_batches(self, followers: list[Follower], routing: Routing) -> None:
         """With many followers, each message covers a window of steps."""
@@ -84,7 +115,9 @@ class Allocator:
         end = plan.batch_count
         if plan.rule == "delayed":  # the sums of later steps could overtake a cut's at another stage
             end = min([end, *(cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut))])
-        is_due = min(plan.get_step_end(step), end) > self._issue_limit and self._stepper.step < self.stop_step
+        elif plan.rule == "backprop":  # the steps that this stage has saved may be incomplete at another
+            end = min(end, max(self._history_limit, self._get_newest_cut(), self._saved_count))
+        is_due = min(plan.get_step_end(step), end) > self._issue_limit
         if not (is_due or self._has_orphans):
             return
         holders = {follower.report.member.address: follower for follower in followers if follower.is_present}
@@ -119,16 +152,13 @@ class Allocator:
         lead_steps_min = ADVANCE_CUT_STEPS_MIN + plan.round_trip_steps + plan.window_steps * plan.stage_count
         return plan.has_predictor(0) and self._stepper.staleness_steps >= lead_steps_min
 
-    def _announce_cut(self, followers: list[Follower], pinned_cuts: list[int]) -> int:
-        newest_batch = max(self._issue_limit - 1, 0, *(item.held.max() for item in followers if item.held))
-        cut = self._plan.get_step_end(max(self._stepper.step_limit, newest_batch // self._plan.batches_per_step + 1))
-        self._stepper.add_cut(cut)
-        self._announced_cuts = sorted({*pinned_cuts, *self._announced_cuts[-2:], cut})
-        return cut
+    def _get_newest_cut(self) -> int:
+        return max(self._announced_cuts, default=0)
 
     def _list_unreached_cuts(self, pinned_cuts: list[int]) -> list[int]:
         fed_back = self._stepper.accepted[Kind.FEEDBACK]
-        return [cut for cut in pinned_cuts if not fed_back or cut > fed_back.max()]
+        cuts = pinned_cuts if self._plan.has_predictor(0) else []
+        return [cut for cut in cuts if not fed_back or cut > fed_back.max()]
 
     def _find_advance_cut(self, pinned_cuts: list[int]) -> int | None:
         """Return the pinned cut that can serve a new request. In a backlog, one is reused until it is rejected."""

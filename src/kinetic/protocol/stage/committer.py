@@ -1,9 +1,14 @@
-"""Makes versions durable: copies on distinct hosts, and then a compare-and-swap of the stage's commit record."""
+"""Makes versions durable: copies on distinct hosts, and then a compare-and-swap of the stage's commit record.
+
+Versions are committed one at a time. The snapshot at a cut is taken at once and waits for its turn, so that the stage
+need not wait.
+"""
 
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -28,12 +33,17 @@ from kinetic.protocol.version_format import encode_block
 
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
 _GAP_SECONDS_MAX = 60.0  # between commits, each of which takes minutes on a slow network
+_QUEUE_TIMEOUTS = 10  # bounds the time for all waiting commits but one, since an exit must complete them
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Replication:
+    id: CommitId
     state: StageState
-    request: CopyRequest | None = None  # None until the snapshot is ready
+    block: bytes
+    is_timed: bool  # it has not waited, so its duration includes the snapshot
+    snapshot: Any = None  # the host's handle, once it is ready
+    request: CopyRequest | None = None  # None until the snapshot is served
     pending: list[Member] = field(default_factory=list)  # oldest first
     copies: dict[str, str] = field(default_factory=dict)  # worker id by host
     late_at: float = float("inf")  # from then on, one more disk is asked for the last copy
@@ -50,6 +60,8 @@ class Committer:
         self._keeper, self._get_first_record = keeper, get_first_record
         self._context, self._plan, self._host, self._writer = context, context.plan, context.host, writer
         self._replication: _Replication | None = None
+        self._queue: deque[_Replication] = deque()  # those that follow it
+        self._newest_id = writer.confirmed.commit.id if writer.confirmed.commit else None
         self._commit_number = 0
         self._started_at = float("-inf")
         self._durations: deque[float] = deque(maxlen=2)  # of the previous commits; an outage lengthens only one
@@ -64,17 +76,36 @@ class Committer:
 
     @property
     def is_idle(self) -> bool:
-        return not self._replication and self._writer.proposed.commit is self._writer.confirmed.commit
+        return not (self._queue or self._is_committing())
+
+    @property
+    def can_queue(self) -> bool:
+        """Whether a commit could start, or wait briefly behind others that succeed."""
+        seconds = len(self._queue) * max(self._durations, default=0)
+        has_space = len(self._queue) < max(1, self._plan.advance_pin_count) and not self.stall
+        return self.is_idle or (has_space and seconds <= _QUEUE_TIMEOUTS * self._plan.failure_timeout_seconds)
 
     @property
     def period_seconds_min(self) -> float:
         """The time between commits at which they take their usual share of it."""
         return _PERIOD_DURATIONS * min(self._durations, default=0)
 
-    def count_elapsed_periods(self) -> float:
+    @property
+    def period_seconds(self) -> float:
         seconds = min(self._durations, default=0)
-        period_seconds = max(self._plan.commit_seconds, min(self.period_seconds_min, seconds + _GAP_SECONDS_MAX))
-        return (self._host.now - self._started_at) / period_seconds
+        return max(self._plan.commit_seconds, min(self.period_seconds_min, seconds + _GAP_SECONDS_MAX))
+
+    def count_elapsed_periods(self) -> float:
+        return (self._host.now - self._started_at) / self.period_seconds
+
+    def list_unsaved_states(self) -> list[StageState]:
+        return [item.state for item in (self._replication, *self._queue) if item]
+
+    def close(self) -> None:
+        for item in (self._replication, *self._queue):
+            if item and item.snapshot:
+                self._host.release_snapshot(item.snapshot)
+        self._queue.clear()
 
     def get_disks(self) -> list[Member]:
         return [disk for disk in self._disks if self._keeper.is_admitted(disk.worker_id, disk.host)]
@@ -121,25 +152,26 @@ class Committer:
     def start_commit(
         self, before: StageState, state: StageState, records: list[StepRecord], dump_state: Callable[[], Tensors]
     ) -> None:
-        commit_record, stage = self._writer.confirmed, self._context.stage
         self._commit_number += 1
-        commit_id, parent = (
-            CommitId(commit_record.term, self._commit_number),
-            commit_record.commit.id if commit_record.commit else None,
-        )
+        commit_id = CommitId(self._writer.confirmed.term, self._commit_number)
         limits = self._plan.max_staleness_steps, self._plan.buffer_bytes, self._plan.max_unsaved_steps
-        block = encode_block(RecordBlock(stage, commit_id, parent, before, records, *limits))
-        self._replication = replication = _Replication(state)
-        self._started_at = self._host.now
+        block = encode_block(RecordBlock(self._context.stage, commit_id, self._newest_id, before, records, *limits))
+        replication, self._newest_id = _Replication(commit_id, state, block, is_timed=self.is_idle), commit_id
+        self._started_at = self._host.now if self.is_idle else self._started_at
+        self._queue.append(replication)
 
-        def handle_snapshot(sha256: str) -> None:
-            replication.request = CopyRequest(stage, commit_id, sha256, (), block, parent, ())
-            self.request_copies()
+        def handle_snapshot(snapshot: Any) -> None:
+            if replication in self._queue:
+                replication.snapshot = snapshot
+                self._start_next_commit()
+            else:  # the term has ended
+                self._host.release_snapshot(snapshot)
 
         self._host.create_snapshot(commit_id, state, dump_state, handle_snapshot)
 
     def request_copies(self) -> None:
         """Keep enough copies in flight. One that is late is not cancelled, but another disk is asked as well."""
+        self._start_next_commit()
         replication, now = self._replication, self._host.now
         if not replication or not (request := replication.request) or self._writer.is_fenced:
             return
@@ -157,6 +189,22 @@ class Committer:
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
         if len(hosts) < self._plan.durable_copies:
             self.stall.add_failure(now)
+
+    def _is_committing(self) -> bool:
+        return self._replication is not None or self._writer.proposed.commit is not self._writer.confirmed.commit
+
+    def _start_next_commit(self) -> None:
+        if self._is_committing() or not (self._queue and self._queue[0].snapshot):
+            return
+        self._replication = item = self._queue.popleft()
+        parent = commit.id if (commit := self._writer.confirmed.commit) else None
+        self._started_at = self._started_at if item.is_timed else self._host.now
+
+        def handle_checksum(sha256: str) -> None:
+            item.request = CopyRequest(self._context.stage, item.id, sha256, (), item.block, parent, ())
+            self.request_copies()
+
+        self._host.serve_snapshot(item.snapshot, handle_checksum)
 
     def _list_disks(self) -> list[Member]:
         """Return the disks that may be asked now, with those that are leaving or have recently failed last."""
@@ -195,7 +243,7 @@ class Committer:
         if not self.stall:
             self._durations.append(now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
-        self._host.release_snapshot()
+        self._host.release_snapshot(replication.snapshot)
         commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), replication.state)
         self._writer.propose_commit_record(
             add_commit(self._context.stage, self._writer.proposed, commit, self._get_first_record())

@@ -13,9 +13,9 @@ from pyroaring import BitMap
 from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link, Records
-from kinetic.protocol.ledger import decode_ids, encode_ids, find_missing_id
+from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.locations import merge_locations
-from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync
+from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync, Weights
 from kinetic.protocol.records import (
     CONTROL_KEY,
     LAG_SLOWDOWN,
@@ -23,10 +23,11 @@ from kinetic.protocol.records import (
     Commit,
     CommitRecord,
     Control,
-    DrainState,
+    Sample,
     StageState,
     get_commit_record_key,
 )
+from kinetic.protocol.replica.history import WeightsHistory
 from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
@@ -37,6 +38,7 @@ from kinetic.protocol.stage.followers import Follower, Followers
 from kinetic.protocol.stage.leaderless_repairer import LeaderlessRepairer
 from kinetic.protocol.stage.loader import Loader
 from kinetic.protocol.stage.pins import release_unrequested_pins
+from kinetic.protocol.stage.recomputation import Recomputation, find_common_cut, select_start_pin
 from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
@@ -51,6 +53,7 @@ _SYNC_SECONDS_PER_FOLLOWER = 0.005
 _SCANNED_STAGE_COUNT = 16  # further commit records that each poll reads while a repair needs a disk
 _DISK_TEST_PERIODS = 20  # between an idle stage's test commits, since a nearly full disk accepts some writes
 _IDLE_COMMIT_PERIODS = 2  # a version that differs only in its feedback waits this long for a step to join it
+_BACKPROP_COMMIT_PERIODS = 1.5  # so that the cut of each period is usually its only commit
 
 
 class Leader:
@@ -62,9 +65,10 @@ class Leader:
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
         keeper: RosterKeeper,
+        history: WeightsHistory,
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
-        self._create_optimizer, self._keeper = create_optimizer, keeper
+        self._create_optimizer, self._keeper, self._history = create_optimizer, keeper, history
         self.term = commit_record.term
         self.control = Control()
         self.on_speed_change: Callable[[], None] = ignore_event
@@ -88,6 +92,7 @@ class Leader:
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution]] = deque()
+        self._starting_state: StageState | None = None  # of the newest optimizer that is being created
         self._stepper: Stepper | None = None
         self._allocator: Allocator | None = None
         self._base = commit_record.commit.state if commit_record.commit else StageState(step=-1)
@@ -101,18 +106,22 @@ class Leader:
         self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
         self._successor: Follower | None = None
-        self._drain_state: DrainState | None = None
-        self._drain_commit_at = math.inf  # a long drain commits once early, since a scheduler's SIGKILL may end it
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {
             member.worker_id for member in commit_record.get_members() if not self._plan.is_guest(member.slot)
         } - {commit_record.leader.worker_id}
-        self._loader = (
-            Loader(context, commit_record.commit, commit_record.replicas, self._start_optimizer)
-            if commit_record.commit
-            else None
-        )
+        self._recomputation: Recomputation | None = None  # while the leader steps from a version before the saved one
+        on_loaded: Callable[[Tensors], None] = partial(self._start_optimizer, self._snapshot)
+        if pin := select_start_pin(self._plan, commit_record):
+            first_step = pin.state.pinned_cut // self._plan.batches_per_step
+            if not history.has_steps(range(first_step, first_step + self._snapshot.step - pin.state.step)):
+                self._recomputation = Recomputation(
+                    context, lambda: self._writer.confirmed, self._snapshot, pin, self._start_optimizer
+                )
+                self._base, on_loaded = pin.state, self._recomputation.start
+        commit = commit_record.commit
+        self._loader = Loader(context, commit, commit_record.replicas, on_loaded) if commit else None
         if not commit_record.commit:
             self._host.run_step(read_initial_state, self._start_initial_state)
 
@@ -153,9 +162,9 @@ class Leader:
             self._keeper.forget_disks()
         for repairer in self._leaderless_repairers.values():
             repairer.close()
-        self._stepper = self._allocator = None
+        self._stepper = self._allocator = self._recomputation = None
         self._contributions.clear()
-        self._host.release_snapshot()
+        self._committer.close()
         self.publisher.close()
         for follower in self.followers.members:
             follower.link.close()
@@ -167,28 +176,11 @@ class Leader:
         is_failing = self._committer.describe_stall() or self._writer.get_silence_seconds() > timeout_seconds
         return not (self._committer.is_idle or is_failing)
 
-    def start_drain(self) -> None:
-        """Issue no further step. Call it repeatedly, since a leader that is loading has no allocator yet."""
-        if not self._drain_state:
-            self._drain_state, self._drain_commit_at = "running", self._host.now + self._plan.failure_timeout_seconds
-        if self._allocator and self._allocator.stop_step == math.inf:
-            self._allocator.stop_step = 0
-
-    def update_drain(self, stage_steps: list[int]) -> bool:
-        """Issue the steps that another stage has made. Return whether all have applied exactly the issued batches."""
-        if not (self._allocator and self._stepper):
-            return True
-        self._allocator.stop_step = max(stage_steps)
-        return self._allocator.is_drained and set(stage_steps) == {self._stepper.step}
-
-    def finish_drain(self) -> None:
-        self._drain_state = "ended"
-        self._writer.propose_commit_record(replace(self._writer.proposed))  # A copy is written without delay.
-
     def prepare_exit(self) -> bool:
         """Stop making steps. Once all are saved, ask a follower to take over and return True."""
         self._is_leaving = True
-        if self._stepper and not (self._committer.is_idle and self._snapshot.sequence == self._stepper.sequence):
+        stepper = None if self._recomputation else self._stepper
+        if stepper and not (self._committer.is_idle and self._snapshot.sequence == stepper.sequence):
             return False
         self._successor = self._successor or self.followers.select_successor()
         if self._successor:
@@ -233,9 +225,11 @@ class Leader:
         now = self._host.now
         if self._loader:
             self._loader.handle_tick()
+        if self._recomputation:
+            self._recomputation.handle_tick()
         if self._stepper:
             self._stepper.handle_tick()
-        if self._is_space_low():
+        if self._plan.rule != "backprop" and self._is_space_low():
             self._release_unrequested_pins()
         self._writer.handle_tick()
         self._keeper.handle_tick(self._writer.confirmed.epoch, self._committer.list_candidates())
@@ -257,6 +251,9 @@ class Leader:
         elif self._allocator and self._can_place_advance_cut():
             seconds = self._committer.period_seconds_min
             self._allocator.place_advance_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
+        elif self._allocator and self._plan.rule == "backprop" and self._can_save() and not self._recomputation:
+            seconds = self._committer.period_seconds
+            self._allocator.place_periodic_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
 
     def advance(self) -> None:
         """Make the step, the assignments and the commit that are due."""
@@ -267,12 +264,13 @@ class Leader:
             self._send_syncs()
         if not (stepper := self._stepper):
             return
-        committer = self._committer
+        committer, recomputation = self._committer, self._recomputation
         while not (self._is_leaving or self._is_paused(stepper)):
-            if stepper.cuts and not (committer.is_idle or self._can_save()):
+            can_pin = not stepper.cuts or committer.is_idle or (self._can_save() and committer.can_queue)
+            if not (can_pin or self._can_save()):
                 stepper.discard_reached_cut()
-            if stepper.close_due_step(can_pin=committer.is_idle):
-                if stepper.pinned_cut != self._snapshot.pinned_cut:
+            if stepper.close_due_step(can_pin=can_pin):
+                if stepper.pinned_cut != self._snapshot.pinned_cut and not recomputation:
                     self._commit_changes(stepper)
             elif self._contributions:  # one at a time, since the next may belong to the next step
                 self._accept_contribution(stepper, *self._contributions.popleft())
@@ -281,7 +279,9 @@ class Leader:
         # Until its first sync, a follower would run its batches with the previous term's weights.
         if self._allocator and self.has_members and not (self._is_leaving or self._has_unsynced_follower):
             self._allocator.assign_batches(self.followers.members, self._router.routing)
-        if committer.is_idle and self._is_commit_due(stepper):
+        if recomputation:
+            recomputation.handle_progress(stepper.step)
+        elif committer.is_idle and self._is_commit_due(stepper):
             self._commit_changes(stepper)
 
     def check_invariants(self) -> None:
@@ -297,23 +297,41 @@ class Leader:
 
     def _start_initial_state(self, initial: tuple[StageState, Tensors | None]) -> None:
         self._snapshot = replace(initial[0], weights_term=self.term)
-        self._start_optimizer(initial[1])
+        if self._plan.rule == "backprop":  # Every stage starts at this cut, and its first commit pins it.
+            self._snapshot = replace(self._snapshot, pinned_cut=len(decode_ids(self._snapshot.applied)))
+            self._writer.propose_commit_record(replace(self._writer.proposed, common_cut=self._snapshot.pinned_cut))
+        self._start_optimizer(self._snapshot, initial[1])
 
-    def _start_optimizer(self, tensors: Tensors | None) -> None:
-        if not self.is_fenced:
-            self._host.run_step(partial(self._create_optimizer, tensors), self._start_stepping)
-
-    def _start_stepping(self, optimizer: StageOptimizer) -> None:
+    def _start_optimizer(self, state: StageState, tensors: Tensors | None) -> None:
         if self.is_fenced:
             return
+        if self._recomputation:
+            self._base, self._stepper, self._allocator = state, None, None
+            self._recomputation = None if state is self._snapshot else self._recomputation
+        self._starting_state = state
+        self._host.run_step(partial(self._create_optimizer, tensors), partial(self._start_stepping, state))
+
+    def _publish_recomputed(self, weights: Weights) -> None:
+        if weights.step < self._snapshot.step:
+            self.publisher.publish_weights(weights)
+
+    def _start_stepping(self, state: StageState, optimizer: StageOptimizer) -> None:
+        if self.is_fenced or state is not self._starting_state:
+            return
         self._loader = None
-        self._stepper = Stepper(self._context, self.term, self._snapshot, optimizer, self.publisher.publish_weights)
+        publish = self._publish_recomputed if self._recomputation else self.publisher.publish_weights
+        self._stepper = Stepper(self._context, self.term, state, optimizer, publish)
         if self._context.stage == 0:
             self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._list_pinned_cuts())
-        self._host.log_event(f"leading term {self.term} from step {self._snapshot.step}")
+            self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
+        if self._recomputation:
+            self._host.log_event(f"recomputing the weights from step {state.step} to saved step {self.saved_step}")
+        else:
+            self._host.log_event(f"leading term {self.term} from step {state.step}")
         self._send_syncs()
         record = self._writer.confirmed
-        if not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX:
+        is_commit_due = not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX
+        if is_commit_due and not self._recomputation:
             self._commit_changes(self._stepper)
 
     def _remove_follower(self, follower: Follower) -> None:
@@ -335,6 +353,7 @@ class Leader:
         if not self._plan.is_guest(self.followers.members[-1].rank):  # a slow leader with guests saves its time
             has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
         was_leaving = follower.report.load.is_leaving
+        has_changed |= follower.report.is_full != message.replica.is_full
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         if follower.report.load.is_leaving != was_leaving:
             self._update_disks()
@@ -378,7 +397,7 @@ class Leader:
         return not (is_store_silent or self._committer.describe_stall())
 
     def _can_place_advance_cut(self) -> bool:
-        is_blocked = self._committer.stall or self._is_space_low()
+        is_blocked = self._committer.stall or self._is_space_low() or not self._committer.can_queue
         return self._plan.advance_pin_count > 0 and not is_blocked and self._can_save()
 
     def _has_low_disk(self) -> bool:
@@ -403,8 +422,8 @@ class Leader:
         plan, snapshot, periods = self._plan, self._snapshot, self._committer.count_elapsed_periods()
         if unsaved_count := stepper.step - snapshot.step:
             is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= plan.max_unsaved_steps or stepper.is_finished
-            is_awaited |= self._host.now > self._drain_commit_at
-            return is_awaited or periods >= 1 or self._is_leaving
+            is_periodic = periods >= (_BACKPROP_COMMIT_PERIODS if plan.rule == "backprop" else 1)
+            return is_awaited or is_periodic or self._is_leaving
         if stepper.sequence != snapshot.sequence:
             is_awaited = len(stepper.accepted[Kind.FEEDBACK]) == plan.batch_count
             return is_awaited or periods >= _IDLE_COMMIT_PERIODS or self._is_leaving
@@ -423,14 +442,16 @@ class Leader:
         return self._host.now - self._started_at > 2 * self._plan.failure_timeout_seconds
 
     def _commit_changes(self, stepper: Stepper) -> None:
+        if self._plan.rule == "backprop" and stepper.is_finished:  # the common cut of a job that is extended
+            stepper.pinned_cut = self._plan.batch_count
         state, records = stepper.take_snapshot(self._snapshot)
         if self._allocator:
-            state, self._has_unsaved_completion = self._allocator.update_state(state, self._list_pinned_cuts()), False
+            # A commit that waits serves no request with an earlier pin, which might be released before it.
+            cuts = self._list_pinned_cuts() if self._committer.is_idle else []
+            state, self._has_unsaved_completion = self._allocator.update_state(state, cuts), False
         state = replace(state, upstream_id=self._upstream_id)
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
-        if self._host.now > self._drain_commit_at:
-            self._drain_commit_at = math.inf
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:
         # Another worker may have answered at the address of a disk in the roster.
@@ -443,6 +464,7 @@ class Leader:
             self._repairer.record_commit(commit.id)
         elif commit and self._loader:  # Only its locations have changed.
             self._loader.commit = commit
+        self._committer.request_copies()
         self._send_syncs()
         if self._is_leaving:
             self.prepare_exit()
@@ -480,19 +502,45 @@ class Leader:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
 
     def _list_pinned_cuts(self) -> list[int]:
-        """Return the cuts of the acknowledged pins, except those that are being released."""
-        retained_ids = {pin.id for pin in self._writer.proposed.pins}
-        return [pin.state.pinned_cut for pin in self._writer.confirmed.pins if pin.id in retained_ids]
+        """Return the cuts of the pins that are saved or being saved, except those that are being released."""
+        record = self._writer.proposed
+        saved_cut = record.commit.state.pinned_cut if record.commit else 0
+        unsaved_cuts = {state.pinned_cut for state in self._committer.list_unsaved_states()} - {saved_cut}
+        return [pin.state.pinned_cut for pin in record.pins] + sorted(unsaved_cuts)
 
     def _get_first_record(self) -> CommitRecord | None:
         """Return the newest known commit record of the first stage."""
         return self._first_record if self._context.stage else self._writer.confirmed
 
-    def _get_complete_step(self) -> int:
-        if not ((record := self._get_first_record()) and record.commit):
-            return 0
-        count = find_missing_id(decode_ids(record.commit.state.complete), 0)
-        return self._plan.step_count if count == self._plan.batch_count else count // self._plan.batches_per_step
+    def _update_common_cut(self) -> None:
+        """The first stage finds it, and the others copy it."""
+        record, others = self._writer.proposed, [self._commit_records[stage] for stage in sorted(self._commit_records)]
+        if self._context.stage:
+            cut = self._first_record.common_cut if self._first_record else None
+        elif len(others) == self._plan.stage_count - 1:
+            pins = tuple(pin for pin in self._writer.confirmed.pins if record.find_pin(pin.state.pinned_cut))
+            cut = find_common_cut(self._plan, [replace(self._writer.confirmed, pins=pins), *others])
+        else:
+            return
+        if cut is not None and (record.common_cut is None or cut > record.common_cut):
+            self._writer.propose_commit_record(record := replace(record, common_cut=cut))
+        if self._allocator:
+            record = replace(record, history_limit=self._compute_history_limit())
+            self._has_unsaved_completion |= self._allocator.set_common_cut(record.common_cut or 0)
+            self._allocator.update_history_limit([record, *others])
+
+    def _compute_history_limit(self) -> int:
+        return (self._writer.confirmed.common_cut or 0) + self._history.step_count_max * self._plan.batches_per_step
+
+    def _update_sample(self, allocator: Allocator, stepper: Stepper) -> None:
+        record, sample_id = self._writer.proposed, self.control.sample_id
+        if not sample_id and record.sample:
+            self._writer.propose_commit_record(replace(record, sample=None))
+        elif sample_id and not (record.sample and record.sample.id == sample_id) and self._can_save():
+            cut = max(stepper.cuts, default=0) or allocator.announce_cut(
+                self.followers.members, self._list_pinned_cuts()
+            )
+            self._writer.propose_commit_record(replace(record, sample=Sample(sample_id, cut)))
 
     def _request_syncs(self) -> None:
         """Lag or a loan changes many replicas at once, and a sync for each change would cost quadratic time."""
@@ -504,17 +552,18 @@ class Leader:
     def _send_syncs(self) -> None:
         self._synced_at, self._has_unsynced_follower = self._host.now, False
         commit, next_commit_record = self._writer.confirmed.commit, self._commit_records.get(self._context.stage + 1)
-        saved, reports = commit.state if commit else StageState(), self.followers.get_reports()
+        saved = self._base if self._recomputation else commit.state if commit else StageState()
+        reports = self.followers.get_reports()
         sync = Sync(
             term=self.term,
             base_term=self._base.weights_term,
             base_step=self._base.step,
-            saved_step=self.saved_step,
+            saved_step=saved.step if commit else -1,
             accepted=self._encode_ledgers(),
             saved_updates=saved.applied,
             saved_feedback=saved.fed_back,
             saved_complete=saved.complete,
-            complete_step=self._get_complete_step(),
+            common_cut=self._writer.confirmed.common_cut or 0,
             routing=self._router.routing,
             is_lagging=self.is_lagging,
             may_shed=self._router.lacks_capacity or not self._stepper or self._is_paused(self._stepper),
@@ -542,13 +591,16 @@ class Leader:
         commit_record = replace(
             commit_record, copy_count=self._repairer.copy_count, step_seconds=self._router.step_seconds
         )
-        commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), drain_state=self._drain_state)
+        commit_record = replace(commit_record, has_low_disk=self._has_low_disk())
+        commit_record = replace(commit_record, history_limit=self._compute_history_limit())
         if not (stepper := self._stepper):
             return replace(
                 commit_record, pause_reason=self._loader.describe_wait() if self._loader else "loading the model"
             )
         reason = self._committer.describe_stall()
-        if not reason and self._is_leaving:
+        if self._recomputation:
+            reason = f"loading step {self.saved_step}, and recomputing the weights of earlier steps for replays"
+        elif not reason and self._is_leaving:
             reason = "the leader is handing over"
         elif not reason and self._is_paused(stepper):
             reason = f"max_unsaved_steps={self._plan.max_unsaved_steps} steps are not yet saved"
@@ -585,7 +637,8 @@ class Leader:
             return
         self._is_polling, self._polled_at = True, now
         count = plan.disk_stage_count
-        count = plan.stage_count if self._committer.describe_stall() else max(count, len(self._list_watched_stages()))
+        needs_all_stages = self._committer.describe_stall() or (plan.rule == "backprop" and not stage)
+        count = plan.stage_count if needs_all_stages else max(count, len(self._list_watched_stages()))
         offsets = list(range(1, count + 1))
         if self._repairer.needs_disks or any(item.needs_disks for item in self._leaderless_repairers.values()):
             offsets += range(self._scan_offset, self._scan_offset + _SCANNED_STAGE_COUNT)
@@ -623,9 +676,12 @@ class Leader:
         self._update_disks()
         if self._stepper:
             self._stepper.update_metrics()
-        if self._allocator:
+        if self._plan.rule == "backprop":
+            self._update_common_cut()
+        if self._allocator and self._stepper and not self._recomputation:
             self._has_unsaved_completion |= self._allocator.place_cut(
                 self.control, self.followers.members, self._list_pinned_cuts(), can_save=self._can_save()
             )
+            self._update_sample(self._allocator, self._stepper)
         if not self._is_leaving:
             self._repair_leaderless_stages(records)

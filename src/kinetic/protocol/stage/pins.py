@@ -1,8 +1,9 @@
 """Selects the pinned versions that a commit record keeps.
 
-The first stage keeps the cuts of the newest requests, and those that the last stage has not reached. Every other stage
-keeps what the first one does, so an old view of its commit record only retains more. If a disk is low on space, every
-stage releases the pins that no request has selected. That takes no commit, since a commit may need their space.
+The first stage keeps the cuts of the newest requests and of a sample, those that the last stage has not reached, and
+under `backprop` the common cut and the newest. Every other stage keeps what the first one does, so an old view of its
+commit record only retains more. If a disk is low on space, every stage releases the advance cuts that no request has
+selected. That takes no commit, since a commit may need their space.
 """
 
 from collections.abc import Sequence
@@ -18,7 +19,7 @@ PIN_COUNT = 2  # the newest requests whose cuts stay pinned
 def add_commit(stage: int, record: CommitRecord, commit: Commit, first_record: CommitRecord | None) -> CommitRecord:
     """Return `record` with `commit` and its pins. `first_record` is the first stage's, if it is known."""
     state, previous = commit.state, record.commit.state if record.commit else None
-    is_pin = state.pinned_cut > (previous.pinned_cut if previous else 0)
+    is_pin = state.pinned_cut > previous.pinned_cut if previous else state.pinned_cut == record.common_cut
     pins = (*record.pins, commit) if is_pin else record.pins
     cuts = [pin.state.pinned_cut for pin in pins]
     if stage == 0:
@@ -27,11 +28,14 @@ def add_commit(stage: int, record: CommitRecord, commit: Commit, first_record: C
             requested_cuts = (*requested_cuts, (state.checkpoint_request, state.requested_cut))[-PIN_COUNT:]
         record, fed_back = replace(record, requested_cuts=requested_cuts), decode_ids(state.fed_back)
         needed_cuts = {cut for _, cut in requested_cuts} | {cut for cut in cuts if fed_back and cut > fed_back.max()}
+        needed_cuts |= {record.sample.cut} if record.sample else set()
     elif first_record and first_record.commit:
         needed_cuts = {pin.state.pinned_cut for pin in first_record.pins}
         needed_cuts |= {cut for cut in cuts if cut > first_record.commit.state.pinned_cut}
     else:
         needed_cuts = set(cuts)
+    if record.common_cut is not None:
+        needed_cuts |= {record.common_cut, *cuts[-1:]}
     return replace(record, commit=commit, pins=_select_pins(pins, needed_cuts))
 
 
@@ -45,6 +49,7 @@ def release_unrequested_pins(
     """
     first_state = first_record.commit.state if first_record.commit else StageState()
     cuts = {unsaved_requested_cut, *(cut for _, cut in first_record.list_requested_cuts())}
+    cuts |= {first_record.sample.cut} if first_record.sample else set()
     cuts |= {pin.state.pinned_cut for pin in record.pins if pin.state.pinned_cut > polled_cut}
     if newest_request > first_state.checkpoint_request:
         cuts |= {pin.state.pinned_cut for pin in record.pins[-1:] if pin.state.pinned_cut > first_state.pinned_cut}

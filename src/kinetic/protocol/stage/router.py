@@ -41,6 +41,7 @@ class Router:
         previous_lag = self.is_lagging, self.lacks_capacity
         self._update_lag([item.report for item in present if item not in guests], guests, optimizer_seconds)
         active = [item for item in present if item.report.time_share] or present or followers
+        active = [item for item in active if not item.report.is_full] or active
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
         self._limit_own_replicas(

@@ -27,6 +27,7 @@ from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.pruning import prune_periodically
+from kinetic.runtime.storage.snapshot import Snapshot
 from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
 
@@ -126,16 +127,16 @@ class Driver:
         commit_id: CommitId,
         state: StageState,
         dump_state: Callable[[], Tensors],
-        on_result: Callable[[str], None],
+        on_result: Callable[[Snapshot], None],
     ) -> None:
         stage = self._get_leading_stage()
-        self.run_step(
-            lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()),
-            lambda snapshot: self._start_task(self.versions.publish_snapshot(snapshot), on_result),
-        )
+        self.run_step(lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()), on_result)
 
-    def release_snapshot(self) -> None:
-        self.versions.release_snapshot()
+    def serve_snapshot(self, snapshot: Snapshot, on_result: Callable[[str], None]) -> None:
+        self._start_task(self.versions.publish_snapshot(snapshot), on_result)
+
+    def release_snapshot(self, snapshot: Snapshot) -> None:
+        self.versions.release_snapshot(snapshot)
 
     def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
         self._start_task(self.versions.copy_version(address, request), on_result)

@@ -119,8 +119,10 @@ class VersionService:
                 self.release_snapshot()
             return ""
 
-    def release_snapshot(self) -> None:
-        snapshot, self._snapshot = self._snapshot, None
+    def release_snapshot(self, snapshot: Snapshot | None = None) -> None:
+        """Release `snapshot`, or by default the one that is being served."""
+        if not snapshot or snapshot is self._snapshot:
+            snapshot, self._snapshot = self._snapshot, None
         if snapshot and isinstance(snapshot.content, SourceFile):
             self._threads.submit(snapshot.content.close)
 

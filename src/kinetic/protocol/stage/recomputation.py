@@ -1,0 +1,99 @@
+"""Keeps `backprop` exact although each stage saves its steps independently.
+
+A stage that has lost steps repeats them with every other stage's weights of those steps. The *common cut* is the newest
+cut that all stages have pinned, so no stage can lose a step before it. Each leader therefore needs its stage's weights
+of every step from that cut on. A new leader that lacks some starts from its pin of the cut, and recomputes them as the
+chain replays those batches, which are complete only once the common cut has passed them. It saves nothing meanwhile,
+and continues from its saved version, so no saved step is lost or replaced.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from kinetic.interfaces import Tensors
+from kinetic.protocol.context import Context
+from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import Commit, CommitRecord, StageState
+from kinetic.protocol.stage.loader import Loader
+
+_PIN_TIMEOUTS = 10  # without a copy of the pin, after which the stage continues from its saved version
+
+
+def find_common_cut(plan: Plan, records: Sequence[CommitRecord]) -> int | None:
+    """`records` has every stage's, in order.
+
+    Complete batches are not replayed. After a recovery or an upgrade they can pass the pins, and then set the cut.
+    """
+    if all(record.count_saved_batches() == plan.batch_count for record in records):
+        return plan.batch_count
+    complete = decode_ids(records[0].commit.state.complete if records[0].commit else EMPTY_IDS)
+    cuts = set.intersection(*({pin.state.pinned_cut for pin in record.pins} for record in records))
+    cuts |= {len(complete)} if complete else set()
+    return max((cut for cut in cuts if not complete or cut > complete.max()), default=None)
+
+
+def select_start_pin(plan: Plan, record: CommitRecord) -> Commit | None:
+    """Return the pin from which the saved steps can be recomputed, unless their size has changed since."""
+    if plan.rule != "backprop" or not (record.commit and (pin := record.find_pin(record.common_cut))):
+        return None
+    step_count = record.commit.state.step - pin.state.step
+    end = plan.get_step_end(pin.state.pinned_cut // plan.batches_per_step + step_count - 1)
+    return pin if step_count and end == record.count_saved_batches() else None
+
+
+class Recomputation:
+    """Calls `start_from` with each version from which the leader must step: pins first, and the saved one last."""
+
+    def __init__(
+        self,
+        context: Context,
+        get_record: Callable[[], CommitRecord],
+        saved_state: StageState,
+        pin: Commit,
+        start_from: Callable[[StageState, Tensors], None],
+    ) -> None:
+        self._context, self._get_record, self._start_from = context, get_record, start_from
+        self._saved_state, self._pin = saved_state, pin
+        self._saved_tensors: Tensors | None = None
+        self._loader: Loader | None = None
+
+    def start(self, saved_tensors: Tensors) -> None:
+        self._saved_tensors = saved_tensors
+        self._load_pin(self._pin)
+
+    def handle_tick(self) -> None:
+        if not (loader := self._loader):
+            return
+        loader.commit = self._get_record().find_pin(self._pin.state.pinned_cut) or loader.commit  # for its locations
+        loader.handle_tick()
+        if loader.stall.seconds > _PIN_TIMEOUTS * self._context.plan.failure_timeout_seconds:
+            text = f"no copy of step {self._pin.state.step} is reachable, so replays use the weights of a later step"
+            self._context.host.log_event(text, "warning")
+            self._finish()
+
+    def handle_progress(self, step: int) -> None:
+        """`step` is the leader's. The batches before the common cut are no longer replayed, so it skips them."""
+        if self._saved_tensors is None:
+            return
+        plan, record = self._context.plan, self._get_record()
+        pin = select_start_pin(plan, record)
+        if not pin or step >= self._saved_state.step:
+            self._finish()
+        elif pin.state.step > max(step, self._pin.state.step):
+            self._load_pin(pin)
+
+    def _load_pin(self, pin: Commit) -> None:
+        self._pin = pin
+        self._loader = Loader(self._context, pin, self._get_record().replicas, partial(self._handle_pin, pin))
+        self._loader.handle_tick()
+
+    def _handle_pin(self, pin: Commit, tensors: Tensors) -> None:
+        if self._loader and pin is self._pin:
+            self._loader = None
+            self._start_from(pin.state, tensors)
+
+    def _finish(self) -> None:
+        tensors, self._saved_tensors, self._loader = self._saved_tensors, None, None
+        if tensors is not None:
+            self._start_from(self._saved_state, tensors)
