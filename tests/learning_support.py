@@ -68,12 +68,8 @@ def evaluate_chain(chain, dataset=None):
 
 
 def measure_loss(model, dataset, step_count, get_delay):
-    """Return the final held-out loss. `get_delay` maps a step to its delay while the first stage has trust."""
-
-    def get_allowed_delay(stage, step):
-        return get_delay(step) if chain.optimizers[0].get_metrics().get("trust") else 0
-
-    chain = Chain(model, step_count, get_allowed_delay)
+    """Return the final held-out loss. `get_delay` maps a step to its delay, which the stages' lead limits shorten."""
+    chain = Chain(model, step_count, lambda stage, step: min(get_delay(step), chain.get_lead_limit(stage)))
     for _ in range(step_count):
         chain.run_step()
     return evaluate_chain(chain, dataset)["loss"]

@@ -1,5 +1,6 @@
 """Trains a chain in one process through the product's `StageModel` and `StageOptimizer`, with artificial delays."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -164,6 +165,11 @@ class Chain:
         interim_count = len(awaiting.intersection(delays))
         (awaiting.update if is_interim else awaiting.difference_update)(delays)
         return Arrival(len(delays), mean_delay, mean_delay, interim_count, awaiting_count=awaiting_count)
+
+    def get_lead_limit(self, stage: int) -> float:
+        """Return the longest delay at `stage` that its own optimizer and those of the earlier stages allow."""
+        limits = (optimizer.get_lead_limit().steps for optimizer in self.optimizers[: stage + 1])
+        return min((steps for steps in limits if steps is not None), default=math.inf)
 
     def get_parameters(self, stages: slice = slice(None)) -> dict[str, Any]:
         tensors = (item for optimizer in self.optimizers[stages] for item in optimizer.dump_state().items())

@@ -158,6 +158,13 @@ class Arrival(Struct, frozen=True):
     awaiting_count: int = 0  # all batches whose interim gradient awaited a true one before this arrival
 
 
+class LeadLimit(Struct, frozen=True):
+    """How many steps a stage may make beyond its newest true gradient, apart from the limits of the job."""
+
+    steps: int | None = None  # None while the stage can learn from its predictor alone
+    covers_outage: bool = True  # whether `steps` does not apply once true gradients have stopped arriving
+
+
 class StageOptimizer(Protocol):
     """One stage's weights, predictor and optimizer state. Equal states and calls give equal results, bit for bit.
 
@@ -179,6 +186,9 @@ class StageOptimizer(Protocol):
         `step` counts the earlier steps, and `progress` is the applied fraction of the job's microbatches. Raises
         `NonFiniteError` rather than produce a non-finite state, and `DivergenceError` at the last stage.
         """
+
+    def get_lead_limit(self) -> LeadLimit:
+        """Return the limit on the next step."""
 
     def dump_weights(self) -> bytes:
         """Return what a replica needs of the stage and predictor weights."""

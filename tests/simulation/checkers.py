@@ -15,7 +15,7 @@ from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Backward, Contribution, Forward, Weights
 from kinetic.protocol.records import TAG, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_block, decode_version
-from tests.simulation.model import STASH_BYTES, Violation, create_mask, list_batches
+from tests.simulation.model import STASH_BYTES, Violation, create_mask, list_batches, select_lead_limit
 from tests.simulation.window import WindowChecker
 
 _LINK_BATCHES_MIN = 32  # replays of earlier steps may exceed a link's credit
@@ -416,6 +416,9 @@ class PushbackChecker:
         staleness_steps = max(history.newest.step - history.feedback_step, open_step - fed_back_step)
         is_stale = staleness_steps >= self._compute_staleness_limit(open_step)
         needs_feedback = self._awaits_feedback(stage, open_step)
+        if not self._scenario.trust:
+            lead_limit = select_lead_limit(history.newest)
+            needs_feedback |= is_stale or (staleness_steps > lead_limit.steps and not lead_limit.covers_outage)
         is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
         limits = {"buffer": is_full, "staleness": is_stale, "feedback": needs_feedback}
         return {name for name, is_reached in limits.items() if is_reached}
@@ -432,12 +435,7 @@ class PushbackChecker:
         """Return whether the stage holds a batch without whose true gradient it must not make `open_step`."""
         plan, hosts = self._plan, self._cluster.get_hosts(stage)
         held = create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
-        if plan.lead_fraction_max is not None and open_step == plan.step_count - 1:
-            return bool(held)
-        unapplied = (
-            ~self._histories[stage].applied & (1 << min((open_step + 1) * plan.batches_per_step, plan.batch_count)) - 1
-        )
-        return not self._scenario.trust and bool(held & unapplied)
+        return plan.lead_fraction_max is not None and open_step == plan.step_count - 1 and bool(held)
 
     def _get_batch_bytes(self, stage):
         return STASH_BYTES + (bool(stage) + 1) * self._scenario.activation_bytes

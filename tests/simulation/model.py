@@ -9,6 +9,8 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from kinetic.interfaces import LeadLimit
+
 STASH_BYTES = 50_000
 
 
@@ -231,6 +233,11 @@ class FakeReducer:
         return Blob(tuple(gradient for blob in sums for gradient in blob.value), len(sums[0]))
 
 
+def select_lead_limit(state):
+    """The limit of a stage without trust rises and falls, and only that of an odd stage covers an outage."""
+    return LeadLimit(1 + state.step // 3 % 4, covers_outage=bool(state.stage % 2))
+
+
 class FakeOptimizer:
     """`on_work` gets the cost of each call, as a share of a step's."""
 
@@ -270,6 +277,9 @@ class FakeOptimizer:
 
     def get_metrics(self):
         return {"trust": self._cluster.scenario.trust}
+
+    def get_lead_limit(self):
+        return LeadLimit() if self.get_metrics()["trust"] else select_lead_limit(self._state)
 
     def is_awaiting_pass(self):
         return False

@@ -2,6 +2,7 @@
 
 import pytest
 
+from kinetic.interfaces import LeadLimit
 from tests.simulation import runs
 from tests.simulation.faults import Faults
 from tests.simulation.model import FakeOptimizer
@@ -30,13 +31,43 @@ def cut_off_last_stage(cluster):
     return faults
 
 
+def get_lead_steps(state):
+    """Return by how many steps the step that produced `state` followed that of the newest true gradient."""
+    return state.step - 1 - max(0, state.had_feedback.bit_length() - 1) // 2
+
+
 @pytest.mark.parametrize("replica_count", [1, 2])
-def test_stage_without_trust_applies_no_batch_before_its_true_gradient(states, replica_count):
-    cluster = create_cluster(trust=0.0, replica_count=replica_count, microbatch_count=400)
+@pytest.mark.parametrize("lead_steps", [1, 3])
+def test_stage_without_trust_leads_by_its_own_limit_also_in_an_outage(states, monkeypatch, replica_count, lead_steps):
+    monkeypatch.setattr(FakeOptimizer, "get_lead_limit", lambda _: LeadLimit(lead_steps, covers_outage=False))
+    cluster = create_cluster(replica_count=replica_count, microbatch_count=400)
     faults = cut_off_last_stage(cluster)
     assert {report.pause for report in cluster.commit_records[0].replicas} == {"feedback"}
     finish_job(cluster, faults)
-    assert len(states) >= 100 and not any(state.applied & ~state.had_feedback for state in states)
+    assert len(states) >= 100 and max(map(get_lead_steps, states)) == lead_steps
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize(("lead_limit", "expected_steps"), [(LeadLimit(), 8), (LeadLimit(2), 2)])
+def test_short_lead_before_a_slow_stage_does_not_limit_the_lead_in_an_outage(
+    states, monkeypatch, replica_count, lead_limit, expected_steps
+):
+    monkeypatch.setattr(FakeOptimizer, "get_lead_limit", lambda _: lead_limit)
+    limits = {"has_lag_limit": True, "max_staleness_steps": 50, "lends_workers": False}
+    cluster = start_training(create_cluster(replica_count=replica_count, microbatch_count=3200, **limits))
+    for machine in cluster.get_machines(2):
+        machine.slowdown = 8
+    cluster.scheduler.run_for(20)
+    assert max(map(get_lead_steps, states)) == expected_steps
+    faults = Faults(cluster)
+    faults.inject_stage_cutoff(20, stage=2)
+    cluster.scheduler.run_for(19)
+    assert get_lead_steps(states[-1]) == 49
+    cluster.scheduler.run_for(40)
+    assert get_lead_steps(states[-1]) <= expected_steps
+    for machine in cluster.machines:
+        machine.slowdown = 1
+    finish_job(cluster, faults)
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])
@@ -68,7 +99,8 @@ def test_promises_hold_under_faults_while_trust_changes(first_seed, monkeypatch)
     def draw_limited_scenario(random):
         scenario = draw_scenario(random)
         allows_old_weights = scenario.plan.rule == "delayed" or random.random() < 0.5
-        return change_scenario(scenario, lead_fraction_max=1 / 4, allows_old_weights=allows_old_weights)
+        limits = {"lead_fraction_max": 1 / 4, "has_lag_limit": random.random() < 0.5}
+        return change_scenario(scenario, allows_old_weights=allows_old_weights, **limits)
 
     monkeypatch.setattr(runs, "start_run", start_run)
     monkeypatch.setattr(runs, "draw_scenario", draw_limited_scenario)

@@ -1,4 +1,4 @@
-"""A pretrained stage that waits for its true gradients takes the steps of backpropagation."""
+"""A pretrained stage that does not follow its head descends its true gradients, without normalization."""
 
 from functools import cache
 
@@ -59,9 +59,10 @@ def reload_optimizers(chain, average_count=None):
         chain.optimizers[stage] = chain.model.create_optimizer(stage, state)
 
 
+@pytest.mark.parametrize("whitening", [False, True])
 @pytest.mark.parametrize("wire_dtype", ["float32", "bfloat16"])
-def test_waiting_pretrained_stages_reach_the_weights_of_backpropagation(wire_dtype):
-    chains = [create_chain(rule=rule, wire_dtype=wire_dtype) for rule in ("synthetic", "backprop")]
+def test_pretrained_stages_without_delay_reach_the_weights_of_backpropagation(wire_dtype, whitening):
+    chains = [create_chain(rule=rule, wire_dtype=wire_dtype, whitening=whitening) for rule in ("synthetic", "backprop")]
     for _ in range(2):
         np.testing.assert_array_equal(*map(train_parameters, chains))
         reload_optimizers(chains[0])

@@ -9,7 +9,7 @@ from benchmarks.quality.tasks import open_task
 from kinetic.errors import DivergenceError
 from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
-from kinetic.learning.rule import SyntheticRule
+from kinetic.learning.rule import UNIT_GAIN_STAGE_COUNT, SyntheticRule
 from kinetic.learning.sums import Statistics, encode_sums
 from tests.learning_support import build_model, copy_state, decode_sums, evaluate_chain, train_chain
 
@@ -21,9 +21,13 @@ def describe_gradient(gradient, trust=1.0):
     return Statistics(trust, 0.0, 0.0, trust, *(trust * float(value) for value in products))
 
 
+def create_rule(**options):
+    return SyntheticRule(3, **{"stage_count": UNIT_GAIN_STAGE_COUNT, "true_weight": 1.0, "is_trusted": False} | options)
+
+
 def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, true_weight=1.0, **options):
     """Return the rule, the last descended gradient and its rate factor, for gradients that never change."""
-    rule = SyntheticRule(3, true_weight=true_weight, **{"is_trusted": False} | options)
+    rule = create_rule(true_weight=true_weight, **options)
     true = np.array(true, np.float32)
     for step in range(step_count):
         if interim is not None and step >= 2:
@@ -33,7 +37,7 @@ def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, tru
             arrival = Arrival(1, delay_steps, delay_steps, int(interim is not None), awaiting_count=delay_steps - 1)
             rule.add_feedback(true, describe_gradient(true), arrival, 1.0)
         gradient = SYNTHETIC.copy()
-        rate_factor = rule.mix_gradient(gradient, Statistics(1.0), step)
+        rate_factor = rule.mix_gradient(gradient, Statistics(1.0), step, rule.trust)
     return rule, gradient, rate_factor
 
 
@@ -57,13 +61,23 @@ def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_step
     assert rule.is_head_useful == expected
 
 
-@pytest.mark.parametrize(("delay_steps", "expected"), [(2, 4 / 3), (96, 2 / 385**0.5)])
-def test_the_late_gain_fades_with_the_delay(delay_steps, expected):
+@pytest.mark.parametrize(
+    ("stage_count", "delay_steps", "expected"), [(3, 2, 2 / 3), (48, 2, 1 / 6), (3, 96, 4 / 3 / 385**0.5)]
+)
+def test_the_late_gain_follows_the_stage_count_and_fades_with_the_delay(stage_count, delay_steps, expected):
     true = np.array([1, 0, 0.5], np.float32)
-    rule, gradient = run_rule(true, delay_steps, step_count=300, late_gain=3.0)[0], SYNTHETIC.copy()
+    rule, gradient = run_rule(true, delay_steps, step_count=300, stage_count=stage_count)[0], SYNTHETIC.copy()
     rule.add_feedback(true, describe_gradient(true), Arrival(1, delay_steps, delay_steps), 1.0)
-    rule.mix_gradient(gradient, Statistics(1.0), 0)  # step 0 has no bias
+    rule.mix_gradient(gradient, Statistics(1.0), 0, rule.trust)  # step 0 has no bias
     assert gradient[2] / gradient[1] == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize(("delay_steps", "expected"), [(0, 1), (4, 1), (8, 0.5), (200, 801**-0.5)])
+def test_without_trust_a_late_gradient_has_the_full_rate_up_to_the_tolerated_delay(delay_steps, expected):
+    rule, gradient = create_rule(), SYNTHETIC.copy()
+    rule.add_feedback(np.ones(3, np.float32), Statistics(1.0), Arrival(1, delay_steps, delay_steps), 1.0)
+    assert rule.mix_gradient(gradient, Statistics(1.0), 0, 0.0, delay_steps, 4.0) == pytest.approx(expected)
+    assert gradient.tolist() == [1, 1, 1]
 
 
 def test_no_step_is_made_without_trust_or_feedback():
@@ -82,13 +96,13 @@ def test_a_trusted_head_is_corrected_towards_the_true_gradient(options, delay_st
 def test_a_correction_loses_weight_with_its_delay(delay_steps):
     rule = run_rule([1, -0.5, 0], delay_steps, step_count=18000)[0]
     for step in range(18000, 18012):  # until the direct term has decayed
-        rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step)
+        rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step, rule.trust)
     expected_weight = FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
     assert 0.5 - gradient[1] / gradient[0] == pytest.approx(expected_weight, rel=0.05)
 
 
 def test_the_rate_falls_while_no_true_gradient_arrives():
-    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    rule = create_rule(is_trusted=True)
     rates = [rule.mix_gradient(SYNTHETIC.copy(), Statistics(1.0), 0, 1.0, lead_steps) for lead_steps in (0, 900, 4500)]
     assert rates == pytest.approx([1, 0.5, 0.25])
 
@@ -106,16 +120,16 @@ def count_awaiting_rows(state, filter_name):
     ],
 )
 def test_replayed_gradients_lose_weight(arrival, expected_weight, awaiting_rows):
-    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
-    rule.mix_gradient(SYNTHETIC.copy(), Statistics(3.0), 0)
+    rule = create_rule(is_trusted=True)
+    rule.mix_gradient(SYNTHETIC.copy(), Statistics(3.0), 0, rule.trust)
     rule.add_feedback(np.ones(3, np.float32), Statistics(2.0), arrival, 1.0)
     assert rule.dump_state()["predictor/rule/arrivals"] == pytest.approx(expected_weight)
     assert count_awaiting_rows(rule.dump_state(), "first_filter") == awaiting_rows
 
 
 def test_the_filters_await_nothing_once_every_batch_has_its_true_gradient():
-    rule, row_counts, trusts = SyntheticRule(3, true_weight=1.0, is_trusted=True), [5.0, 9.0, 7.0, 8.0], [1, 0.3, 0.6]
-    rule.mix_gradient(SYNTHETIC.copy(), Statistics(sum(row_counts)), 0)
+    rule, row_counts, trusts = create_rule(is_trusted=True), [5.0, 9.0, 7.0, 8.0], [1, 0.3, 0.6]
+    rule.mix_gradient(SYNTHETIC.copy(), Statistics(sum(row_counts)), 0, rule.trust)
     for row_count, trust in zip(row_counts, trusts, strict=False):
         rule.add_interim(SYNTHETIC, Statistics(trust * row_count), Arrival(1, 1, 1), 1.0)
     for index, row_count in enumerate(row_counts):
@@ -127,11 +141,13 @@ def test_the_filters_await_nothing_once_every_batch_has_its_true_gradient():
 
 @pytest.mark.parametrize("get_shed_rows", [lambda step: 7.0, lambda step: 8.0 * (step % 400 < 250)])
 def test_shed_rows_build_up_no_bias_for_a_perfect_head(get_shed_rows):
-    rule = SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    rule = create_rule(is_trusted=True)
     for step in range(2000):
         if step >= 10:
             rule.add_feedback(8 * SYNTHETIC, Statistics(8.0), Arrival(8, 10, 10), 8.0)
-        rule.mix_gradient((8 - get_shed_rows(step)) * SYNTHETIC, Statistics(8.0, shed_rows=get_shed_rows(step)), step)
+        rule.mix_gradient(
+            (8 - get_shed_rows(step)) * SYNTHETIC, Statistics(8.0, shed_rows=get_shed_rows(step)), step, rule.trust
+        )
         assert np.abs(rule.dump_state()["predictor/first_filter/corrections"]).max() < 0.01
 
 
@@ -158,7 +174,7 @@ def test_the_bias_does_not_move_an_element_without_a_synthetic_gradient():
     rule = run_rule([1, 0.5, 1], 10, step_count=2000)[0]
     for step in range(2000, 2040):
         gradient = SYNTHETIC.copy()
-        rule.mix_gradient(gradient, Statistics(1.0), step)
+        rule.mix_gradient(gradient, Statistics(1.0), step, rule.trust)
     assert abs(gradient[2]) < 1e-9 < gradient[0]
 
 
@@ -168,12 +184,12 @@ def test_a_true_weight_of_zero_follows_the_head_alone():
 
 
 def test_every_estimate_is_subtracted_once_under_irregular_feedback():
-    generator, rule = np.random.default_rng(0), SyntheticRule(3, true_weight=1.0, is_trusted=True)
+    generator, rule = np.random.default_rng(0), create_rule(is_trusted=True)
     outstanding = []
     for step in range(3000):
         gradient = generator.standard_normal(3, np.float32) + 1
         outstanding.append(gradient.copy())
-        rule.mix_gradient(gradient, Statistics(1.0), step)
+        rule.mix_gradient(gradient, Statistics(1.0), step, rule.trust)
         while outstanding and step % 700 > 300 and generator.random() < 0.7:
             rule.add_feedback(outstanding.pop(0), Statistics(1.0), Arrival(1, len(outstanding), 0), 1.0)
     state = rule.dump_state()

@@ -344,7 +344,7 @@ def test_default_wire_type_keeps_branch_outputs_that_are_far_smaller_than_the_re
     [("synthetic", 1e-3, 8e-3), ("synthetic", 0.01, 0.024), ("synthetic", 0.1, 0.1), ("backprop", 1e-3, 1e-3)],
 )
 def test_the_output_layer_has_a_higher_rate_under_the_synthetic_rule(rule, learning_rate, output_rate):
-    model = build_model(2, rule=rule, learning_rate=learning_rate, warmup_steps=0, weight_decay=0)
+    model = build_model(2, rule=rule, learning_rate=learning_rate, warmup_steps=0, weight_decay=0, whitening=False)
     initial, stepped = (train_chain(model, step_count, 0, 100).get_parameters() for step_count in (0, 1))
     changes = [np.median(np.abs(stepped[name] - initial[name])) for name in ("output", "blocks.1.down")]
     assert changes == pytest.approx([output_rate, learning_rate], rel=0.01)

@@ -86,6 +86,10 @@ def list_valid_calls():
     bits, labels = np.ones(6, np.uint16), np.zeros(6, np.int64)
     return {
         "extrapolate_weights": (vector(), vector(), 1.0),
+        "replace_nonzero": (vector(), vector()),
+        "replace_change": (vector(), vector(), vector()),
+        "sum_products": (vector(), vector()),
+        "sum_products_bfloat16": (bits, vector()),
         "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 8),
         "release_corrections": (vector(), vector(), vector(), *[0.5] * 4),
         "add_scaled": (vector(), vector(), 1.0),

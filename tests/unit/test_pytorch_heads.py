@@ -131,7 +131,7 @@ def test_frozen_stages_at_the_start_of_the_chain_run_no_backward_pass():
         layers = [nn.Linear(FEATURE_COUNT, FEATURE_COUNT).requires_grad_(index == 2) for index in range(4)]
         return [Function(record_flag, layer) for layer in [*layers, nn.Linear(FEATURE_COUNT, CLASS_COUNT)]]
 
-    chain = Chain(build_stages)
+    chain = Chain(build_stages, whitening=False)
     initial = chain.get_parameters()["2.layers.0.weight"]
     flags.clear()
     chain.train_steps(range(1))

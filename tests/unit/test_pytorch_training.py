@@ -519,11 +519,11 @@ def test_sums_that_are_summed_on_the_device_equal_those_of_the_host(wire_dtype):
         for seed in range(20):
             estimate = sums.add_synthetic(first, [convert(noise[:2])], 4, 1.5, seed)
             sums.add_interim(estimate, second, 4, 0.5)
-            sums.add_feedback(estimate, second, 4, 2.5)
+            sums.add_feedback(estimate, second, 4, 2.5, 0.3)
         takes = (sums.take_update, sums.take_interim, sums.take_feedback, sums.take_feedback)
         results.append([decode_sums(take_sums(is_remote=True)) for take_sums in takes])
         with pytest.raises(NonFiniteError):
-            sums.add_feedback(estimate, [first[0], None, np.inf * first[2]], 4, 2.5)
+            sums.add_feedback(estimate, [first[0], None, np.inf * first[2]], 4, 2.5, 0.3)
     for (expected, expected_statistics), (actual, statistics) in zip(*results, strict=True):
         np.testing.assert_allclose(actual, expected, rtol=1e-2)
         assert statistics == pytest.approx(expected_statistics, rel=0.1)

@@ -1,5 +1,7 @@
 """When a stage may follow its head, how far it may lead, and how `status` and `audit` report that."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -7,12 +9,11 @@ from safetensors.numpy import save_file
 from torch import nn
 
 from kinetic.config import load_config
-from kinetic.interfaces import Arrival
+from kinetic.interfaces import Arrival, LeadLimit
 from kinetic.learning.sums import Statistics, encode_sums
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.monitor.outputs.progress import describe_binding_limit
 from kinetic.pytorch import Pipeline
-from kinetic.runtime.job import create_job_model
 from kinetic.runtime.planning import create_plan
 from tests.learning_support import SmoothRegression, build_model, decode_sums, measure_loss, train_chain
 from tests.monitor_support import History, SyntheticRun
@@ -52,15 +53,13 @@ OPTIMIZERS = {
 
 
 @pytest.mark.parametrize("name", OPTIMIZERS)
-def test_steps_without_trust_equal_those_of_backpropagation(name):
+def test_steps_without_trust_or_delay_equal_those_of_backpropagation(name):
     def build_pipeline():
         stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 8), nn.Tanh()), nn.Linear(8, CLASS_COUNT)]
         return Pipeline(stages, create_optimizer=OPTIMIZERS[name])
 
-    actual, expected = (
-        train_chain(create_model(build_pipeline, rule=rule), 30, 0, total_steps=1000).get_parameters()
-        for rule in ("synthetic", "backprop")
-    )
+    models = (create_model(build_pipeline, rule=rule, whitening=True) for rule in ("synthetic", "backprop"))
+    actual, expected = (train_chain(model, 30, 0, total_steps=1000).get_parameters() for model in models)
     for parameter_name, values in expected.items():
         np.testing.assert_allclose(actual[parameter_name], values, atol=1e-5)
 
@@ -76,50 +75,45 @@ class MomentumDescent(torch.optim.Optimizer):
             parameter -= self.param_groups[0]["lr"] * velocity.mul_(0.9).add_(parameter.grad)
 
 
-def build_regression(optimizer_name):
-    stages = [nn.Sequential(nn.Linear(16, 32), nn.GELU()), nn.Linear(32, 8)]
-    return Pipeline(stages, create_optimizer=OPTIMIZERS.get(optimizer_name, MomentumDescent))
+def create_one_cycle(optimizer, step_count):
+    return torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.002, step_count)
 
 
-@pytest.mark.parametrize(("name", "is_adaptive"), [("SGD", False), ("own", False), ("RMSprop", True), ("Adam", True)])
-def test_only_an_adaptive_optimizer_follows_its_head(name, is_adaptive):
-    settings = {"factory": f"{__name__}:build_regression", "arguments": {"optimizer_name": name}}
-    actual, expected = (
-        train_chain(build_model(2, SmoothRegression(1 / 3), model=settings, rule=rule), 200, 0).get_parameters()
-        for rule in ("synthetic", "backprop")
-    )
-    assert all(np.allclose(actual[key], values, atol=1e-4) for key, values in expected.items()) != is_adaptive
+@pytest.mark.parametrize("name", [*OPTIMIZERS, "own", "OneCycleLR"])
+def test_every_optimizer_leads_from_the_first_step_and_follows_its_head_after_the_warm_up(name):
+    def build_pipeline():
+        stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 16), nn.Tanh()), nn.Linear(16, CLASS_COUNT)]
+        if name == "OneCycleLR":
+            return Pipeline(stages, create_scheduler=create_one_cycle)
+        return Pipeline(stages, create_optimizer=OPTIMIZERS.get(name, MomentumDescent))
+
+    chain, limits = train_chain(create_model(build_pipeline, learning_rate=0.002), 0, 1, total_steps=200), []
+    for _ in range(40):
+        limits.append(chain.optimizers[0].get_lead_limit())
+        chain.run_step()
+    assert all(limit.steps >= 1 and limit.covers_outage for limit in limits[:20])
+    assert LeadLimit() in limits[20:]
 
 
-@pytest.mark.parametrize(
-    "override",
-    [
-        "model.factory=a:b",
-        "model.initial_weights=a",
-        "training.betas=[0.95,0.99]",
-        "training.lookahead_steps=0",
-        "training.learning_rate=0.03",
-    ],
-)
-def test_only_the_tuned_configuration_uses_old_weights(override):
+@pytest.mark.parametrize("override", ["model.factory=a:b", "model.initial_weights=a", "training.lookahead_steps=0"])
+def test_only_the_built_in_model_with_a_look_ahead_uses_old_weights_and_sheds(override):
     tuned, other = plan_job(), plan_job(override)
-    assert tuned.has_overlap and tuned.quorum < tuned.batches_per_step
-    assert not other.has_overlap and other.quorum == other.batches_per_step
-
-
-def test_only_long_jobs_of_the_built_in_model_shed():
-    assert plan_job(step_count=50_000).allows_shedding and not plan_job().allows_shedding
-    assert not plan_job("model.factory=a:b", step_count=50_000).allows_shedding
+    assert tuned.has_overlap and tuned.quorum < tuned.batches_per_step and tuned.allows_shedding
+    assert not other.has_overlap and other.quorum == other.batches_per_step and not other.allows_shedding
 
 
 def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     plan, explicit, unlimited = (plan_job(f"limits.max_staleness_steps={steps}") for steps in ("none", 1000, 100_000))
-    assert [plan.get_staleness_limit(step) for step in (0, 800, 1599)] == [12, 9, 9]
-    assert [explicit.get_staleness_limit(step) for step in (0, 800, 1599)] == [400, 200, 9]
-    assert [unlimited.get_staleness_limit(step) for step in (0, 800, 1599)] == [100, 50, 9]
-    assert [plan_job(step_count=50_000).get_staleness_limit(step) for step in (0, 34_000)] == [2000, 1000]
+    steps, long_plan = (0, 800, 1599), plan_job(step_count=50_000)
+    assert list(map(plan.get_lag_limit, steps)) == [12, 9, 9]
+    assert list(map(explicit.get_staleness_limit, steps)) == list(map(explicit.get_lag_limit, steps)) == [400, 200, 9]
+    for get_limit in (plan.get_staleness_limit, unlimited.get_staleness_limit, unlimited.get_lag_limit):
+        assert list(map(get_limit, steps)) == [100, 50, 9]
+    assert [long_plan.get_staleness_limit(step) for step in (0, 34_000)] == [2000, 1000]
+    assert [long_plan.get_lag_limit(step) for step in (0, 34_000)] == [390, 125]
     text = describe_binding_limit(plan, [Footprint(10, 10)] * 3)
-    assert "1/128 of the remaining steps, at most 12" in text and text.endswith("the lead limit binds first.")
+    assert "1/16 of the remaining steps, at most 100, and 12 before a slow stage" in text
+    assert text.endswith("the lead limit binds first.")
 
 
 def test_audit_reports_a_step_beyond_the_lead_limit():
@@ -151,34 +145,9 @@ def test_stage_without_trainable_parameters_never_waits_for_true_gradients(has_p
 
     chain = train_chain(create_model(build_stages), 0, 1, total_steps=100)
     for _ in range(100):
-        assert chain.optimizers[0].get_metrics()["trust"] == 1
+        assert chain.optimizers[0].get_metrics()["trust"] == 1 and chain.optimizers[0].get_lead_limit() == LeadLimit()
         assert not chain.stages[0].load_weights(chain.optimizers[0].dump_weights()).interim_trust
         chain.run_step()
-
-
-@pytest.mark.parametrize(
-    ("step_count", "staleness_steps", "is_followed"), [(3000, "none", False), (50_000, "none", True), (3000, 300, True)]
-)
-@pytest.mark.parametrize("name", ["RAdam", "AdamW", "default"])
-def test_momentum_without_a_look_ahead_follows_its_head_only_with_a_long_lead(
-    monkeypatch, name, step_count, staleness_steps, is_followed
-):
-    monkeypatch.setitem(OPTIMIZERS, "RAdam", lambda parameters, rate: torch.optim.RAdam(parameters.values(), rate))
-    monkeypatch.setitem(
-        OPTIMIZERS, "AdamW", lambda parameters, rate: torch.optim.AdamW(parameters.values(), rate, (0.95, 0.99))
-    )
-    monkeypatch.setitem(OPTIMIZERS, "default", None)
-    dataset = SmoothRegression(1 / 3)
-    dataset.microbatch_count = 8 * step_count
-    overrides = [f"model.factory={__name__}:build_regression", f"model.arguments.optimizer_name={name}"]
-    overrides += ["training.betas=[0.95,0.99]"] if name == "default" else []
-    config = load_config(None, [*overrides, f"limits.max_staleness_steps={staleness_steps}"])
-    model = create_job_model(config, dataset, [])
-    chain, trusts = train_chain(model, 0, 0, total_steps=200), []
-    for _ in range(200):
-        chain.run_step()
-        trusts.append(chain.optimizers[0].get_metrics()["trust"])
-    assert any(trusts) == is_followed
 
 
 def test_high_learning_rate_suits_the_built_in_model_as_it_suits_backpropagation():
@@ -206,26 +175,27 @@ def test_single_run_of_the_built_in_model_at_a_high_learning_rate_is_close_to_ba
     assert loss <= 1.2 * reference_loss
 
 
-@pytest.mark.parametrize(
-    ("options", "is_followed"),
-    [
-        pytest.param(
-            {}, True, marks=pytest.mark.xfail(strict=True, reason="bug 357: following the head raises the loss")
-        ),
-        ({"cycle_momentum": False}, True),
-        ({"base_momentum": 0.94}, False),
-    ],
-)
-def test_adamw_with_the_default_momentum_cycle_follows_its_head(options, is_followed):
-    def create_scheduler(optimizer, step_count):
-        return torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.002, step_count, **options)
+def build_perceptron(optimizer_name):
+    optimizers = {"RAdam": partial(torch.optim.RAdam, lr=0.005), "SGD": partial(torch.optim.SGD, lr=0.2, momentum=0.9)}
+    stages = [*(nn.Sequential(nn.Linear(width, 64), nn.ReLU()) for width in (16, 64)), nn.Linear(64, 8)]
+    return Pipeline(stages, create_optimizer=lambda parameters, _: optimizers[optimizer_name](parameters.values()))
 
-    def build_pipeline():
-        stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 16), nn.Tanh()), nn.Linear(16, CLASS_COUNT)]
-        return Pipeline(stages, create_scheduler=create_scheduler)
 
-    chain, trusts = train_chain(create_model(build_pipeline), 0, 0, total_steps=200), []
-    for _ in range(60):
-        chain.run_step()
-        trusts.append(chain.optimizers[0].get_metrics()["trust"])
-    assert any(trusts) == is_followed
+@pytest.mark.parametrize("optimizer_name", ["RAdam", "SGD"])
+def test_momentum_that_follows_its_head_reaches_the_loss_of_backpropagation(optimizer_name):
+    dataset = SmoothRegression(1 / 3)
+    settings = {"factory": f"{__name__}:build_perceptron", "arguments": {"optimizer_name": optimizer_name}}
+    reference_loss, loss = (
+        measure_loss(build_model(3, dataset, model=settings, rule=rule), dataset, 3000, lambda _, steps=steps: steps)
+        for rule, steps in (("backprop", 0), ("synthetic", 3))
+    )
+    assert loss <= reference_loss
+
+
+def test_last_stage_that_stays_slow_leaves_the_loss_below_that_of_backpropagation():
+    plan, dataset = plan_job("model.stages=4", step_count=3000), SmoothRegression(1 / 3)
+    reference_loss, loss = (
+        measure_loss(build_model(4, dataset, model={"width": 32}, rule=rule), dataset, 3000, get_delay)
+        for rule, get_delay in (("backprop", lambda _: 0), ("synthetic", plan.get_lag_limit))
+    )
+    assert loss <= reference_loss

@@ -3,7 +3,7 @@
     forward:    estimate = sums.add_synthetic(stage_gradients, head_gradients, row_count, head_loss, seed)
                 estimate = sums.add_shed(row_count), if the head is skipped
     backward:   sums.add_interim(estimate, stage_gradients, row_count, trust)
-                sums.add_feedback(estimate, stage_gradients, row_count, loss)
+                sums.add_feedback(estimate, stage_gradients, row_count, loss, weight_product)
 
 A stage without a head calls `add_update` with its true gradient. Gradients are flat float32 sums over rows, in layout
 order, and None for a parameter that got no gradient.
@@ -131,9 +131,13 @@ class GradientAccumulator:
         comparison = (trust * value for value in self._compare_gradients(estimate, gradients, row_count))
         self._interim.add_gradients(gradients, Statistics(trust * row_count, 0.0, 0.0, *comparison), trust)
 
-    def add_feedback(self, estimate: Estimate, gradients: Gradients, row_count: float, loss: float) -> None:
+    def add_feedback(
+        self, estimate: Estimate, gradients: Gradients, row_count: float, loss: float, weight_product: float
+    ) -> None:
+        """`weight_product` is the inner product of `gradients` and the weights of the batch's forward pass."""
         comparison = self._compare_gradients(estimate, gradients, row_count)
-        self._feedback.add_gradients(gradients, Statistics(row_count, loss * row_count, 0.0, *comparison))
+        statistics = Statistics(row_count, loss * row_count, 0.0, *comparison)._replace(weight_product=weight_product)
+        self._feedback.add_gradients(gradients, statistics)
 
     def take_update(self, *, is_remote: bool, trailer: bytes = b"") -> bytes:
         return self._update.take_encoded(self._wire_dtype if is_remote else "float32", trailer)
@@ -145,7 +149,7 @@ class GradientAccumulator:
         return self._interim.take_encoded(self._wire_dtype if is_remote else "float32")
 
     def _compare_gradients(self, estimate: Estimate, gradients: Gradients, row_count: float) -> tuple[float, ...]:
-        """Return the last four fields of `Statistics`."""
+        """Return the fields of `Statistics` from `compared_rows` to `gradient_square`."""
         sketch, square_sum = self._operations.sketch_gradients(gradients, self._sizes, estimate.seed)
         if estimate.sketch is None:
             return 0.0, 0.0, 0.0, 0.0

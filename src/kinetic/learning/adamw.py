@@ -18,9 +18,7 @@ class Updater(Protocol):
     """An optimizer that owns no weights: it steps a flat buffer in place, from a flat gradient buffer."""
 
     is_scale_invariant: bool  # whether a constant factor on all gradients leaves the steps unchanged
-    is_adam: bool  # whether it divides a moving average of the gradient by its root mean square, as Adam does
-    is_adaptive: bool  # whether it normalizes the gradient in any way, unlike SGD
-    momentum: float  # the highest decay rate of such an average, or 0
+    has_user_code: bool  # which may constrain the weights, so that a step must stay as it is
 
     def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
         """Descend `scale` times the gradient, and overwrite it with the change of the weights.
@@ -40,7 +38,7 @@ class AdamW:
     `rate_factors` multiply the learning rates of the parameters that they name, but not their weight decay.
     """
 
-    is_scale_invariant = is_adam = is_adaptive = True
+    is_scale_invariant, has_user_code = True, False
 
     def __init__(
         self,
@@ -55,7 +53,6 @@ class AdamW:
         rate_factors: Mapping[str, float] | None = None,
     ) -> None:
         self._learning_rate, self._betas, self._prefix = learning_rate, betas, prefix
-        self.momentum = betas[0]
         self._moments = np.zeros((2, layout.size), np.float32)  # without their factors of 1 - beta
         self._views = list(zip(*map(layout.list_vectors, (weights, *self._moments, gradient)), strict=True))
         self._decays = [weight_decay * (len(shape) > 1) for shape in layout.shapes.values()]

@@ -11,19 +11,18 @@ from kinetic.learning.wire import allocate_items, write_items
 
 
 class Lookahead:
-    """Encodes `weights` plus `step_count` times their last change. `name` is the key of the saved state."""
+    """Encodes `weights` plus a multiple of their last change. `name` is the key of the saved state."""
 
-    def __init__(self, weights: Array, step_count: float, wire_dtype: str, name: str) -> None:
-        self._weights, self._step_count, self._name = weights, step_count, name
-        self._items, self._has_items = allocate_items(len(weights) if step_count else 0, wire_dtype), False
+    def __init__(self, weights: Array, wire_dtype: str, name: str) -> None:
+        self._weights, self._name = weights, name
+        self._items, self._has_items = allocate_items(len(weights), wire_dtype), False  # unused, it costs no memory
 
-    def observe_step(self, change: Array | None) -> None:
-        """Overwrite `change`, which is None after a step that left the weights as they were."""
-        self._has_items = False
-        if self._step_count and change is not None:
-            native.extrapolate_weights(self._weights, change, self._step_count)
+    def observe_step(self, change: Array, step_count: float) -> None:
+        """Overwrite `change`, unless `step_count` is 0."""
+        self._has_items = bool(step_count)
+        if step_count:
+            native.extrapolate_weights(self._weights, change, step_count)
             write_items(change, self._items)
-            self._has_items = True
 
     def write_weights(self, out: Array) -> None:
         if self._has_items:

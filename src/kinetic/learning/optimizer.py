@@ -8,30 +8,32 @@ from functools import partial
 import numpy as np
 
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Arrival, Tensors
+from kinetic.interfaces import Arrival, LeadLimit, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import STATE_NAME as _DIVERGENCE_NAME
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
-from kinetic.learning.head_trial import HeadTrial
 from kinetic.learning.layout import Array, Layout, copy_tensors
+from kinetic.learning.lead import LeadController
 from kinetic.learning.lookahead import Lookahead
-from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
+from kinetic.learning.rule import SHORT_DELAY_STEPS, USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
-    MOMENTUM,
+    LOOKAHEAD_STEPS,
+    SYNTHETIC_LOOKAHEAD_STEPS,
     StepRate,
     compute_decay_factor,
-    compute_late_factor,
     compute_schedule_factor,
     compute_warmup_factor,
     get_head_rate,
-    get_lookahead_steps,
+    has_whitening,
+    select_lookahead_steps,
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.soap import SYNTHETIC_MEAN_SHARE, Soap, remove_rotations
 from kinetic.learning.sums import EncodedSum, HostGradientSum, view_sums
-from kinetic.learning.wire import check_finite, create_encoded, write_items
+from kinetic.learning.whitening import Whitener, estimate_whitening_bytes
+from kinetic.learning.wire import check_finite, create_encoded, sum_products, write_items
 
 STATE_VERSION = 6
 _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
@@ -51,15 +53,14 @@ class StageParameters:
     head_layout: Layout  # empty at the last stage and under other rules
     create_weights: Callable[[], Array]  # each returns a new flat buffer of initial values
     create_head_weights: Callable[[], Array]
+    stage_count: int
     is_last: bool
     has_random_weights: bool  # then the head is trusted until later gradients say otherwise
-    has_trained_weights: bool  # then a waiting stage steps as under backprop; both are false with a fixed seed
+    has_trained_weights: bool  # then gradients are not normalized; both are false with a fixed seed
     is_held: bool  # whether the stage ignores its head during the head's warm-up
     is_normalized: bool  # whether a scale-invariant optimizer gets gradients divided by their usual norm
-    late_gain: float = 0.0  # the extra weight of late gradients beside a trusted head, at short delays
     rate_factors: Mapping[str, float] | None = None  # see `AdamW`
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
-    has_long_lead: bool = True  # whether the stage must train through an outage even if its momentum is not damped
 
 
 @dataclass(slots=True)
@@ -121,28 +122,24 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
-        late_factor = compute_late_factor(self._updater.momentum, is_adam=self._updater.is_adam)
-        # The last stage has no late gradients, and in a model with held stages no old weights either.
-        needs_damping = self._updater.is_adam and not (stage.is_last and stage.is_held)
-        lookahead_options = get_lookahead_steps(training, needs_damping=needs_damping), training.wire_dtype
-        self._lookahead = Lookahead(self._weights, *lookahead_options, "optimizer/lookahead_weights")
-        self._head_lookahead = Lookahead(self._head_weights, *lookahead_options, "optimizer/predictor_lookahead")
-        # SGD diverges with late gradients at rates that suit backpropagation (journal/bug-209-sgd-follows-head.md).
-        is_damped = self._updater.momentum <= (MOMENTUM if self._updater.is_adam else 0.0)  # by the look-ahead
-        accepts_late_gradients = self._updater.is_adaptive and (is_damped or stage.has_long_lead)
-        self._can_follow_head = accepts_late_gradients or not settings.bias_weight
-        self._rule = None
+        self._whitener = self._head_whitener = None
+        if has_whitening(training):
+            self._whitener = Whitener(layout, self._weights, self._gradient, "optimizer/whitening/")
+        if has_whitening(training) and head_layout.size:  # A head must follow the activations of a whitened stage.
+            self._head_whitener = Whitener(
+                head_layout, self._head_weights, self._head_gradient, "optimizer/predictor_whitening/"
+            )
+        self._lookahead = Lookahead(self._weights, training.wire_dtype, "optimizer/lookahead_weights")
+        self._head_lookahead = Lookahead(self._head_weights, training.wire_dtype, "optimizer/predictor_lookahead")
+        self._rule, self._lead = None, LeadController(stage.stage_count)
         if head_layout.size:
             self._rule = SyntheticRule(
                 layout.size,
+                stage_count=stage.stage_count,
                 true_weight=settings.bias_weight,
                 is_trusted=stage.has_random_weights,
-                late_gain=stage.late_gain,
-                late_factor=late_factor,
                 is_held=stage.is_held,
             )
-        has_trials = self._rule and layout.size and stage.is_held and settings.bias_weight and self._can_follow_head
-        self._trial = HeadTrial() if has_trials else None
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(
             release_factor=float(not (stage.is_held and self._rule)),
@@ -166,10 +163,12 @@ class FlatOptimizer:
         averages, step_rows = self._averages, self._averages.step_rows or statistics.row_count
         gradient = self._split_late_items(items)
         self._rule.add_feedback(gradient, statistics, arrival, step_rows)
-        if self._trial:
-            self._trial.add_feedback(gradient, statistics)
+        loss = statistics.loss_sum / statistics.row_count
+        if not self._is_head_followed(self._rule):  # Otherwise the gap would be that of the synthetic steps.
+            gap = (statistics.weight_product - sum_products(gradient, self._weights)) / statistics.row_count
+            self._lead.observe_gradient(gap, loss, arrival.delay_steps, statistics.row_count / step_rows)
         rate = min(1.0, _AVERAGE_RATE * statistics.row_count / step_rows) if averages.real_loss else 1.0
-        averages.real_loss += rate * (statistics.loss_sum / statistics.row_count - averages.real_loss)
+        averages.real_loss += rate * (loss - averages.real_loss)
         averages.delay_steps = get_delay_steps(arrival)
 
     def add_interim(self, sums: bytes, arrival: Arrival) -> None:
@@ -199,33 +198,43 @@ class FlatOptimizer:
             self._open.vector.fill(0)
         flags, parameter_count = self._open.flags.tolist(), len(self._late_flags)
         has_gradient, rule_factor = flags[:parameter_count], 1.0
-        if self._rule:
+        # The last stage has no late gradients, and in a model with held stages no old weights either.
+        lookahead_steps = 0.0 if self._stage.is_held else SYNTHETIC_LOOKAHEAD_STEPS
+        if rule := self._rule:
             has_gradient = [flag or late for flag, late in zip(flags, self._late_flags, strict=False)]
             if statistics.has_vector:
                 self._step_head(flags[parameter_count:], step, progress)
             self._advance_release(step, progress)
-            if self._trial and averages.release_factor == 1:
-                self._trial.advance_step(step, progress, averages.delay_steps, is_head_useful=self._rule.is_head_useful)
-            trust_factor = self._get_trust_factor(self._rule)
-            if statistics.has_vector or not trust_factor:  # a stage that sheds spreads arrivals over several steps
+            trust = self._get_trust(rule)
+            if statistics.has_vector or not trust:  # a stage that sheds spreads arrivals over several steps
                 self._late_flags = [False] * parameter_count
-            rule_factor = self._rule.mix_gradient(self._gradient, statistics, step, trust_factor, averages.delay_steps)
+            rule_factor = rule.mix_gradient(
+                self._gradient, statistics, step, trust, averages.delay_steps, self._lead.limit_steps
+            )
+            lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS if trust else min(LOOKAHEAD_STEPS, averages.delay_steps - 1)
+            self._lead.update_limit(step, progress)
         scale = 0.0
-        is_synchronous = self._rule and not self._get_trust_factor(self._rule)  # then no gradient is late
         if rule_factor:
             averages.weight_step_count += 1
-            has_own_gradient = is_synchronous or (self._stage.is_last and self._training.rule == "synthetic")
-            is_backprop_step = has_own_gradient and self._stage.has_trained_weights
-            row_count = statistics.row_count if is_backprop_step else averages.step_rows
+            # A fine-tuning recipe divides each gradient by its own row count, which is known unless it is late.
+            is_current = averages.delay_steps <= 1 if rule else self._training.rule == "synthetic"
+            row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
             scale, averages.gradient_norm = self._scale_gradient(
                 self._gradient, row_count, averages.gradient_norm, averages.weight_step_count
             )
             if averages.allows_normalization:
                 scale *= self._compute_normalization_factor(self._updater, averages.gradient_norm)
+        else:
+            has_gradient = [False] * parameter_count
         step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
-        self._updater.apply_gradient(scale, has_gradient if rule_factor else [False] * parameter_count, step_rate)
-        has_changed = rule_factor and any(has_gradient)
-        self._lookahead.observe_step(self._gradient if has_changed and not is_synchronous else None)
+        _step_updater(self._updater, self._whitener, scale, has_gradient, step_rate)
+        lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
+        self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps)
+
+    def get_lead_limit(self) -> LeadLimit:
+        if not self._rule or self._is_head_followed(self._rule):
+            return LeadLimit()
+        return LeadLimit(int(self._lead.limit_steps), covers_outage=self._stage.has_random_weights)
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
@@ -238,8 +247,9 @@ class FlatOptimizer:
         if self._rule:
             state |= self._get_head_views() | self._head_updater.dump_state() | self._rule.dump_state()
             state[_FLAGS_NAME] = np.array(self._late_flags, np.uint8)
-        if self._trial:
-            state |= self._trial.dump_state()
+            state |= self._lead.dump_state()
+        for whitener in filter(None, (self._whitener, self._head_whitener)):
+            state |= whitener.dump_state()
         state |= self._lookahead.dump_state() | self._head_lookahead.dump_state()
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
@@ -249,7 +259,7 @@ class FlatOptimizer:
         averages = self._averages
         metrics = {"loss": averages.loss, "gradient_norm": averages.gradient_norm}
         if rule := self._rule:
-            metrics |= {"trust": rule.trust * self._get_trust_factor(rule), "agreement": rule.true_agreement.cosine}
+            metrics |= {"trust": self._get_trust(rule), "agreement": rule.true_agreement.cosine}
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
         return metrics | (self._detector.get_metrics() if self._detector else {})
 
@@ -265,8 +275,10 @@ class FlatOptimizer:
         self._head_lookahead.write_weights(items[size:-2])
         scalars, averages = np.zeros(2, np.float32), self._averages
         if (rule := self._rule) and size:  # No weight gradient can vouch for the head of a frozen stage.
-            needs_head = averages.release_factor < 1 or self._is_head_useful(rule)
-            scalars[:] = needs_head, needs_head * rule.interim_trust * self._get_trust_factor(rule)
+            # A short job releases its heads untrained, and one that only samples would never catch up.
+            is_untrained = averages.release_factor < 1 or averages.update_count < HEAD_WARMUP_STEPS
+            interim_trust = self._is_head_followed(rule) * rule.interim_trust * self._get_phase_factor()
+            scalars[:] = is_untrained or self._get_trust(rule) > 0, interim_trust
         write_items(scalars, items[-2:])
 
     def _split_late_items(self, items: Array) -> Array:
@@ -283,8 +295,9 @@ class FlatOptimizer:
         scale *= self._compute_normalization_factor(self._head_updater, averages.head_gradient_norm)
         warmup_factor = compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress)
         rate = StepRate(step, warmup_factor * compute_decay_factor(self._training, progress), 1.0)
-        self._head_updater.apply_gradient(scale, has_gradient, rate)
-        self._head_lookahead.observe_step(self._head_gradient if any(has_gradient) else None)
+        _step_updater(self._head_updater, self._head_whitener, scale, has_gradient, rate)
+        lookahead_steps = select_lookahead_steps(self._training, SYNTHETIC_LOOKAHEAD_STEPS)
+        self._head_lookahead.observe_step(self._head_gradient, any(has_gradient) * lookahead_steps)
 
     def _advance_release(self, step: int, progress: float) -> None:
         """`release_factor` is 0 during the head's warm-up, and then rises to 1 over a period of the same length."""
@@ -293,22 +306,22 @@ class FlatOptimizer:
             increment = compute_warmup_factor(HEAD_WARMUP_STEPS, 0, progress / (step + 1))
             averages.release_factor = min(1.0, averages.release_factor + increment)
 
-    def _get_trust_factor(self, rule: SyntheticRule) -> float:
-        """Return 0 unless the stage can learn from its head alone. Its steps then wait for their true gradients."""
-        if not self._stage.layout.size:  # There is nothing to learn from a true gradient.
-            return 1.0
-        release_factor = self._averages.release_factor
+    def _is_head_followed(self, rule: SyntheticRule) -> bool:
+        """Return whether the stage can learn from its head alone. If not, its `LeadController` limits its lead."""
         # A pretrained stage waits until the end of the phase-in, so that its trust never rises without feedback.
+        release_factor = self._averages.release_factor
         is_released = release_factor > 0 if self._stage.has_random_weights else release_factor == 1
-        is_allowed = self._can_follow_head and (not self._trial or self._trial.allows_head)
-        is_trusted = is_released and is_allowed and rule.is_head_useful
-        return max(USEFUL_TRUST, release_factor) if is_trusted else 0.0
+        return not self._stage.layout.size or (is_released and rule.is_head_useful)
 
-    def _is_head_useful(self, rule: SyntheticRule) -> bool:
-        """A short fine-tuning job releases its heads untrained, and one that only samples would never catch up."""
-        is_untrained = not self._stage.has_random_weights and self._averages.update_count < HEAD_WARMUP_STEPS
-        is_rejected = self._trial and self._trial.is_rejected
-        return self._can_follow_head and not is_rejected and (is_untrained or rule.is_head_useful)
+    def _get_phase_factor(self) -> float:
+        return max(USEFUL_TRUST, self._averages.release_factor) if self._stage.layout.size else 1.0
+
+    def _get_trust(self, rule: SyntheticRule) -> float:
+        """In an outage, a stage from random weights follows even a weak head, as soon as that has had its warm-up."""
+        if self._is_head_followed(rule):
+            return rule.trust * self._get_phase_factor()
+        is_outage = self._averages.delay_steps > self._lead.limit_steps + SHORT_DELAY_STEPS
+        return USEFUL_TRUST if is_outage and self._stage.has_random_weights and self._averages.release_factor else 0.0
 
     def _scale_gradient(
         self, gradient: Array, row_count: float, usual_norm: float, step_count: float
@@ -354,8 +367,12 @@ class FlatOptimizer:
             state = remove_rotations(state, self._stage.layout, "optimizer/")
             state = remove_rotations(state, self._stage.head_layout, "optimizer/predictor_")
         self._updater.load_state(state)
-        self._lookahead.load_state(state)
-        self._head_lookahead.load_state(state)
+        if select_lookahead_steps(self._training, LOOKAHEAD_STEPS):
+            self._lookahead.load_state(state)
+            self._head_lookahead.load_state(state)
+        self._lead.load_state(state)
+        for whitener in filter(None, (self._whitener, self._head_whitener)):
+            whitener.load_state(state)
         if self._rule and version == 5 and not self._has_saved_head(state):  # the built-in PyTorch head had other sizes
             self._averages.release_factor = 0.0
             self._rule.first_agreement.prior_trust = self._rule.true_agreement.prior_trust = 0.0
@@ -365,8 +382,6 @@ class FlatOptimizer:
             self._late_flags = flags.tolist()
             self._head_updater.load_state(state)
             self._rule.load_state(state)
-            if self._trial:
-                self._trial.load_state(state)
 
     def _migrate_state(self, state: Tensors, averages: list[float]) -> None:
         """Load the state of releases 0.1.0 and 0.2.0. A predictor whose form no longer exists starts afresh."""
@@ -392,9 +407,20 @@ class FlatOptimizer:
             self._rule.load_bias(bias, max(MEMORY_STEPS_MIN, MEMORY_DELAYS * delay_steps), delay_steps, step_rows)
 
 
-def estimate_state_bytes(parameter_count: int) -> int:
-    """Return an upper bound of `dump_state` with AdamW, for the parameters of a stage and its head together."""
-    return 4 * _STATE_COPIES_MAX * parameter_count + (1 << 16)
+def estimate_state_bytes(layout: Layout, head_size: int) -> int:
+    """Return an upper bound of `dump_state` with AdamW. The copies that a head lacks cover its whitening."""
+    return 4 * _STATE_COPIES_MAX * (layout.size + head_size) + estimate_whitening_bytes(layout) + (1 << 16)
+
+
+def _step_updater(
+    updater: Updater, whitener: Whitener | None, scale: float, has_gradient: list[bool], rate: StepRate
+) -> None:
+    """The step is P(updater(P(G))). It is updater(P(P(G))) if a transform of the result could break a constraint."""
+    if whitener and any(has_gradient):
+        whitener.whiten_gradient(has_gradient, is_squared=updater.has_user_code)
+    updater.apply_gradient(scale, has_gradient, rate)
+    if whitener and not updater.has_user_code:
+        whitener.whiten_change(has_gradient)
 
 
 def _select_updater(training: TrainingSettings, *, has_rule: bool) -> Callable[..., AdamW]:

@@ -7,12 +7,13 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
     a      = clamp(5 * cosine, 0, 1)                 the trust in the head
     r      = min(1, step / max(200, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
     c      = 1 / sqrt(1 + 4 d)
-    w      = c * (1 + g * a * s / max(1, d / 32))
+    w      = c * (1 + g * a * s / max(1, d / 32))     g = sqrt(12 / the stage count) - 1
     u      = (a * (S + r * bias) * |F| / |S| + w * F) / sqrt((a s)^2 + w^2)
     m      = sqrt((a s)^2 / (1 + lead / 300) + c^2)
 
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
-bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both.
+bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both. A stage that
+does not follow its head has a = 0, and c = 1 up to the delay that its `LeadController` allows.
 """
 
 import math
@@ -34,6 +35,8 @@ BIAS_RAMP_DELAYS = 10.0  # early corrections are outdated when they arrive
 BIAS_RAMP_STEPS, HELD_BIAS_RAMP_STEPS = 200.0, 1500.0
 LEAD_STEPS = 300.0  # the lead that halves the square of the synthetic gradient's rate
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
+# All stages correct the same error of the model's output, so late gradients weigh less in a longer chain.
+UNIT_GAIN_STAGE_COUNT = 12
 SHORT_DELAY_STEPS = 32.0  # beyond this delay, the extra weight of late gradients beside a trusted head fades
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
 _NEGLIGIBLE_SHARE, _ROUNDING_SHARE = 1e-3, 1e-9
@@ -86,22 +89,14 @@ class SyntheticRule:
     """The rule's state for a flat stage gradient of `size` values.
 
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
-    `late_gain` is g. `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
-    `late_factor` multiplies c while the head has trust.
+    `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
     """
 
     def __init__(
-        self,
-        size: int,
-        *,
-        true_weight: float,
-        is_trusted: bool,
-        late_gain: float = 0.0,
-        late_factor: float = 1.0,
-        is_held: bool = False,
+        self, size: int, *, stage_count: int, true_weight: float, is_trusted: bool, is_held: bool = False
     ) -> None:
-        self._size, self._true_weight, self._late_gain = size, true_weight, late_gain
-        self._late_factor = late_factor
+        self._size, self._true_weight = size, true_weight
+        self._late_gain = math.sqrt(UNIT_GAIN_STAGE_COUNT / stage_count) - 1
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
@@ -149,18 +144,29 @@ class SyntheticRule:
             self.first_agreement.observe_gradients(statistics, weight * first_share * step_count, delay_steps)
 
     def mix_gradient(
-        self, gradient: Array, statistics: Statistics, step: int, trust_factor: float = 1.0, lead_steps: float = 0.0
+        self,
+        gradient: Array,
+        statistics: Statistics,
+        step: int,
+        trust: float,
+        lead_steps: float = 0.0,
+        tolerated_steps: float = 0.0,
     ) -> float:
-        """Overwrite a step's summed S with u, and return m. The result is 0 if there is nothing to descend."""
+        """Overwrite a step's summed S with u, and return m. The result is 0 if there is nothing to descend.
+
+        `trust` is a. Without any, late gradients have the full rate up to a delay of `tolerated_steps`.
+        """
         agreement, arrivals, first, second = self.first_agreement, self._arrivals, self._first, self._second
-        trust, synthetic_share = trust_factor * self.trust, 1 - statistics.shed_rows / statistics.row_count
+        synthetic_share = 1 - statistics.shed_rows / statistics.row_count
         has_arrivals = arrivals.row_count > _NEGLIGIBLE_SHARE * statistics.row_count
         if has_arrivals:
             arrivals.late_weight = arrivals.weighted_rows / arrivals.row_count
         step_trust = trust * synthetic_share
         delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
         late_gain = self._late_gain * step_trust / max(1.0, delay_steps / SHORT_DELAY_STEPS)
-        late_rate = arrivals.late_weight * (self._late_factor if trust else 1.0)
+        late_rate = arrivals.late_weight
+        if has_arrivals and not trust:
+            late_rate = max(late_rate, tolerated_steps / max(tolerated_steps, delay_steps, 1.0))
         late_weight = late_rate * (1 + late_gain)
         total_weight = math.hypot(step_trust, late_weight)
         has_norms = agreement.synthetic_square and agreement.gradient_square
@@ -174,7 +180,7 @@ class SyntheticRule:
         first.estimate_rows += statistics.row_count
         arrivals.shed_share = shed_rows / first.estimate_rows
         correction_weight = arrivals.row_count and (1 - arrivals.shed_share) * first.weighted_rows / arrivals.row_count
-        # Smoothing would delay the gradients for which a stage without trust has waited.
+        # Smoothing would further delay the only gradients of a stage without trust.
         arrival_share = _ARRIVAL_SHARE if trust else 1.0
         arrivals.row_count *= 1 - arrival_share
         arrivals.weighted_rows *= 1 - arrival_share

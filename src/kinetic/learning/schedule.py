@@ -7,13 +7,9 @@ from kinetic.learning.settings import PredictorSettings, TrainingSettings
 
 WARMUP_PROGRESS_MAX = 0.1
 HEAD_WARMUP_STEPS = 200
-LOOKAHEAD_STEPS = 4.0
-LONG_JOB_STEPS_MIN = 32_000  # shedding and a long lead raise the loss of shorter jobs (journal/bug-45-lasting-lag.md)
-MOMENTUM = 0.9  # the highest for which the look-ahead and the weight of late gradients are tuned
-_TUNED_RATE_MAX, HIGH_RATE_LOOKAHEAD_STEPS = 0.012, 1.0
+LOOKAHEAD_STEPS, SYNTHETIC_LOOKAHEAD_STEPS = 4.0, 2.0
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
 _OUTPUT_RATE_MAX = 0.024
-_UNDAMPED_LATE_FACTOR = 0.25
 _SMALL_HEAD_RATE_SCALE = 1.6  # below 25,600 parameters, the limit rises with the inverse of the width
 
 
@@ -59,24 +55,14 @@ def get_output_rate_factor(training: TrainingSettings) -> float:
     return min(_HEAD_RATE_RATIO, max(1.0, _OUTPUT_RATE_MAX / training.learning_rate))
 
 
-def compute_late_factor(momentum: float, *, is_adam: bool) -> float:
-    """Return the factor on the weight of late gradients beside a trusted head.
-
-    The highest stable rate of a late gradient is proportional to 1 - `momentum`. The full weight needs the look-ahead,
-    which only Adam has, and which damps a momentum of at most `MOMENTUM`.
-    """
-    if is_adam and momentum <= MOMENTUM:
-        return 1.0
-    return _UNDAMPED_LATE_FACTOR * min(1.0, max(0.0, 1 - momentum) / (1 - MOMENTUM))
-
-
-def has_high_rate(training: TrainingSettings) -> bool:
-    """Return whether `LOOKAHEAD_STEPS` makes the built-in model oscillate (journal/bug-209-sgd-follows-head.md)."""
-    return training.rule == "synthetic" and training.learning_rate > _TUNED_RATE_MAX and training.betas[0] <= MOMENTUM
-
-
-def get_lookahead_steps(training: TrainingSettings, *, needs_damping: bool = True) -> float:
+def select_lookahead_steps(training: TrainingSettings, default_steps: float) -> float:
     """A look-ahead of L steps divides the highest stable rate of a gradient without delay by 1 + 2 L."""
     if training.lookahead_steps is not None:
         return training.lookahead_steps
-    return LOOKAHEAD_STEPS if training.rule == "synthetic" and needs_damping else 0.0
+    return default_steps if training.rule == "synthetic" else 0.0
+
+
+def has_whitening(training: TrainingSettings) -> bool:
+    if training.whitening is not None:
+        return training.whitening
+    return training.rule == "synthetic" and training.optimizer != "soap"

@@ -34,8 +34,12 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
     decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with linear decay to zero
     # Passes use the weights plus this multiple of the last step, which damps the oscillation that late gradients cause.
-    # None: 4 under the synthetic rule, else 0 (journal/learning-trust.md).
+    # None: see `select_lookahead_steps`.
     lookahead_steps: Annotated[float, Meta(ge=0, le=100)] | None = None
+    # Whether gradients and steps are whitened, which lowers the loss under every rule. None: under the synthetic rule
+    # unless the optimizer is SOAP. The other rules are references that repeat plain PyTorch; turn it on for them to
+    # compare rules (journal/one-learning-rule.md).
+    whitening: bool | None = None
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
     # An absolute limit on the norm of each stage's mean gradient, for recipes that call `clip_grad_norm_`. It is off
     # because a useful value depends on the model.

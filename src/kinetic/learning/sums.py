@@ -29,6 +29,7 @@ class Statistics(NamedTuple):
     product: float = 0.0  # <G, S>
     synthetic_square: float = 0.0  # <S, S>
     gradient_square: float = 0.0  # <G, G>
+    weight_product: float = 0.0  # in feedback sums, <G, the weights of G's forward pass>
 
     @property
     def has_vector(self) -> bool:

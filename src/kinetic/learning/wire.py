@@ -100,6 +100,11 @@ def add_items(total: Array, items: Array, factor: float = 1.0) -> None:
     (native.add_scaled_bfloat16 if items.itemsize == 2 else native.add_scaled)(total, items, factor)
 
 
+def sum_products(items: Array, weights: Array) -> float:
+    """Return the inner product of a `view_items` result and the vector `weights`."""
+    return float((native.sum_products_bfloat16 if items.itemsize == 2 else native.sum_products)(items, weights))
+
+
 def check_finite(values: Array, description: str) -> float:
     """Return the sum of squares of float32 `values` or encoded items, after `require_finite`."""
     sum_squares = native.sum_squares_bfloat16 if values.itemsize == 2 else native.sum_squares

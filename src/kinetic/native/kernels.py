@@ -159,6 +159,24 @@ def sum_squares(values: Vector) -> Any:
     return total
 
 
+def sum_products(values: Vector, weights: Vector) -> Any:
+    if len(values) != len(weights):
+        raise ValueError
+    total = _ZERO
+    for index in range(len(values)):
+        total += values[index] * weights[index]
+    return total
+
+
+def sum_products_bfloat16(values: Bfloat16Vector, weights: Vector) -> Any:
+    if len(values) != len(weights):
+        raise ValueError
+    total = _ZERO
+    for index in range(len(values)):
+        total += _convert_bfloat16(values[index]) * weights[index]
+    return total
+
+
 def sum_rows(matrix: Matrix, out: MutableStridedVector, epilogue: int) -> None:
     """Write the sum of each row to `out`, or add it if `epilogue` is ADD."""
     if len(out) != len(matrix):
@@ -477,6 +495,23 @@ def compute_soap_change(
         for column in range(column_count):
             square = (_ONE - mean_share) * second[row, column] + scratch[column]
             gradient[row, column] = -step_size * first[row, column] / (np.sqrt(square) + epsilon)
+
+
+def replace_nonzero(values: MutableVector, replacements: Vector) -> None:
+    if len(values) != len(replacements):
+        raise ValueError
+    for index in range(len(values)):
+        values[index] = _ZERO if values[index] == _ZERO else replacements[index]
+
+
+def replace_change(weights: MutableVector, change: MutableVector, replacements: Vector) -> None:
+    """Like `replace_nonzero`, for a `change` that `weights` already have."""
+    if not len(weights) == len(change) == len(replacements):
+        raise ValueError
+    for index in range(len(weights)):
+        replacement = _ZERO if change[index] == _ZERO else replacements[index]
+        weights[index] += replacement - change[index]
+        change[index] = replacement
 
 
 def extrapolate_weights(weights: Vector, change: MutableVector, distance: float) -> None:

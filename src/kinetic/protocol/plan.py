@@ -9,6 +9,7 @@ from msgspec import Struct
 from kinetic.errors import NonFiniteError
 from kinetic.protocol.routing import ROUND_PHASES
 
+LAG_LEAD_FRACTION = 1 / 128  # of the job's remaining steps; see `Plan.get_lag_limit`
 ADVANCE_CUT_STEPS_MIN = 32  # between the cuts inside a backlog
 
 
@@ -34,6 +35,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
     lead_fraction_max: float | None = None  # of the job's remaining steps; see `get_staleness_limit`
+    has_lag_limit: bool = False  # see `get_lag_limit`
     allows_old_weights: bool = True  # whether a step may apply gradients of weights that are one step old
     allows_shedding: bool = True
     outruns_slower_stages: bool = False  # whether a stage also lags if it takes twice as long as the previous one
@@ -95,6 +97,14 @@ class Plan(Struct, frozen=True, kw_only=True):
             return self.max_staleness_steps
         lead_steps = int(self.lead_fraction_max * (self.step_count - step))
         return min(self.max_staleness_steps, max(self.round_trip_steps, lead_steps))
+
+    def get_lag_limit(self, step: int) -> int:
+        """Return the staleness limit while true gradients keep arriving.
+
+        A lasting lead before a slow stage costs loss and gains no time, so only the user's limits allow a long one.
+        """
+        lead_steps = max(self.round_trip_steps, int(LAG_LEAD_FRACTION * (self.step_count - step)))
+        return min(self.get_staleness_limit(step), lead_steps if self.has_lag_limit else self.max_staleness_steps)
 
     def awaits_all_feedback(self, step: int) -> bool:
         """Return whether `step` waits for every true gradient, because no later step could apply one."""

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig, parse_size
 from kinetic.errors import ConfigError
-from kinetic.learning.schedule import LONG_JOB_STEPS_MIN, MOMENTUM, get_lookahead_steps
 from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN, Plan
 from kinetic.resources import count_cores, read_memory_limit
 
@@ -13,11 +12,10 @@ _COMMITTED_BYTES_PER_SECOND = 10e6  # copying and hashing these takes up to a te
 _COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS = 2000
-_SHORT_JOB_LEAD_FRACTION, _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 128, 1 / 16, 1 / 4
+_DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4
 _TREE_REPLICAS_MIN = 8
 _ADVANCE_PIN_COUNT_MAX = 24
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
-_DAMPED_RATE_MAX = 0.004  # at higher learning rates, old weights raise the loss (journal/bug-209-sgd-follows-head.md)
 
 
 def _select_batch_microbatches(config: JobConfig) -> int:
@@ -71,18 +69,14 @@ def _scale_time(config: JobConfig) -> float:
     return max(1.0, _count_workers_per_core(config) / 4)
 
 
-def _is_delay_damped(config: JobConfig) -> bool:
-    """Old weights and shedding need the look-ahead, which is tuned for the built-in model from random weights."""
-    is_tuned_model = not (config.model.factory or config.model.initial_weights)
-    is_tuned_optimizer = config.training.betas[0] <= MOMENTUM and config.training.learning_rate <= _DAMPED_RATE_MAX
-    return is_tuned_model and is_tuned_optimizer and get_lookahead_steps(config.training) > 0
+def _tolerates_old_weights(config: JobConfig) -> bool:
+    """Old weights and shedding need the look-ahead at every stage, which the built-in model from random weights has."""
+    return not (config.model.factory or config.model.initial_weights) and config.training.lookahead_steps != 0
 
 
 def _select_lead_fraction(max_staleness_steps: int | None, step_count: int) -> float:
     """A `max_staleness_steps` that exceeds the job does not say what lead suits that job."""
-    if max_staleness_steps:
-        return _EXPLICIT_LEAD_FRACTION if max_staleness_steps < step_count else _DEFAULT_LEAD_FRACTION
-    return _DEFAULT_LEAD_FRACTION if step_count >= LONG_JOB_STEPS_MIN else _SHORT_JOB_LEAD_FRACTION
+    return _EXPLICIT_LEAD_FRACTION if (max_staleness_steps or step_count) < step_count else _DEFAULT_LEAD_FRACTION
 
 
 def create_plan(
@@ -120,7 +114,8 @@ def create_plan(
     size_seconds = min(_COMMIT_SECONDS_MAX, state_bytes / _COMMITTED_BYTES_PER_SECOND)
     commit_seconds = max(0.5 if is_local else 0.25, size_seconds)
     step_count = (microbatch_count - first_microbatch) // config.training.microbatches_per_step
-    is_long_job = step_count >= LONG_JOB_STEPS_MIN
+    has_explicit_limit = bool(limits.max_staleness_steps or limits.buffer_bytes)
+    is_tolerant = config.training.rule == "synthetic" and _tolerates_old_weights(config)
     plan = Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -131,9 +126,10 @@ def create_plan(
         batches_per_step=config.training.microbatches_per_step // batch_microbatches,
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         lead_fraction_max=_select_lead_fraction(limits.max_staleness_steps, step_count),
-        allows_old_weights=config.training.rule == "delayed" or _is_delay_damped(config),
-        outruns_slower_stages=bool(limits.max_staleness_steps or limits.buffer_bytes),
-        allows_shedding=is_long_job and _is_delay_damped(config),
+        has_lag_limit=not has_explicit_limit,
+        allows_old_weights=config.training.rule == "delayed" or is_tolerant,
+        outruns_slower_stages=has_explicit_limit,
+        allows_shedding=is_tolerant,
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,

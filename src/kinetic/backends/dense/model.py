@@ -5,7 +5,6 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 from safetensors import SafetensorError, safe_open
 
 from kinetic.backends.dense import head
@@ -17,7 +16,7 @@ from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, estimate_state_bytes
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.learning.schedule import HIGH_RATE_LOOKAHEAD_STEPS, get_output_rate_factor, has_high_rate
+from kinetic.learning.schedule import get_output_rate_factor
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.soap import estimate_rotation_bytes
 
@@ -72,6 +71,7 @@ class DenseModel:
             head_layout,
             partial(self._create_weights, stage, layout),
             partial(head.create_head_weights, head_layout, self._training.seed),
+            stage_count=self.stage_count,
             is_last=stage == self.stage_count - 1,
             has_random_weights=self._model.initial_weights is None,
             has_trained_weights=self._model.initial_weights is not None,
@@ -82,10 +82,7 @@ class DenseModel:
         )
         if state and head_layout.size and not self._predictor.hidden_width:
             state = head.widen_saved_head(state, head_layout, self._training.seed)
-        training = self._training
-        if training.lookahead_steps is None and has_high_rate(training):
-            training = replace(training, lookahead_steps=HIGH_RATE_LOOKAHEAD_STEPS)
-        return FlatOptimizer(parameters, training, self._predictor, state)
+        return FlatOptimizer(parameters, self._training, self._predictor, state)
 
     def evaluate(
         self, parameters: Mapping[str, Array], batches: Iterable[Batch], predictions: PredictionSummary | None = None
@@ -116,7 +113,7 @@ class DenseModel:
     def _estimate_state_bytes(self, stage: int) -> int:
         layouts = self._create_layout(stage), self._create_head_layout(stage)
         rotation_bytes = sum(map(estimate_rotation_bytes, layouts)) if self._training.optimizer == "soap" else 0
-        return estimate_state_bytes(self.count_parameters(stage)) + rotation_bytes
+        return estimate_state_bytes(layouts[0], layouts[1].size) + rotation_bytes
 
     def _create_layout(self, stage: int) -> Layout:
         dataset = self._dataset

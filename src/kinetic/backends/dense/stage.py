@@ -18,7 +18,7 @@ from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Weights
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.wire import check_finite, decode_matrix, encode_items, read_items
+from kinetic.learning.wire import check_finite, decode_matrix, encode_items, read_items, sum_products
 from kinetic.learning.workspace import allocate_floats, get_scratch
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
@@ -206,7 +206,9 @@ class DenseStage:
                 if is_interim:
                     self._sums.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
                 elif self._has_head:
-                    self._sums.add_feedback(stash.estimate, vectors, row_count, loss)
+                    weights = self._late_weights.buffer
+                    product = sum_products(self._gradients.buffer[: len(weights)], weights)
+                    self._sums.add_feedback(stash.estimate, vectors, row_count, loss, product)
                 else:
                     self._sums.add_update(vectors, row_count, loss)
         if not is_interim:

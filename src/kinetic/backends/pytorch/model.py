@@ -30,7 +30,6 @@ from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.learning.schedule import LONG_JOB_STEPS_MIN
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 
@@ -115,14 +114,12 @@ class PytorchModel:
         definition, chain = self._definitions.get(stage), self._builder.chain
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
-        job_steps = self._dataset.microbatch_count / self._training.microbatches_per_step
         return PytorchOptimizer(
             *(definition, self._training, self._predictor, state),
             self._builder.get_updater_factory(self._optimizer_options, definition.trainable),
-            is_last=stage == self.stage_count - 1,
+            stage_count=self.stage_count,
             has_random_weights=self.profile.has_random_weights,
             has_trained_weights=self.profile.has_trained_weights,
-            has_long_lead=self._has_explicit_staleness_limit or job_steps >= LONG_JOB_STEPS_MIN,
             starts_without_graph=stage in chain.no_grad_stages,
             average_decay=self._average_decay,
             loss_scale_range=select_scale_range(

@@ -14,7 +14,7 @@ from kinetic.backends.pytorch.skipped_clips import SKIPPED_CLIPS_NAME, SkippedCl
 from kinetic.backends.pytorch.state_layout import convert_vectors, dump_layouts, read_layouts, require_known_tensors
 from kinetic.backends.pytorch.updater import TorchUpdater
 from kinetic.errors import DataError
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import LeadLimit, Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.sums import view_sums
@@ -31,10 +31,9 @@ class PytorchOptimizer(FlatOptimizer):
         state: Tensors | None,
         create_updater: UpdaterFactory | None,
         *,
-        is_last: bool,
+        stage_count: int,
         has_random_weights: bool,
         has_trained_weights: bool,
-        has_long_lead: bool,
         starts_without_graph: bool,
         average_decay: float | None,
         loss_scale_range: tuple[float, float],
@@ -61,14 +60,13 @@ class PytorchOptimizer(FlatOptimizer):
             definition.head_layout,
             definition.take_initial_weights,
             head_weights.copy,
-            is_last=is_last,
+            stage_count=stage_count,
+            is_last=definition.index == stage_count - 1,
             has_random_weights=has_random_weights,
             has_trained_weights=has_trained_weights,
-            has_long_lead=has_long_lead,
             is_held=True,
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
-            late_gain=3.0,  # a head of single frames is a biased model of most real networks (journal/pytorch-heads.md)
         )
         super().__init__(parameters, training, predictor, trained_state, create_updater)
         self._weight_average = (
@@ -112,10 +110,11 @@ class PytorchOptimizer(FlatOptimizer):
             state[APPLIED_IDS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._applied), np.uint8)
         return state | self._layouts
 
+    def get_lead_limit(self) -> LeadLimit:
+        return LeadLimit() if self._is_frozen() else super().get_lead_limit()
+
     def get_metrics(self) -> dict[str, float]:
-        metrics = super().get_metrics()
-        if (self._frozen_step_count or 0) >= _FROZEN_STEPS_MIN:
-            metrics["trust"] = 1.0  # A stage under `no_grad` has nothing to learn from a true gradient.
+        metrics = super().get_metrics() | ({"trust": 1.0} if self._is_frozen() else {})
         return metrics | ({"unalignable_clips": self._skipped.count} if self._skipped.count else {})
 
     def is_awaiting_pass(self) -> bool:
@@ -123,6 +122,10 @@ class PytorchOptimizer(FlatOptimizer):
 
     def get_notice(self) -> str | None:
         return self._skipped.describe_clips()
+
+    def _is_frozen(self) -> bool:
+        """A stage under `no_grad` has nothing to learn from a true gradient."""
+        return (self._frozen_step_count or 0) >= _FROZEN_STEPS_MIN
 
     def _count_frozen_step(self, *, has_buffer_changes: bool) -> None:
         """A counter in a buffer may unfreeze the stage later, and a lead at that step raises the final loss."""

@@ -85,6 +85,12 @@ class FlatParameters:
         if self.parameters:
             torch._foreach_copy_([item.data for item in self.parameters], self._split_tensor(entry[1].float()))
 
+    @torch.no_grad()
+    def multiply_gradients(self, gradients: Sequence[Array | Tensor | None]) -> float:
+        """Return the inner product of the loaded values and a flat gradient for each parameter."""
+        pairs = zip(gradients, self.parameters, strict=True)
+        return float(sum(torch.as_tensor(item) @ values.flatten() for item, values in pairs if item is not None))
+
     def list_device_addresses(self) -> list[int]:
         """A graph does not see loaded values once these have changed, as they do in `flatten_parameters`."""
         return [] if self._device.type == "cpu" else [parameter.data_ptr() for parameter in self.parameters]

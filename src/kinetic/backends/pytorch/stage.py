@@ -237,7 +237,8 @@ class PytorchStage:
         if accumulate and is_interim:
             self._sums.add_interim(stash.estimate, arrays, row_count, loss_or_trust)
         elif accumulate and self._head is not None:
-            self._sums.add_feedback(stash.estimate, arrays, row_count, loss_or_trust)
+            product = self._weights.multiply_gradients(arrays)
+            self._sums.add_feedback(stash.estimate, arrays, row_count, loss_or_trust, product)
         elif accumulate:
             self._sums.add_update(arrays, count_ratio * row_count, loss_or_trust)
             self._count_pass(stash.ids, self._buffers.confirm_effect(run_module, stash.buffer_effect))

@@ -4,12 +4,10 @@ import math
 import zlib
 from collections.abc import Mapping, Sequence
 from functools import partial
-from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
-from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.optimizer_factory import OptimizerOptions, build_optimizers, has_user_code
 from kinetic.backends.pytorch.optimizer_state import OptimizerState, count_saved_optimizers
@@ -18,7 +16,7 @@ from kinetic.backends.pytorch.seeding import CPU, derive_seed, read_generator_st
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.schedule import StepRate, get_lookahead_steps
+from kinetic.learning.schedule import StepRate, has_whitening, select_lookahead_steps
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.wire import check_finite
 
@@ -43,7 +41,7 @@ class TorchUpdater:
     ) -> None:
         self.job_steps, self.options = microbatch_count / training.microbatches_per_step, options
         self._weights, self._gradient, self._step_count = weights, gradient, math.ceil(self.job_steps)
-        self._has_lookahead = bool(get_lookahead_steps(training))
+        self._needs_change = bool(select_lookahead_steps(training, 1.0)) or has_whitening(training)
         parameters = {name: nn.Parameter(torch.from_numpy(view)) for name, view in layout.split_buffer(weights).items()}
         self._views = [parameter.data for parameter in parameters.values()]
         self._gradients = list(
@@ -60,16 +58,13 @@ class TorchUpdater:
             OptimizerState(owner.optimizer, index, parameters, owner.rate_source)
             for index, owner in enumerate(self._owners)
         ]
-        self.is_scale_invariant = all(
-            type(item) is torch.optim.AdamW and not has_user_code(item) for item in self.optimizers
+        self.has_user_code = any(map(has_user_code, self.optimizers))
+        self.is_scale_invariant = not self.has_user_code and all(
+            type(item) is torch.optim.AdamW for item in self.optimizers
         )
-        self.is_adam = all(isinstance(item, torch.optim.Adam | torch.optim.AdamW) for item in self.optimizers)
-        groups = [group for item in self.optimizers for group in item.param_groups]
-        self.is_adaptive = all("eps" in group or "betas" in group for group in groups)
-        self.momentum = max(map(_get_momentum, groups))
         self._seed = derive_seed(training.seed, zlib.crc32(" ".join(parameters).encode()))
         # Whether a step draws random numbers; None until the first one has shown it.
-        self.is_random: bool | None = None if any(map(has_user_code, self.optimizers)) else False
+        self.is_random: bool | None = None if self.has_user_code else False
         self.is_awaiting_generators = False
 
     def advance_schedulers(self, progress: float) -> None:
@@ -85,7 +80,7 @@ class TorchUpdater:
         self._gradient *= scale
         for (parameter, view), is_used in zip(self._gradients, has_gradient, strict=True):
             parameter.grad = view if is_used else None
-        previous = self._weights.copy() if self._has_lookahead else None
+        previous = self._weights.copy() if self._needs_change else None
         if self.is_random is False:
             self._step_optimizers(rate)
         else:  # This excludes concurrent passes, which have seeded the same generators.
@@ -121,8 +116,3 @@ class TorchUpdater:
             optimizer_state.load_state(state)
         with self._shared.acquire_objects():
             load_objects(self.stateful, state, self.parameters)
-
-
-def _get_momentum(group: Mapping[str, Any]) -> float:
-    values = group.get("momentum"), group.get("beta1"), *tree_leaves(group.get("betas"))[:1]
-    return max((float(value) for value in values if isinstance(value, float | torch.Tensor)), default=0.0)

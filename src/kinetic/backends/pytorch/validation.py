@@ -208,7 +208,7 @@ class ModelValidator:
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(pipeline.average_decay)
             counts.append(layout.size + head_size)
-            state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(counts[-1]))
+            state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(layout, head_size))
         builder.signatures = signatures
         builder.profile = replace(
             builder.profile, parameter_counts=counts, state_bytes=state_bytes, signatures=encode_signatures(signatures)

@@ -34,7 +34,8 @@ def describe_binding_limit(plan: Plan, footprints: Sequence[Footprint]) -> str:
     if plan.rule == "synthetic" and plan.lead_fraction_max:
         lead_steps = plan.get_staleness_limit(0)
         lead_text = f"The lead limit is 1/{1 / plan.lead_fraction_max:g} of the remaining steps, "
-        lead_text += f"at most {lead_steps:,}. "
+        lead_text += f"at most {lead_steps:,}"
+        lead_text += f", and {plan.get_lag_limit(0):,} before a slow stage. " if plan.has_lag_limit else ". "
         first = "the lead limit" if lead_steps < min(plan.max_staleness_steps, buffer_steps) else first
     return (
         f"{lead_text}K is {plan.max_staleness_steps:,} steps; a {format_bytes(plan.buffer_bytes)} buffer holds about "

@@ -233,7 +233,7 @@ def _has_lead_limit(plan: Plan, stage: StageStatus) -> bool:
     """Return whether the stage's remaining steps limit its staleness to less than K."""
     saved_batches = (stage.saved_microbatches - plan.first_microbatch) // plan.batch_microbatches
     open_step = saved_batches // plan.batches_per_step + stage.step - stage.saved_step
-    return plan.get_staleness_limit(open_step + 1) < plan.max_staleness_steps
+    return plan.get_lag_limit(open_step + 1) < plan.max_staleness_steps
 
 
 def _find_pushback(plan: Plan, stage: StageStatus) -> None:

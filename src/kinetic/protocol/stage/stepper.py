@@ -7,8 +7,9 @@ behind it matches them. P3 rests on `is_stale`, since the predictor's feedback i
 The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Sums
 that miss their step join the next one, and those that overtake it join the open one.
 
-A stage that does not trust its predictor can learn a batch only from its true gradient, so its steps wait for their own
-feedback. So does the job's last step, after which no gradient could take effect.
+The *staleness limit* is the lower of the plan's lag limit and the optimizer's `LeadLimit`. In an *outage*, when true
+gradients are overdue, it rises to the plan's staleness limit. It falls only when weights are published, since they tell
+the replicas whether the stage needs feedback. The job's last step waits for all feedback, as no later one follows.
 """
 
 import math
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.errors import NonFiniteError
-from kinetic.interfaces import Arrival, StageOptimizer
+from kinetic.interfaces import Arrival, LeadLimit, StageOptimizer
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
@@ -30,6 +31,7 @@ from kinetic.protocol.records import StageState, StepRecord
 
 _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
 _TIMED_STEP_COUNT = 15
+_OUTAGE_INTERVALS = 4  # an outage starts a failure timeout after this many usual intervals between true gradients
 _PIN_TIMEOUTS = 4  # a stalled commit may be about to succeed when a stage reaches a cut
 
 
@@ -62,7 +64,9 @@ class Stepper:
         self._cut_batches = self.applied.copy()
         self._interim = decode_ids(state.interim)
         self.metrics: dict[str, float] = {}
-        self.is_trusted = not self._has_predictor  # as of the newest published weights
+        self._lead_limit = LeadLimit()  # as of the newest published weights
+        self._feedback_at, self._is_outage = context.host.now, False  # when `feedback_step` last rose
+        self._feedback_intervals = deque[float](maxlen=_TIMED_STEP_COUNT)
         self.warning: str | None = None
         self._records: list[StepRecord] = []  # since the last snapshot
         self._corrections: StepRecord | None = None  # the newest record, while it holds only corrections
@@ -84,7 +88,10 @@ class Stepper:
 
     @property
     def staleness_limit(self) -> int:
-        return self._plan.get_staleness_limit(self._open_step)
+        if self._is_outage and self._lead_limit.covers_outage:
+            return self._plan.get_staleness_limit(self._open_step)
+        lag_limit, lead_steps = self._plan.get_lag_limit(self._open_step), self._lead_limit.steps
+        return lag_limit if lead_steps is None else min(lag_limit, lead_steps + 1)
 
     @property
     def is_stale(self) -> bool:
@@ -121,6 +128,7 @@ class Stepper:
         return self._host.now - self._queued_at[0] if self._queued_at and self._step_seconds else 0.0
 
     def handle_tick(self) -> None:
+        self._is_outage |= self._is_feedback_overdue()
         if self.optimizer.is_awaiting_pass():
             self._awaited_pass_at = self._host.now
 
@@ -166,7 +174,7 @@ class Stepper:
         self.step, self.sequence, self._weights_term = self.step + 1, self.sequence + 1, self._term
         self.applied.update(batches)
         record = StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
-        if self.staleness_limit < plan.max_staleness_steps:
+        if self._has_predictor and self.staleness_limit < plan.max_staleness_steps:
             record.staleness_limit = self.staleness_limit
         self._records.append(record)
         self._open_batches, self._buffer_bytes, self._corrections = [], 0, None
@@ -226,7 +234,9 @@ class Stepper:
             record.tags += message.tags
             self.accepted[Kind.FEEDBACK] |= batches
             self._interim -= batches
-            self.feedback_step = max(self.feedback_step, *message.steps)
+            if max(message.steps) > self.feedback_step:
+                self._feedback_intervals.append(self._host.now - self._feedback_at)
+                self.feedback_step, self._feedback_at = max(message.steps), self._host.now
         else:
             record.interim += message.batches
             self._interim |= batches
@@ -250,10 +260,12 @@ class Stepper:
         return self._has_predictor and self._plan.awaits_all_feedback(self._open_step)
 
     def _lacks_feedback(self) -> bool:
-        fed_back = self.accepted[Kind.FEEDBACK]
-        if self._needs_all_feedback():
-            return len(fed_back) < self._plan.batch_count
-        return not (self.is_trusted or all(batch in fed_back for batch in self._open_batches))
+        return self._needs_all_feedback() and len(self.accepted[Kind.FEEDBACK]) < self._plan.batch_count
+
+    def _is_feedback_overdue(self) -> bool:
+        usual_seconds = statistics.median_high(self._feedback_intervals or [0.0])
+        timeout_seconds = self._plan.failure_timeout_seconds + _OUTAGE_INTERVALS * usual_seconds
+        return self._host.now - self._feedback_at > timeout_seconds
 
     def _advance_open_step(self) -> None:
         plan = self._plan
@@ -269,19 +281,21 @@ class Stepper:
         is_near_limit = self._has_predictor and self.staleness_steps + plan.window_steps >= self.staleness_limit
         allows_overlap = plan.has_overlap and not is_near_limit and step_limit * plan.batches_per_step not in self.cuts
 
-        def create_weights() -> tuple[dict[str, float], bytes]:
+        def create_weights() -> tuple[dict[str, float], LeadLimit, bytes]:
             if apply_update:
                 apply_update()
-            return self.optimizer.get_metrics(), self.optimizer.dump_weights()
+            return self.optimizer.get_metrics(), self.optimizer.get_lead_limit(), self.optimizer.dump_weights()
 
-        def publish_weights(result: tuple[dict[str, float], bytes]) -> None:
-            self.metrics, data = result  # a run is judged by the metrics that accompany its last commit
-            self.is_trusted = is_trusted = not self._has_predictor or self.metrics.get("trust", 1.0) > 0
+        def publish_weights(result: tuple[dict[str, float], LeadLimit, bytes]) -> None:
+            # A run is judged by the metrics that accompany its last commit.
+            self.metrics, self._lead_limit, data = result
+            self._is_outage = self._is_outage and self._is_feedback_overdue()
+            is_trusted = self._lead_limit.steps is None
             seconds = self._host.now - self._queued_at.popleft()
             if apply_update:
                 self._step_seconds.append(seconds)
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
-            needs_feedback = not self.is_finished and (self.is_stale or not is_trusted or self._needs_all_feedback())
+            needs_feedback = not self.is_finished and (self.is_stale or self._needs_all_feedback())
             has_overlap = allows_overlap and is_trusted
             weights = Weights(weights_term, step, open_step, step_limit, has_overlap, is_trusted, needs_feedback, data)
             if plan.replica_count > 1:
