@@ -16,7 +16,6 @@ from tests.simulation.model import State, create_mask, list_batches
 
 def install_legacy_commit_records(cluster):
     random, plan = cluster.random, cluster.plan
-    cluster.store.replace_server({})  # That release trusted no process, and had no roster.
     complete_count = random.randrange(plan.batch_count)
     spread = random.choice([2, 10, 40])
 
@@ -46,6 +45,7 @@ def install_legacy_commit_records(cluster):
 
 
 def install_commit_record(cluster, state, complete):
+    cluster.store.server.is_trusted = False  # That release trusted no process, and had no roster.
     stage, commit_id, cluster.is_resumed = state.stage, CommitId(3, 7), True
     ledgers = {"applied": state.applied, "fed_back": state.fed_back, "complete": complete}
     saved = StageState(

@@ -59,8 +59,11 @@ class RosterEditor:
 
     async def add_disks(self, epoch: int, hosts: Mapping[str, str], membership: Membership) -> bool:
         """Return whether the keys of the disks in `hosts` may now be written, under `record.guard`."""
-        active = self.record.active
-        if not hosts.items() <= active.hosts.items():
+        if not hosts.items() <= self.record.active.hosts.items():
+            if len(set(membership.hosts.values())) < 2 * self._plan.durable_copies:
+                # With so few domains, the predecessors of quickly replaced disks would raise the quorum beyond reach.
+                await self.remove_disks(sorted(self.record.active.hosts.keys() - membership.hosts.keys()), membership)
+            active = self.record.active
             # It adds the members of all stages, so that a job's start takes few changes.
             others = {name: host for name, host in membership.hosts.items() if name not in membership.leaving_ids}
             roster = Roster(epoch, active.number + 1, {**others, **active.hosts, **hosts})
