@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from kinetic.protocol.stage.repairer import Repairer
 from tests.simulation.copies import await_copies, count_copies, destroy_disks, replace_every_disk, replace_host
@@ -30,6 +31,11 @@ def count_all_copies(cluster):
         for stage, commit_record in cluster.commit_records.items()
         for version in (commit_record.commit, *commit_record.pins)
     }
+
+
+def list_states(cluster):
+    """`upstream_id` is left out, since it names the previous stage's newest commit."""
+    return [replace(record.commit.state, upstream_id=None) for record in cluster.commit_records.values()]
 
 
 def list_reported_counts(cluster):
@@ -77,11 +83,11 @@ def test_files_that_a_running_worker_loses_are_copied_again(is_deleted):
 
 def test_leader_saves_its_state_again_if_every_copy_is_lost():
     cluster = create_finished_cluster("a b c")
-    states = [commit_record.commit.state for commit_record in cluster.commit_records.values()]
+    states = list_states(cluster)
     for machine in cluster.machines:
         machine.disk.files.clear()
     await_copies(cluster)
-    assert [commit_record.commit.state for commit_record in cluster.commit_records.values()] == states
+    assert list_states(cluster) == states
 
 
 def test_too_few_failure_domains_each_get_a_copy_and_the_leaders_report_it():

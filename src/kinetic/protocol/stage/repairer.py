@@ -37,7 +37,7 @@ class Repairer:
         self._members: dict[str, Member] = {}  # of the listed disks, by worker id
         self._versions: list[Commit] = []  # those of the current round
         self._answers: dict[Member, set[CommitId]] = {}  # the valid files of each disk that has answered
-        self._leaving_disks: set[Member] = set()  # among them
+        self._unfit_disks: set[Member] = set()  # among them, those that are leaving or may not be in the roster
         self._pending_count = self._deficient_round_count = 0
         self._asked_at: dict[Member, float] = {}  # of the candidates for a new copy
         self._copy_counts: dict[CommitId, int] = {}
@@ -88,7 +88,7 @@ class Repairer:
             self._members[member.worker_id] = member
         addresses = dict.fromkeys(disk.address for disk in (*self._members.values(), *self._select_candidates()))
         checksums = [(version.id, version.sha256) for version in self._versions]
-        self._answers, self._leaving_disks, self._pending_count = {}, set(), len(addresses)
+        self._answers, self._unfit_disks, self._pending_count = {}, set(), len(addresses)
         for address in addresses:
             self._host.check_versions(address, self._stage, checksums, partial(self._handle_check, address))
         if not addresses:
@@ -108,13 +108,19 @@ class Repairer:
 
     def _handle_check(self, address: str, result: CheckResult | None) -> None:
         if result:  # It names its disk, since another worker may have taken the address.
-            self._answers[disk := Member(result.worker_id, address, result.host, 0)] = set(result.valid_ids)
-            if result.is_leaving:
-                self._leaving_disks.add(disk)
+            disk, commit = Member(result.worker_id, address, result.host, 0), self._get_commit_record().commit
+            roster_ids = [*(commit.locations if commit else ()), *(item.worker_id for item in self._get_disks())]
+            self._answers[disk] = {
+                version.id
+                for version in self._versions
+                if version.id in result.valid_ids and disk.worker_id in (*version.locations, *roster_ids)
+            }
+            if result.is_leaving or disk.worker_id not in roster_ids:
+                self._unfit_disks.add(disk)
         self._pending_count -= 1
         if not self._pending_count:
             self._repair_next_copy(
-                [disk for disk in self._answers if self.needs_disks and disk not in self._leaving_disks]
+                [disk for disk in self._answers if self.needs_disks and disk not in self._unfit_disks]
             )
 
     def _list_holders(self, version: Commit) -> list[Member]:
@@ -165,7 +171,7 @@ class Repairer:
         needed_ids: dict[str, str] = {}  # by host
         for disk in sorted(
             holders,
-            key=lambda disk: (disk in self._leaving_disks, -preferred_ids.count(disk.worker_id), disk.worker_id),
+            key=lambda disk: (disk in self._unfit_disks, -preferred_ids.count(disk.worker_id), disk.worker_id),
         ):
             needed_ids.setdefault(disk.host, disk.worker_id)
         if len(needed_ids) >= durable_copies:
