@@ -5,7 +5,7 @@ import logging
 import time
 import traceback
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,7 +30,6 @@ from kinetic.runtime.code_allowlist import (
     require_same_factories,
     resolve_import_paths,
 )
-from kinetic.runtime.evaluation import evaluate_model
 from kinetic.runtime.job import list_import_paths, read_job
 from kinetic.runtime.model_sources import require_same_sources
 from kinetic.runtime.network import credentials
@@ -41,8 +40,9 @@ from kinetic.runtime.registration import require_finished_job, resolve_job, resu
 from kinetic.runtime.run import Run, wait_for_run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.files import create_directory, lock_directory
-from kinetic.runtime.user_modules import reserve_import_paths, restore_working_directory
-from kinetic.training.edited_model import require_trained_model
+from kinetic.runtime.user_modules import restore_working_directory
+from kinetic.runtime.user_process import call_user_code, use_user_process
+from kinetic.training.edited_model import score_checkpoint
 from kinetic.training.final_checkpoint import reject_foreign_checkpoint
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
 from kinetic.training.service import MonitorService
@@ -113,11 +113,8 @@ def train_model(
         with launch_local_run(config, run_directory, import_paths, checkpoint) as (run, check_health):
             allow_functions(config, import_paths, import_paths)
             on_start(run)
-            has_hooks = _has_user_hooks(config, on_update, on_poll, on_metrics)
             arguments = [str(job_file), *(f"--set={override}" for override in overrides)] if job_file else []
-            with MonitorService(
-                run, run.config, run_directory, publisher, has_user_hooks=has_hooks, job_arguments=arguments
-            ) as service:
+            with MonitorService(run, run.config, run_directory, publisher, job_arguments=arguments) as service:
                 return follow_local_run(run, service, run_directory, check_health, on_poll)
 
 
@@ -238,8 +235,9 @@ def evaluate_checkpoint(
     directory = Path(data_directory).absolute() if data_directory else None  # An import may call `os.chdir`.
     recorded_job = replace(recorded_job, import_paths=import_paths)
     with _activate_functions(factories, import_paths):
-        require_trained_model(recorded_job, checkpoint, accepts_edits=bool(job or overrides))
-        return evaluate_model(recorded_job, checkpoint.parameters, directory)
+        return call_user_code(
+            score_checkpoint, recorded_job, checkpoint, directory, accepts_edits=bool(job or overrides)
+        )
 
 
 @guard_paths
@@ -254,7 +252,8 @@ def audit_run(location: Path | str, records_file: Path | str | None = None) -> A
     """Check P1 to P5 against the saved step records, and export them to `records_file` if it is given."""
     with Run(location) as run:
         _require_named_factories(run)
-        return auditor.audit_run(run, Path(records_file) if records_file else None)
+        with use_user_process(run.import_paths if list_factories(run.config) else None):
+            return auditor.audit_run(run, Path(records_file) if records_file else None)
 
 
 @guard_paths
@@ -293,8 +292,7 @@ def monitor_run(
             create_directory(output_directory)
             with lock_directory(output_directory, timeout_seconds=1):
                 on_start(run)
-                has_hooks = _has_user_hooks(config, on_update, on_metrics)
-                with MonitorService(run, config, output_directory, publisher, has_user_hooks=has_hooks) as service:
+                with MonitorService(run, config, output_directory, publisher) as service:
                     return follow_cluster_job(run, service, output_directory)
 
 
@@ -341,12 +339,6 @@ def _open_checkpoint(directory: Path | str | None, location: Path | str) -> Chec
         raise
 
 
-def _has_user_hooks(config: JobConfig, *hooks: object) -> bool:
-    """Return whether the user's code runs in the caller's thread while the job trains."""
-    modules = [str(getattr(hook, "__module__", "")) for hook in hooks if hook]
-    return bool(config.monitor.callback) or any(not module.startswith("kinetic.") for module in modules)
-
-
 def _activate_functions(functions: list[FunctionReference], import_paths: list[str]) -> AbstractContextManager[None]:
     frames = [frame for frame, _ in traceback.walk_stack(inspect.currentframe()) if frame.f_code.co_name == "<module>"]
     importing_names = {frame.f_globals.get("__name__") for frame in frames} - {"__main__"}
@@ -357,7 +349,8 @@ def _activate_functions(functions: list[FunctionReference], import_paths: list[s
             )
         if function.module_name in importing_names:
             raise ConfigError(f'importing {function} calls Kinetic; put that call under `if __name__ == "__main__":`')
-    return reserve_import_paths(import_paths) if functions else nullcontext()
+    has_factory = any(function.setting != "monitor.callback" for function in functions)
+    return use_user_process(import_paths if has_factory else None)
 
 
 def _require_named_factories(run: Run) -> None:

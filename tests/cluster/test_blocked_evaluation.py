@@ -13,10 +13,13 @@ from tests.cluster.support import wait_until
 from tests.cluster.test_output_directory import DATA_SOURCE, SETTINGS
 
 BLOCKING_SOURCE = """
-import os, threading, time
+import os, time, traceback
+
+def is_evaluating():
+    return any(frame.name == "evaluate_parameters" for frame in traceback.extract_stack())
 
 def block_evaluation():
-    while "evaluations" in threading.current_thread().name and os.path.exists(os.environ["BLOCK_PATH"]):
+    while is_evaluating() and os.path.exists(os.environ["BLOCK_PATH"]):
         time.sleep(0.1)
 """
 

@@ -25,17 +25,18 @@ def build_model(feature_count, class_count):
 """
 SETTINGS = {"model.factory": "model:build_model", "model.stages": 2, "cluster.replicas": 1, **THROTTLED}
 SWEEP = """
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from kinetic import api
 
 def train_other_job(run):
     with ThreadPoolExecutor() as executor:
         print(executor.submit(api.train_model, "second/job.toml", "second/run").exception())
-        print(executor.submit(api.train_model, "third/job.toml", "third/run").exception())
 
 if __name__ == "__main__":
     path = api.train_model("first/job.toml", "first/run", on_start=train_other_job)
     print(read_metrics(path)["loss"], api.evaluate_checkpoint(path)["loss"])
+    assert "torch" not in sys.modules and "model" not in sys.modules
 """
 
 
@@ -63,14 +64,14 @@ def test_restarted_worker_ignores_an_edit(create_job):
     assert (job.directory / f"ReLU-{job.get_pids(0)[0]}").exists() and not list(job.directory.glob("Sigmoid-*"))
 
 
-def test_edit_during_the_checks_starts_no_worker(create_job):
+def test_edit_during_the_checks_takes_effect_only_with_a_resume(create_job):
     job = create_job(SETTINGS, 40)
     edit = f"Path(__file__).write_text({SOURCE.replace('ACTIVATION', 'Sigmoid')!r})"
     (job.directory / "model.py").write_text(
         SOURCE.replace("ACTIVATION", "ReLU").replace("    return", f"    {edit}\n    return")
     )
-    assert_refusal(job.run_training(), "model.py was edited")
-    assert not list(job.directory.glob("Sigmoid-*")) and job.run_training().returncode == 0
+    assert job.run_training().returncode == 0 and not list(job.directory.glob("Sigmoid-*"))
+    assert_refusal(run_command("evaluate", job.final_directory), "module model was edited")
 
 
 def test_machine_and_monitor_refuse_an_edit_until_a_resume(create_cluster_job):
@@ -106,11 +107,10 @@ def test_export_from_another_directory_does_not_redirect_evaluation(create_clust
     assert not list((tmp_path / "other").glob("Sigmoid-*"))
 
 
-def test_concurrent_call_is_refused_only_if_a_module_name_has_two_meanings(tmp_path):
+def test_concurrent_calls_may_have_modules_of_one_name(tmp_path):
     for directory, activation, name in (
         ("first", "ReLU", "model"),
         ("second", "Tanh", "model"),
-        ("third", "ELU", "net"),
     ):
         write_model(tmp_path / directory, activation, name)
         job_text = f'model.factory = "{name}:build_model"\ntraining.total_frames = 8000'
@@ -119,8 +119,9 @@ def test_concurrent_call_is_refused_only_if_a_module_name_has_two_meanings(tmp_p
     options = {"cwd": tmp_path, "capture_output": True, "text": True, "timeout": 2 * TIMEOUT_SECONDS}
     result = subprocess.run([sys.executable, "-c", script], **options, check=False)
     assert result.returncode == 0, result.stderr
-    second_error, third_error, losses = result.stdout.splitlines()
-    assert "other code for the module model" in second_error and third_error == "None"
+    second_error, losses = result.stdout.splitlines()
+    assert second_error == "None"
+    assert [len(list((tmp_path / name).glob("Tanh-*"))) > 0 for name in ("first", "second")] == [False, True]
     reported_loss, actual_loss = map(float, losses.split())
     assert reported_loss == pytest.approx(actual_loss)
 

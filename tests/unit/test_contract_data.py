@@ -20,7 +20,7 @@ from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, KineticError
 from kinetic.runtime.job import create_job, open_job_dataset, verify_data, verify_worker_data
-from kinetic.runtime.user_modules import reserve_import_paths
+from kinetic.runtime.user_modules import activate_import_paths
 
 torch = pytest.importorskip("torch")
 
@@ -379,16 +379,16 @@ def import_recipe(tmp_path, request):
 
 @pytest.mark.parametrize("name", SQLITE_PROGRAMS)
 def test_sqlite_program_gives_the_result_of_pytorch(name, import_recipe):
-    with reserve_import_paths(import_paths := import_recipe(*SQLITE_PROGRAMS[name])):
-        config = load_config(None, ["data.factory=database_recipe:build", "model.stages=2", "training.epochs=8"])
-        dataset = start_worker(verify_data(create_job(config, import_paths), is_new_job=True))
-        corpus = sys.modules["database_recipe"].build()
-        assert read_with_worker(dataset) == read_with_pytorch(corpus)
-        assert next(dataset.iterate_validation()).features.tolist() == [[*corpus.validation[1][0]]] * 2
+    activate_import_paths(import_paths := import_recipe(*SQLITE_PROGRAMS[name]))
+    config = load_config(None, ["data.factory=database_recipe:build", "model.stages=2", "training.epochs=8"])
+    dataset = start_worker(verify_data(create_job(config, import_paths), is_new_job=True))
+    corpus = sys.modules["database_recipe"].build()
+    assert read_with_worker(dataset) == read_with_pytorch(corpus)
+    assert next(dataset.iterate_validation()).features.tolist() == [[*corpus.validation[1][0]]] * 2
 
 
 def test_connection_that_only_the_calling_program_opens_is_refused(import_recipe):
-    with reserve_import_paths(import_paths := import_recipe("connection = None", "Rows(connection), Rows(connection)")):
-        config = load_config(None, ["data.factory=database_recipe:build", "model.stages=2"])
-        with pytest.raises(KineticError, match=r"reading train\[0\] raised AttributeError"):
-            create_job(config, import_paths)
+    activate_import_paths(import_paths := import_recipe("connection = None", "Rows(connection), Rows(connection)"))
+    config = load_config(None, ["data.factory=database_recipe:build", "model.stages=2"])
+    with pytest.raises(KineticError, match=r"reading train\[0\] raised AttributeError"):
+        create_job(config, import_paths)

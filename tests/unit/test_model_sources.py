@@ -1,4 +1,4 @@
-"""Which modules belong to a model's source, and which conflict between concurrent calls."""
+"""Which modules belong to a model's source."""
 
 import hashlib
 import importlib
@@ -8,9 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from kinetic.errors import ConfigError
 from kinetic.runtime.model_sources import compute_source_digests, list_changed_modules
-from kinetic.runtime.user_modules import reserve_import_paths
+from kinetic.runtime.user_modules import activate_import_paths
 
 MODULES = {
     "__init__": "from speech import blocks, layers, paths\nfrom speech.network import build_model",
@@ -33,23 +32,10 @@ def test_model_source_has_the_factory_and_every_module_with_layers(tmp_path):
     (tmp_path / "speech").mkdir()
     for name, source in MODULES.items():
         (tmp_path / "speech" / f"{name}.py").write_text(source)
-    with reserve_import_paths([str(tmp_path)]):
-        importlib.import_module("speech")
-        digests = compute_source_digests("speech:build_model", [str(tmp_path)])
+    activate_import_paths([str(tmp_path)])
+    importlib.import_module("speech")
+    digests = compute_source_digests("speech:build_model", [str(tmp_path)])
     assert set(digests) == {"speech", "speech.network", "speech.layers", "speech.blocks"}
-
-
-def test_concurrent_calls_conflict_in_a_namespace_package(tmp_path):
-    for directory, name in (("first", "network"), ("second", "network"), ("third", "other")):
-        (tmp_path / directory / "speech").mkdir(parents=True)
-        (tmp_path / directory / "speech" / f"{name}.py").touch()
-    with (
-        reserve_import_paths([str(tmp_path / "first")]),
-        reserve_import_paths([str(tmp_path / "third")]),
-        pytest.raises(ConfigError, match=r"speech\.network"),
-        reserve_import_paths([str(tmp_path / "second")]),
-    ):
-        pass
 
 
 @pytest.mark.parametrize(
@@ -67,16 +53,16 @@ def test_an_imported_module_without_layers_may_differ_only_in_its_paths(tmp_path
     (tmp_path / "speech").mkdir()
     (tmp_path / "speech" / "network.py").write_text("from .losses import get_reduction\ndef build_model(): ...")
     (file := tmp_path / "speech" / "losses.py").write_text(source)
-    with reserve_import_paths([str(tmp_path)]):
-        digests = compute_source_digests("speech.network:build_model", [str(tmp_path)])
+    activate_import_paths([str(tmp_path)])
+    digests = compute_source_digests("speech.network:build_model", [str(tmp_path)])
     file.write_text(source.replace(old, new))
     assert list_changed_modules(digests, [str(tmp_path)]) == expected
 
 
 def test_digest_does_not_depend_on_how_this_python_version_formats_source(tmp_path, monkeypatch):
     (tmp_path / "speech.py").write_text(source := "def build_model():\n    return 1")
-    with reserve_import_paths(import_paths := [str(tmp_path)]):
-        digests = compute_source_digests("speech:build_model", import_paths)
+    activate_import_paths(import_paths := [str(tmp_path)])
+    digests = compute_source_digests("speech:build_model", import_paths)
     assert not list_changed_modules({"speech": hashlib.sha256(source.encode()).hexdigest()}, import_paths)
     monkeypatch.setattr("ast.unparse", lambda _: "")
     assert not list_changed_modules(digests, import_paths)
@@ -95,7 +81,7 @@ def test_package_outside_the_job_directory_is_compared_with_its_dynamic_imports(
         monkeypatch.setattr(sys, "meta_path", [*sys.meta_path, finder])
     else:
         sys.path.append(str(tmp_path))
-    digests = compute_source_digests("speech:build_model", [], [str(package / "layers.py")])
+    digests = compute_source_digests("speech:build_model", [], set(sys.modules))
     (package / "layers.py").write_text(MODULES[kind] + "\nDATA_DIR = 'second'")
     assert list_changed_modules(digests, []) == ([] if allows_other_paths else ["speech.layers"])
     (package / "layers.py").write_text(MODULES[kind] + "\nWIDTH = 8")
@@ -109,11 +95,11 @@ def test_imports_of_a_dynamically_imported_layer_are_compared(tmp_path, source):
     (package / "layers.py").write_text("from speech import constants\n" + source)
     (package / "constants.py").write_text("GAIN = 2")
     sys.path.append(str(tmp_path))
-    assert "speech.constants" in compute_source_digests("speech:build_model", [], [str(package / "layers.py")])
+    assert "speech.constants" in compute_source_digests("speech:build_model", [], set(sys.modules))
 
 
 def test_placeholder_class_that_raises_on_any_attribute_is_no_layer(tmp_path):
     source = "class Meta(type):\n    def __getattr__(cls, name): raise ImportError(name)\n"
     (tmp_path / "speech.py").write_text(f"{source}class Placeholder(metaclass=Meta): pass\n{MODULES['network']}")
     sys.path.append(str(tmp_path))
-    assert "speech" in compute_source_digests("speech:build_model", [], [str(tmp_path / "speech.py")])
+    assert "speech" in compute_source_digests("speech:build_model", [], set(sys.modules))

@@ -1,77 +1,125 @@
-"""Only an edit of a module since its import makes a command import it again."""
+"""The process that runs the user's factories imports them as a worker does, whatever its caller has imported."""
 
-import importlib.util
+import importlib
+import logging
 import os
+import pkgutil
 import subprocess
 import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 
+import psutil
 import pytest
 
+from kinetic.errors import ConfigError, KineticError
 from kinetic.runtime.model_sources import compute_source_digests
-from kinetic.runtime.user_modules import list_edited_modules, reserve_import_paths
+from kinetic.runtime.user_modules import activate_import_paths, import_object
+from kinetic.runtime.user_process import UserProcess
+from tests.cluster.support import wait_until
 
 SCRIPT = """
-import os, sys, time
+import pkgutil
 from pathlib import Path
 
 def write_module(value):
-    time.sleep(0.05)  # file times have the resolution of the kernel's tick
     Path("recipe.py").write_text(f"VALUE = {{value}}")
 
-def activate_paths():
-    from kinetic.runtime.user_modules import reserve_import_paths
-    with reserve_import_paths([os.getcwd()]):
-        pass
-
 {steps}
-activate_paths()
+from kinetic.runtime.user_process import call_user_code, use_user_process
+with use_user_process(["."]):
+    value = call_user_code(pkgutil.resolve_name, "recipe:VALUE")
 import recipe as current
-print(current is recipe, current.VALUE)
+print(current is recipe, value)
 """
-IMPORT_KINETIC = "import kinetic.runtime.user_modules"
 
 
 @pytest.mark.parametrize(
-    ("steps", "expected"),
+    ("steps", "expected_value"),
     [
-        ("import recipe", "True 0"),
-        pytest.param(
-            *("write_module(1); import recipe", "True 1"),
-            marks=pytest.mark.xfail(strict=True, reason="bug 168: the import's time is unknown"),
-        ),
-        pytest.param(
-            *("sys.dont_write_bytecode = False; write_module(1); import recipe", "True 1"),
-            marks=pytest.mark.xfail(strict=True, reason="bug 168: another process may have written the bytecode"),
-        ),
-        ("import recipe, py_compile; write_module(22); py_compile.compile('recipe.py')", "False 22"),
-        ("activate_paths(); import recipe; write_module('0  # generated at 12:00')", "True 0"),
-        ("activate_paths(); write_module(repr('#1')); import recipe; write_module(repr('#22'))", "False #22"),
-        (f"{IMPORT_KINETIC}; write_module(1); import recipe", "True 1"),
-        ("activate_paths(); import recipe; write_module(0)", "True 0"),
-        ("activate_paths(); write_module(1); import recipe", "True 1"),
-        ("import recipe; activate_paths(); write_module(0); os.chmod('recipe.py', 0o600)", "True 0"),
-        ("import recipe, importlib; activate_paths(); write_module(1); importlib.reload(recipe)", "True 1"),
-        ("import recipe; write_module(22)", "False 22"),
-        ("sys.dont_write_bytecode = False; import recipe; write_module(22)", "False 22"),
-        ("activate_paths(); import recipe; write_module(22)", "False 22"),
-        ("import recipe; activate_paths(); write_module(22)", "False 22"),
+        ("write_module(1); import recipe", 1),  # bug 168
+        ("import sys; sys.dont_write_bytecode = False; write_module(1); import recipe; write_module(2)", 2),
+        ("write_module(1); import recipe; recipe.VALUE = 2", 1),
     ],
 )
-def test_a_module_is_unloaded_only_if_it_was_edited_after_its_import(tmp_path, steps, expected):
-    (tmp_path / "recipe.py").write_text("VALUE = 0")
-    command, environment = [sys.executable, "-B", "-c", SCRIPT.format(steps=steps)], os.environ.copy()
-    environment.pop("PYTHONPYCACHEPREFIX", None)
-    result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, env=environment, timeout=60)
-    assert result.stdout.strip() == expected, result.stderr
+def test_a_call_imports_the_present_source_and_keeps_the_callers_module(tmp_path, steps, expected_value):
+    command = [sys.executable, "-B", "-c", SCRIPT.format(steps=steps)]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, timeout=60)
+    assert result.stdout.strip() == f"True {expected_value}", result.stderr
 
 
-def test_a_module_that_a_library_writes_and_loads_by_its_path_is_no_edit(tmp_path, monkeypatch):
-    with reserve_import_paths([str(tmp_path)]):
-        (file := tmp_path / "remote_code.py").write_text("VALUE = 0")
-        spec = importlib.util.spec_from_file_location("remote_code", file)
-        monkeypatch.setitem(sys.modules, "remote_code", module := importlib.util.module_from_spec(spec))
-        spec.loader.exec_module(module)
-        assert "remote_code" not in list_edited_modules()
+@pytest.fixture
+def process(tmp_path):
+    with closing(UserProcess([str(tmp_path)])) as process:
+        yield process
+
+
+def run_source(process, source):
+    return process.call_function(partial(exec, source, {}))
+
+
+def test_a_process_that_has_crashed_is_replaced_by_one_with_the_same_sources(process, tmp_path):
+    (tmp_path / "recipe.py").write_text("VALUE = 1")
+    read_value = partial(process.call_function, partial(pkgutil.resolve_name, "recipe:VALUE"))
+    assert read_value() == 1
+    (tmp_path / "recipe.py").write_text("VALUE = 22")
+    with pytest.raises(KineticError, match="has ended: exit code 7"):
+        process.call_function(partial(os._exit, 7))
+    assert read_value() == 1
+
+
+def test_errors_and_warnings_reach_the_caller(process, caplog):
+    with pytest.raises(ConfigError, match=r"^the cause$"):
+        run_source(process, "from kinetic.errors import ConfigError; raise ConfigError('the cause')")
+    with pytest.raises(KineticError, match=r"(?s)OwnError: the cause.*Traceback"):
+        run_source(process, "class OwnError(Exception): pass\nraise OwnError('the cause')")
+    process.call_function(partial(logging.getLogger("kinetic.test").warning, "stage %d", 3))
+    assert caplog.messages == ["stage 3"]
+
+
+def test_all_calls_run_on_one_thread_that_outlasts_their_callers(process):
+    with ThreadPoolExecutor(1) as executor:
+        pid = executor.submit(process.call_function, os.getpid).result()
+    assert process.call_function(threading.get_native_id) == pid
+    process.close()
+    assert not psutil.pid_exists(pid)
+
+
+def wait_for_cancellation(path, on_wait):
+    path.touch()
+    while True:
+        on_wait()
+        time.sleep(0.01)
+
+
+def test_a_cancelled_call_keeps_the_process_and_close_ends_a_blocked_one(process, tmp_path):
+    def cancel_after_start():
+        if path.exists():
+            raise TimeoutError
+
+    pid, path = process.call_function(os.getpid), tmp_path / "started"
+    with pytest.raises(TimeoutError):
+        process.call_function(partial(wait_for_cancellation, path), cancel_after_start)
+    assert process.call_function(os.getpid) == pid
+    path.unlink()
+    with ThreadPoolExecutor(1) as executor:
+        call = executor.submit(process.call_function, partial(wait_for_cancellation, path), lambda: None)
+        wait_until(path.exists, str)
+        process.close()
+        assert "has ended" in str(call.exception())
+
+
+def test_callbacks_of_two_jobs_may_have_modules_of_one_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "path", sys.path.copy())
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "job_settings.py").write_text(f"NAME = {name!r}")
+        (tmp_path / name / "job_callbacks.py").write_text("from job_settings import NAME")
+    for name in ("first", "second", "first"):
+        assert import_object("job_callbacks:NAME", [str(tmp_path / name)]) == name
 
 
 def test_model_source_has_the_imported_layers_of_other_directories(tmp_path, monkeypatch):
@@ -87,7 +135,7 @@ def test_model_source_has_the_imported_layers_of_other_directories(tmp_path, mon
         (file := tmp_path / name).parent.mkdir(exist_ok=True)
         file.write_text(source)
         monkeypatch.syspath_prepend(file.parent)
-    with reserve_import_paths(import_paths := [str(tmp_path / "job")]):
-        importlib.import_module("unrelated_layers")
-        importlib.import_module("path_recipe").build_model()
-        assert set(compute_source_digests("path_recipe:build_model", import_paths)) == {"path_recipe", "shared_layers"}
+    activate_import_paths(import_paths := [str(tmp_path / "job")])
+    importlib.import_module("unrelated_layers")
+    importlib.import_module("path_recipe").build_model()
+    assert set(compute_source_digests("path_recipe:build_model", import_paths)) == {"path_recipe", "shared_layers"}

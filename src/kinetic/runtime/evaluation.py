@@ -1,7 +1,8 @@
-"""Held-out evaluation in a client process."""
+"""Held-out evaluation, in the process that runs the job's factories."""
 
+import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,11 +10,12 @@ from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from kinetic.backends.models import select_evaluation_device
+from kinetic.backends.probe_record import ModelChangedError, decode_probes
 from kinetic.config import JobConfig
 from kinetic.data.datasets import ShardDataset, validate_dataset
 from kinetic.data.encoding import create_converter, has_other_class_names, read_encoding, restore_class_names
 from kinetic.data.sample import DataSample, summarize_batch
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Batch, Dataset, Model, ModelProfile, Tensors
 from kinetic.learning.predictions import PredictionSummary
 from kinetic.runtime.job import HeldOutSample, Job, create_job_model, is_held_out_untrained, open_job_dataset
@@ -36,6 +38,16 @@ def _convert_system_exit() -> Iterator[None]:
         raise ConfigError(f"the model's or the data's code raised {error!r} during evaluation") from error
 
 
+@contextmanager
+def _use_threads(thread_count: int) -> Iterator[None]:
+    """PyTorch's own setting also reaches its statically linked MKL."""
+    with threadpool_limits(thread_count), ExitStack() as stack:
+        if torch := sys.modules.get("torch"):
+            stack.callback(torch.set_num_threads, torch.get_num_threads())
+            torch.set_num_threads(thread_count)
+        yield
+
+
 class Evaluator:
     """Use one instance from one thread at a time."""
 
@@ -46,18 +58,21 @@ class Evaluator:
         import_paths: list[str],
         profile: ModelProfile | None = None,
         class_names: list[str] | None = None,
+        *,
+        reads_initial_weights: bool = False,
     ) -> None:
-        """`profile` is that of a job with the same model and data, and saves validating the model again.
+        """`profile` is that of a job with the same model and data. The model is compared with it, and not validated.
 
+        That comparison needs the file `model.initial_weights`, if the job has one.
         `class_names` are the model's, if the shards of `config` number their labels differently.
         """
-        saved_parameters: Tensors | None = {} if config.model.initial_weights else None
-        config = replace(config, model=replace(config.model, initial_weights=None))
+        saved_parameters: Tensors | None = None
+        if config.model.initial_weights and not reads_initial_weights:
+            config, saved_parameters = replace(config, model=replace(config.model, initial_weights=None)), {}
         self._data_settings = replace(config.data, fingerprint=None)
         self._dataset, self._model = _create_model(
             config, select_evaluation_device(config.model), import_paths, profile, class_names, saved_parameters
         )
-        _ = self._dataset.feature_count  # calls `data.factory` now, and not in the thread that evaluates
 
     @_convert_system_exit()
     def require_training_data(self, job: Job) -> None:
@@ -81,7 +96,7 @@ class Evaluator:
         parameters: Tensors,
         frame_limit: int | None = None,
         *,
-        thread_count: int | None = 1,  # the workers may be using every core; None leaves the libraries' settings
+        thread_count: int = 1,  # the workers may be using every core
         on_batch: Callable[[], None] = lambda: None,
         microbatch_count: int | None = None,  # selects the training microbatches just below this id instead
         sample_size: int = _TRAINING_SAMPLE_MICROBATCHES,  # the number of those microbatches
@@ -100,7 +115,7 @@ class Evaluator:
                 example_count += len(batch.labels)
                 yield convert_batch(batch) if convert_batch else batch
 
-        with threadpool_limits(thread_count):
+        with _use_threads(thread_count):
             metrics = self._model.evaluate(parameters, iterate_batches(), predictions)
         return Evaluation({name: float(value) for name, value in metrics.items()}, example_count)
 
@@ -113,6 +128,28 @@ def create_evaluator(config: JobConfig, import_paths: list[str]) -> Callable[[Te
 
 def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -> dict[str, float]:
     """Return the held-out metrics of `job`'s model on the shards in `data_directory`, or else on the job's data."""
+    evaluator, convert_batch = _open_evaluator(job, data_directory, None)
+    if not data_directory:
+        evaluator.require_training_data(job)
+    return evaluator.evaluate_parameters(parameters, convert_batch=convert_batch).metrics
+
+
+def is_model_changed(job: Job, parameters: Tensors, data_directory: Path | None) -> bool:
+    """Return whether the probes of a new build differ from the job's."""
+    if not decode_probes(job.model_profile):
+        return False
+    try:
+        evaluator, convert_batch = _open_evaluator(job, data_directory, job.model_profile)
+        evaluator.evaluate_parameters(parameters, 1, convert_batch=convert_batch)
+    except KineticError as error:  # `evaluate_model` reports the others, unless only the job's profile has caused them.
+        return isinstance(error, ModelChangedError)
+    return False
+
+
+def _open_evaluator(
+    job: Job, data_directory: Path | None, profile: ModelProfile | None
+) -> tuple[Evaluator, Callable[[Batch], Batch] | None]:
+    """Also return the function that converts a batch of the shards to the job's encoding."""
     data, convert_batch, class_names = job.config.data, None, None
     if data_directory and data.factory:
         raise ConfigError(
@@ -125,10 +162,8 @@ def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -
         convert_batch, data = create_converter(directory, encoding), replace(data, path=str(directory))
         if has_other_class_names(directory, encoding):
             class_names, data = encoding.class_names, replace(data, class_count=None)
-    evaluator = Evaluator(replace(job.config, data=data), job.import_paths, class_names=class_names)
-    if not data_directory:
-        evaluator.require_training_data(job)
-    return evaluator.evaluate_parameters(parameters, convert_batch=convert_batch).metrics
+    arguments = replace(job.config, data=data), job.import_paths, profile, class_names
+    return Evaluator(*arguments, reads_initial_weights=bool(profile and job.has_initial_weights())), convert_batch
 
 
 @_convert_system_exit()

@@ -1,6 +1,7 @@
 """The job record: a job's resolved settings, checked once and kept in the store."""
 
 import secrets
+import sys
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,7 +13,6 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kinetic.backends.factory_files import snapshots
 from kinetic.backends.models import create_model
 from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, delete_removed_settings, list_differences
@@ -265,6 +265,7 @@ def create_job(
     config = replace(config, model=replace(config.model, stages=stages, initial_weights=weights_path), data=data)
     with _mark_data_errors():
         dataset = open_job_dataset(config)
+    earlier_modules = set(sys.modules)
     model = create_job_model(
         *(config, dataset, import_paths, previous.model_profile if previous else None),
         saved_parameters={} if previous and weights_path and not weights_identity else None,
@@ -277,7 +278,6 @@ def create_job(
     )
     if previous and config.cluster.store and not (config.limits.buffer_bytes or previous.config.limits.buffer_bytes):
         buffer_bytes = max(buffer_bytes, previous.plan.buffer_bytes)  # A client may have less memory than the workers.
-    factory_files = snapshots.get((model.profile.chain or {}).get("files_digest", ""), {})
     previous_plan = previous.plan if previous else None
     plan = create_plan(
         config,
@@ -298,7 +298,7 @@ def create_job(
         data_layout_fingerprint=get_layout_fingerprint(dataset),
         shard_encoding=read_encoding(Path(data.path)) if data.path else None,
         import_paths=import_paths,
-        source_digests=compute_source_digests(config.model.factory, import_paths, factory_files),
+        source_digests=compute_source_digests(config.model.factory, import_paths, earlier_modules),
         initial_weights_identity=weights_identity or expected_identity,
         authority_digest=_identify_credentials(config),
         model_profile=replace(model.profile, target_variance=measure_target_variance(dataset)),

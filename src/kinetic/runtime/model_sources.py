@@ -17,24 +17,29 @@ from pathlib import Path
 from types import CodeType
 
 from kinetic.errors import ConfigError
-from kinetic.runtime.user_modules import ModuleSource, find_module_source, list_edited_modules, list_user_modules
+from kinetic.runtime.user_modules import ModuleSource, find_module_source, is_user_file, list_user_modules
 
 _PATHLESS_PREFIX = "pathless:"  # of a digest that leaves out paths
 _PATH_NAME = re.compile(r"(\b|_)(path|dir|directory|folder|root|file)s?$", re.IGNORECASE)
+_sources: dict[str, bytes] = {}  # by file; see `freeze_sources`
+
+
+def _read_source(file: Path) -> bytes:
+    return _sources[str(file)] if str(file) in _sources else file.read_bytes()
 
 
 def compute_source_digests(
-    factory: str | None, import_paths: list[str], executed_files: Container[str] = ()
+    factory: str | None, import_paths: list[str], earlier_modules: Container[str] | None = None
 ) -> dict[str, str]:
     """Digest the module of `factory`, the user's modules that it imports, and those in `import_paths` with a layer.
 
-    `executed_files` are those of a call of `factory`, which include its dynamic imports.
+    `earlier_modules` were loaded before the first call of `factory`. The others include its dynamic imports.
     """
     if not factory:
         return {}
     names = [factory.partition(":")[0], getattr(pkgutil.resolve_name(factory), "__module__", "")]
     modules = list_user_modules()
-    executed_names = [name for name, source in modules.items() if str(source.file) in executed_files]
+    executed_names = [name for name in modules if earlier_modules is not None and name not in earlier_modules]
     names += filter(_has_layer_class, executed_names)
     layer_names = [name for name in executed_names if _has_layer(name, modules[name].file)]
     imported_names = _list_imported_modules(names, modules, import_paths)
@@ -67,7 +72,7 @@ def _iterate_imports(module_name: str, file: Path) -> Iterator[str]:
     """Yield each name that an import statement in `file` can load, with its parent packages."""
     package = module_name if file.name == "__init__.py" else module_name.rpartition(".")[0]
     with suppress(OSError, SyntaxError):
-        for node in ast.walk(ast.parse(file.read_bytes())):
+        for node in ast.walk(ast.parse(_read_source(file))):
             if isinstance(node, ast.Import | ast.ImportFrom):
                 level, parent = getattr(node, "level", 0), getattr(node, "module", None)
                 parents = [package.rsplit(".", level - 1)[0] if level else None, parent]
@@ -96,7 +101,7 @@ def require_same_sources(digests: Mapping[str, str], import_paths: list[str]) ->
 
 
 def _has_layer(module_name: str, file: Path) -> bool:
-    return _has_layer_class(module_name) or bool(re.search(rb"\bnn\.", file.read_bytes()))
+    return _has_layer_class(module_name) or bool(re.search(rb"\bnn\.", _read_source(file)))
 
 
 def _has_layer_class(module_name: str) -> bool:
@@ -150,7 +155,7 @@ def _compute_digest(
     if not (source := find_module_source(module_name, _iterate_search_paths(module_name, import_paths))):
         return None
     try:
-        tree = ast.parse(source.file.read_bytes())
+        tree = ast.parse(_read_source(source.file))
     except (OSError, SyntaxError):  # Importing the module reports it.
         return None
     if ignores_paths and all(isinstance(node, ast.Import) for node in _PathRemover().visit(tree).body):
@@ -166,32 +171,22 @@ class _SnapshotLoader(SourceFileLoader):
 
 
 class _SnapshotFinder:
-    def __init__(self, sources: dict[str, bytes]) -> None:
-        self._sources = sources  # by file
-
     def find_spec(self, module_name: str, path: Sequence[str] | None = None, *_: object) -> ModuleSpec | None:
         spec = PathFinder.find_spec(module_name, path)
-        if not spec or spec.origin not in self._sources:
-            return None
+        if not (spec and spec.origin and type(spec.loader) is SourceFileLoader and is_user_file(spec.origin)):
+            return spec
         spec.loader = loader = _SnapshotLoader(module_name, spec.origin)
-        loader.source = self._sources[spec.origin]
+        loader.source = _sources[spec.origin] = _read_source(Path(spec.origin))
         # TorchScript and tracebacks read this cache, which never checks an entry without a modification time.
         linecache.cache[spec.origin] = 0, None, decode_source(loader.source).splitlines(keepends=True), spec.origin
         return spec
 
 
-def read_imported_sources() -> dict[str, bytes]:
-    """Return, by file, the contents from which this process has imported the user's modules."""
-    sources = {}
-    for source in list_user_modules().values():
-        with suppress(OSError):
-            sources[str(source.file)] = source.file.read_bytes()
-    if edited := list_edited_modules():
-        files = ", ".join(str(source.file) for source in edited.values())
-        raise ConfigError(f"{files} was edited while the job was being checked; run the command again")
-    return sources
+def freeze_sources(sources: Mapping[str, bytes]) -> Mapping[str, bytes]:
+    """Make this process and its forks import `sources`, whatever is written to their files later.
 
-
-def freeze_sources(sources: dict[str, bytes]) -> None:
-    """Make this process and its forks import `sources`, whatever is written to their files later."""
-    sys.meta_path.insert(sys.meta_path.index(PathFinder), _SnapshotFinder(sources))
+    The user's other modules keep the contents of their first import. Return a live view of both, by file.
+    """
+    _sources.update(sources)
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _SnapshotFinder())
+    return _sources

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from kinetic.backends.dense.head import select_hidden_width
+from kinetic.backends.probe_record import ModelChangedError, describe_changed_stage, list_changed_stages
 from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError, DataError, KineticError
@@ -39,6 +40,7 @@ from kinetic.runtime.start_sample import measure_start_sample
 from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.store import GuardedStore, Store
+from kinetic.runtime.user_process import call_user_code
 
 # Settings that may differ between the machines of one job.
 _MACHINE_SETTINGS = ("monitor.", "cluster.store", "model.device", "data.fingerprint", "data.measurement_digest")
@@ -49,9 +51,8 @@ logger = logging.getLogger(__name__)
 def resolve_job(config: JobConfig, import_paths: list[str], stored: Job | None, checkpoint: Checkpoint | None) -> Job:
     """Return the job that continues `stored`, or else restores `checkpoint`, or else is new. Nothing is written."""
     stored = stored and _discard_unverified_signatures(stored)
-    return verify_data(
-        _resolve_settings(config, import_paths, stored, checkpoint), is_new_job=not (stored or checkpoint)
-    )
+    job = call_user_code(_resolve_settings, config, import_paths, stored, checkpoint)
+    return call_user_code(verify_data, job, is_new_job=not (stored or checkpoint))
 
 
 def _resolve_settings(
@@ -224,6 +225,8 @@ def resume_job(store: Store, job: Job, revision: int, stop_count: int = 0) -> Jo
     stored = read_job(store)[0]
     if stored and (names := list_changed_modules(stored.source_digests, job.import_paths)):
         logger.warning("The run continues with the edited source of the model's module %s.", ", ".join(names))
+    elif stored and (stages := list_changed_stages(stored.model_profile, job.model_profile)):
+        logger.warning("The run continues with a changed model: stage %d computes other outputs.", stages[0])
     limits = stored.earlier_limits if stored else ()
     if stored and stored.plan.max_staleness_steps != job.plan.max_staleness_steps:
         terms = _read_terms(store)
@@ -306,10 +309,10 @@ def join_job(
         stored, _ = read_job(store)
         if not stored:
             require_empty_disks(data_directories)
-        job = _resolve_settings(config, import_paths, stored, checkpoint)
+        job = call_user_code(_resolve_settings, config, import_paths, stored, checkpoint)
         if stored:
             break
-        job = verify_data(job, is_new_job=not checkpoint)
+        job = call_user_code(verify_data, job, is_new_job=not checkpoint)
         store.add_process_key(get_trust_prefix(job.run_id))  # A store cannot have lost anything of a new run.
         if store.swap_record(JOB_KEY, 0, encode_job(job)):
             return job
@@ -323,6 +326,8 @@ def join_job(
             f"the job file differs from the running job: {'; '.join(texts)}. To change settings, run "
             "`kinetic stop`, then `kinetic resume` with the new job file."
         )
+    if stages := list_changed_stages(stored.model_profile, job.model_profile):
+        raise ModelChangedError(describe_changed_stage(stages[0]))
     require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
     verify_machine_data(stored, job)
     return replace(job, plan=stored.plan, resume_id=stored.resume_id, resumed_at=stored.resumed_at)

@@ -22,7 +22,7 @@ def measure_sample(evaluator: Evaluator, parameters: Tensors, frame_limit: int) 
         data.summaries.append(summarize_batch(batch))
         return batch
 
-    result = evaluator.evaluate_parameters(parameters, frame_limit, thread_count=None, convert_batch=record_batch)
+    result = evaluator.evaluate_parameters(parameters, frame_limit, convert_batch=record_batch)
     return HeldOutSample(frame_limit, result.example_count, result.metrics["loss"], data)
 
 

@@ -1,100 +1,69 @@
-"""Evaluates in a process of its own.
-
-Building the model and reading held-out examples seed the global random number generators, from which a callback in
-another thread of the same process could draw.
-"""
+"""A monitor's evaluator. It is built once, in the process that runs the job's factories, or else in this one."""
 
 import os
-import subprocess
-import sys
 from collections.abc import Callable
-from multiprocessing import Pipe
-from multiprocessing.connection import Connection
-from pathlib import Path
-from typing import Any
+from functools import partial
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from kinetic.backends.factory_files import select_snapshots, snapshots
-from kinetic.config import JobConfig
-from kinetic.errors import KineticError
-from kinetic.interfaces import ModelProfile, Tensors
+from kinetic.interfaces import Tensors
+from kinetic.learning.predictions import PredictionSummary
+from kinetic.resources import count_cores
 from kinetic.runtime.evaluation import Evaluation, Evaluator, create_initial_parameters
-from kinetic.runtime.model_sources import freeze_sources, read_imported_sources
-from kinetic.runtime.process.forks import die_with_parent, isolate_forks
-from kinetic.runtime.user_modules import activate_import_paths
-from kinetic.streams import ignore_write_errors
+from kinetic.runtime.job import Job
+from kinetic.runtime.user_process import get_user_process
 
-_POLL_SECONDS = 0.1
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_evaluators: dict[str, Evaluator] = {}  # by run id; only a `UserProcess` has one
 
 
-class EvaluatorProcess:
-    """Use it from one thread. The process starts on demand, and does not outlive that thread."""
+class EvaluatorProxy:
+    """Use it from one thread at a time."""
 
-    def __init__(self, config: JobConfig, import_paths: list[str], profile: ModelProfile) -> None:
-        self._arguments, self._working_directory = (config, import_paths, profile), Path.cwd()
-        self._sources, self._chain = read_imported_sources(), profile.chain
-        self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
+    def __init__(self, job: Job) -> None:
+        """`job` has this machine's paths."""
+        self._job, self.process = job, get_user_process()
+        self._evaluators: dict[str, Evaluator] = {}
+
+    def build_model(self) -> None:
+        """Call the factories now, while their files are certain to exist. Otherwise the first call does."""
+        self.call_function(id)
+
+    def call_function(self, function: Callable[Concatenate[Evaluator, P], T], *args: P.args, **kwargs: P.kwargs) -> T:
+        """Call `function` with the evaluator. Its arguments and its result are pickled."""
+        return self._call_function(partial(_pass_evaluator, self._job, function, args, **kwargs), None)
 
     def evaluate_parameters(
-        self, parameters: Tensors | None, *, on_batch: Callable[[], None], **options: Any
-    ) -> Evaluation:
-        """Like `Evaluator.evaluate_parameters`. `parameters` None stands for the initial weights."""
-        try:
-            connection = self._child[1] if self._child else self._start_process()
-            connection.send((parameters, options))
-            while not connection.poll(_POLL_SECONDS):
-                on_batch()
-            result: Evaluation | str = connection.recv()
-        except BaseException as error:
-            self.close()
-            if isinstance(error, EOFError | ConnectionError):
-                raise KineticError("the process that evaluates has exited") from error
-            raise
-        if isinstance(result, str):
-            raise KineticError(result)
-        return result
+        self, parameters: Tensors | None, on_batch: Callable[[], None], thread_count: int | None, **options: Any
+    ) -> tuple[Evaluation, PredictionSummary | None]:
+        """Like `Evaluator.evaluate_parameters`, but also return the option `predictions`, which may be a copy.
 
-    def close(self) -> None:
-        if self._child:
-            (process, connection), self._child = self._child, None
-            process.kill()
-            process.wait()
-            connection.close()
+        `parameters` None stands for the initial weights, and `thread_count` None for every core.
+        """
+        limit = os.environ.get("OMP_NUM_THREADS", "")
+        options["thread_count"] = thread_count or (limit.isdecimal() and int(limit)) or count_cores()
+        function = partial(_pass_evaluator, self._job, _evaluate_parameters, (self._job, parameters, options))
+        return self._call_function(function, on_batch)
 
-    def _start_process(self) -> Connection:
-        connection, child_connection = Pipe()
-        with child_connection:
-            process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, str(child_connection.fileno()), str(os.getpid())],
-                stdin=subprocess.DEVNULL,
-                cwd=self._working_directory,
-                pass_fds=[child_connection.fileno()],
-                start_new_session=True,  # Ctrl-C is for the parent.
-            )
-        self._child = process, connection
-        connection.send((*self._arguments, self._sources, select_snapshots(self._chain)))
-        return connection
+    def _call_function(self, function: Callable[..., T], on_wait: Callable[[], None] | None) -> T:
+        if self.process:
+            return self.process.call_function(function, on_wait)
+        return function(evaluators=self._evaluators, **({"on_wait": on_wait} if on_wait else {}))
 
 
-def main() -> None:
-    die_with_parent(int(sys.argv[2]))
-    isolate_forks()
-    sys.stdout, sys.stderr = (stream and ignore_write_errors(stream) for stream in (sys.stdout, sys.stderr))
-    connection, evaluator = Connection(int(sys.argv[1])), None
-    config, import_paths, profile, sources, parent_snapshots = connection.recv()
-    freeze_sources(sources)
-    snapshots.update(parent_snapshots)
-    activate_import_paths(import_paths)
-    while True:
-        parameters, options = connection.recv()
-        try:
-            evaluator = evaluator or Evaluator(config, import_paths, profile)
-            if parameters is None:
-                parameters = create_initial_parameters(config, import_paths, profile)
-            connection.send(evaluator.evaluate_parameters(parameters, **options))
-        except Exception as error:  # The user's exceptions may not be picklable.
-            connection.send(str(error) if isinstance(error, KineticError) else f"{type(error).__name__}: {error}")
-        del parameters
+def _pass_evaluator(job: Job, function: Callable[..., T], args: tuple[Any, ...], /, **kwargs: Any) -> T:
+    evaluators: dict[str, Evaluator] = kwargs.pop("evaluators", _evaluators)
+    if job.run_id not in evaluators:
+        evaluators[job.run_id] = Evaluator(
+            job.config, job.import_paths, job.model_profile, reads_initial_weights=job.has_initial_weights()
+        )
+    return function(evaluators[job.run_id], *args, **kwargs)
 
 
-if __name__ == "__main__":
-    main()
+def _evaluate_parameters(
+    evaluator: Evaluator, job: Job, parameters: Tensors | None, options: dict[str, Any], on_wait: Callable[[], None]
+) -> tuple[Evaluation, PredictionSummary | None]:
+    if parameters is None:
+        parameters = create_initial_parameters(job.config, job.import_paths, job.model_profile)
+    return evaluator.evaluate_parameters(parameters, on_batch=on_wait, **options), options.get("predictions")

@@ -7,9 +7,7 @@ import shutil
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from functools import cached_property
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -21,14 +19,14 @@ from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, SCORES_NAME
 from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.code_allowlist import list_functions, resolve_import_paths
-from kinetic.runtime.evaluation import Evaluation, Evaluator, create_initial_parameters
+from kinetic.runtime.evaluation import Evaluation, Evaluator
 from kinetic.runtime.initial_weights import describe_missing_file
 from kinetic.runtime.run import Run
 from kinetic.runtime.start_sample import measure_sample
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.files import DirectoryHandle, sync_directory
 from kinetic.training import retention
-from kinetic.training.evaluator_process import EvaluatorProcess
+from kinetic.training.evaluator_process import EvaluatorProxy
 from kinetic.training.final_checkpoint import rename_to_superseded
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score, ScoreTable
 from kinetic.training.verdict import Comparison
@@ -51,7 +49,8 @@ class CheckpointSelector:
         self._evaluated_path: Path | None = None
         self._taken_names: set[str] = set()
         self._damaged_paths: list[Path] = []  # They are neither candidates nor deleted.
-        self.process: EvaluatorProcess | None = None  # evaluates instead of `evaluator` while it is set
+        self.job = replace(run.job, config=config, import_paths=run.import_paths)
+        self.evaluator = EvaluatorProxy(self.job)
         retention.remove_partial_checkpoints(self.directory)
         if other_run_id := self.table.other_run_id:  # The directory was used for another job, which keeps its results.
             for path in (self.directory / BEST_NAME, self.directory / SCORES_NAME):
@@ -65,25 +64,23 @@ class CheckpointSelector:
             self.table.retained_names = [path.name for path in self.pending_paths]
         self._has_start_sample_data = False
         if run.job.start_sample and self.table.lowest_sample:
-            # Reading examples seeds the global generators, so it must not run beside a callback.
             with suppress(Exception):  # The first evaluation repeats and reports it.
-                self._has_start_sample_data = self.evaluator.has_held_out_data(run.job.start_sample)
+                self._has_start_sample_data = self.evaluator.call_function(
+                    Evaluator.has_held_out_data, run.job.start_sample
+                )
 
-    @cached_property
-    def evaluator(self) -> Evaluator:
-        evaluator, data = (
-            Evaluator(self._config, self._run.import_paths, self._run.job.model_profile),
-            self._config.data,
-        )
-        if not self._run.access.run_directory:  # `train` has just verified its data.
+    def build_evaluator(self) -> None:
+        """Raise `OtherDataError` if a cluster's monitor has other data. `train` has just verified its own."""
+        self.evaluator.build_model()
+        if not self._run.access.run_directory:
             try:
-                evaluator.require_training_data(self._run.job)
+                self.evaluator.call_function(Evaluator.require_training_data, self._run.job)
             except ConfigError as error:
+                data = self._config.data
                 raise OtherDataError(
                     f"the data at {data.path or data.factory} differs from the data that the job trains on, so its "
                     "validation examples may have been trained on. Give the monitor a copy of the workers' data."
                 ) from error
-        return evaluator
 
     def remove_stale_scores(self) -> None:
         """Remove each score whose name now belongs to another checkpoint, or is about to."""
@@ -207,23 +204,29 @@ class CheckpointSelector:
         """A sample's stages may be a few commits apart, so `loss` counts only as far as their own loss confirms it."""
         lowest = self.table.evaluated_training_loss
         if loss is not None and microbatch_count and (lowest is None or loss < lowest):
-            result = self._run_evaluator(parameters, microbatch_count=microbatch_count, on_batch=on_batch)
+            result = self.evaluator.evaluate_parameters(parameters, on_batch, 1, microbatch_count=microbatch_count)[0]
             if math.isfinite(result.metrics["loss"]):
                 self.record_training_loss(max(loss, result.metrics["loss"]))
 
-    def score_training_sample(self, name: str, predictions: PredictionSummary) -> Score:
+    def score_training_sample(self, name: str) -> tuple[Score, PredictionSummary]:
         microbatch_count, parameters = _read_parameters(self.directory / name)
-        result = self.evaluator.evaluate_parameters(
-            parameters, thread_count=None, microbatch_count=microbatch_count, predictions=predictions
-        )
-        return Score(name, microbatch_count, result.example_count, result.metrics)
+        result, predictions = self._summarize_predictions(parameters, microbatch_count)
+        return Score(name, microbatch_count, result.example_count, result.metrics), predictions
 
     def summarize_start(self, microbatch_count: int) -> PredictionSummary:
         """Return the initial weights' predictions on the training sample before `microbatch_count`."""
-        predictions = PredictionSummary()
         with suppress(KineticError):  # Weights that are out of reach are from a file, and so were trained.
-            self._run_evaluator(self._read_start()[1], microbatch_count=microbatch_count, predictions=predictions)
-        return predictions
+            return self._summarize_predictions(self._read_start()[1], microbatch_count)[1]
+        return PredictionSummary()
+
+    def _summarize_predictions(
+        self, parameters: Tensors | None, microbatch_count: int
+    ) -> tuple[Evaluation, PredictionSummary]:
+        result, predictions = self.evaluator.evaluate_parameters(
+            parameters, lambda: None, None, microbatch_count=microbatch_count, predictions=PredictionSummary()
+        )
+        assert predictions is not None
+        return result, predictions
 
     def list_comparisons(self, final: Score) -> list[Comparison]:
         earlier = [score for score in self.table.scores if score.name not in (START_NAME, final.name)]
@@ -240,7 +243,8 @@ class CheckpointSelector:
             return Comparison(result, start)
         if not (recorded := self._run.job.start_sample):
             return None
-        sample = measure_sample(self.evaluator, _read_parameters(self.directory / result.name)[1], recorded.frame_limit)
+        parameters = _read_parameters(self.directory / result.name)[1]
+        sample = self.evaluator.call_function(measure_sample, parameters, recorded.frame_limit)
         if sample.example_count != recorded.example_count or not all(sample.data.list_matches(recorded.data)):
             return None
         return Comparison(
@@ -260,8 +264,7 @@ class CheckpointSelector:
             if not self._has_restored_checkpoint():
                 raise DataError(f"{restored_path} does not hold the checkpoint from which the run started")
             return _read_parameters(Path(restored_path))
-        job = replace(self._run.job, config=self._config)
-        if (weights_path := job.config.model.initial_weights) and not job.has_initial_weights():
+        if (weights_path := self._config.model.initial_weights) and not self.job.has_initial_weights():
             raise DataError(describe_missing_file(weights_path))
         return 0, None
 
@@ -288,15 +291,8 @@ class CheckpointSelector:
         frame_limit: int | None = None,
     ) -> Score:
         """`parameters` None stands for the initial weights."""
-        result = self._run_evaluator(parameters, frame_limit=frame_limit, thread_count=thread_count, on_batch=on_batch)
+        result, _ = self.evaluator.evaluate_parameters(parameters, on_batch, thread_count, frame_limit=frame_limit)
         return Score(name, microbatch_count, result.example_count, result.metrics)
-
-    def _run_evaluator(self, parameters: Tensors | None, **options: Any) -> Evaluation:
-        if self.process:
-            return self.process.evaluate_parameters(parameters, **options)
-        if parameters is None:
-            parameters = create_initial_parameters(self._config, self._run.import_paths, self._run.job.model_profile)
-        return self.evaluator.evaluate_parameters(parameters, **options)
 
     def link_best(self) -> Path | None:
         """Point the link `best` at the best checkpoint, and return that checkpoint if the link has changed."""

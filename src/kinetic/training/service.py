@@ -29,7 +29,6 @@ from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.training.aligned_versions import fetch_aligned_parameters, fetch_pinned_parameters
 from kinetic.training.disk_use import describe_disk_use
-from kinetic.training.evaluator_process import EvaluatorProcess
 from kinetic.training.final_checkpoint import rename_superseded_checkpoint
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
 from kinetic.training.selection import CheckpointSelector, OtherDataError
@@ -58,22 +57,15 @@ class MonitorService:
         output_directory: Path,
         publisher: Publisher,
         *,
-        has_user_hooks: bool = False,
         job_arguments: Sequence[str] = (),
     ) -> None:
-        """`has_user_hooks` says that the owner's thread runs the user's code, which may draw random numbers.
-
-        `job_arguments` are the job file and the `--set` options of `kinetic train`, if it has a job file.
-        """
+        """`job_arguments` are the job file and the `--set` options of `kinetic train`, if it has a job file."""
         self._job_arguments = job_arguments
         self._run, self._config, self._settings = run, config, config.monitor
         self._publisher, self._is_rise_expected = publisher, not config.predictor.drift_monitor
         self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()
         self._selector = CheckpointSelector(run, config, output_directory)
-        self._process = None
-        if has_user_hooks and (config.model.factory or config.data.factory):
-            self._process = EvaluatorProcess(config, run.import_paths, run.job.model_profile)
         self._early_stopping_reason: str | None = None
         self._checkpoint_age_seconds = _read_checkpoint_age(output_directory, run.job.run_id)
         publisher.require_same_directory = self._selector.output_handle.require_same_directory
@@ -92,26 +84,27 @@ class MonitorService:
         self.rename_superseded_result()
         # Separate threads, so that a slow evaluation never delays a checkpoint.
         self._threads = [
-            threading.Thread(
-                target=self._run_evaluations
-            ),  # A daemon thread inside PyTorch aborts the process at exit.
+            threading.Thread(target=self._run_evaluations),
             threading.Thread(target=self._run_checkpoints, daemon=True),
             threading.Thread(target=self._refresh_status, daemon=True),
         ]
 
     def __enter__(self) -> Self:
-        if self._settings.evaluate_seconds or self._settings.checkpoint_seconds or not self._run.access.run_directory:
-            try:  # The factories draw from the global generators, so they must not run beside the owner's callbacks.
-                _ = self._selector.evaluator
+        if not (self._run.access.run_directory and self._selector.evaluator.process):  # Else it would delay the log.
+            try:
+                self._selector.build_evaluator()
             except OtherDataError:
                 raise
             except Exception:  # The first evaluation repeats and reports it.
-                self._process = None
+                pass
         for thread in self._threads:
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._closed.set()
+        if process := self._selector.evaluator.process:
+            process.close()
         self.stop_tasks(_JOIN_TIMEOUT_SECONDS)
         if entries := self._drain_entries():
             self._publisher.publish_entries(self.status, entries)
@@ -161,7 +154,7 @@ class MonitorService:
             raise TrainingError(f"the best checkpoint is no longer in {self._selector.directory}")
         history = read_loss_history(Checkpoint(self._selector.directory / best.name, is_lazy=True))
         start = self._require_no_regression(best, history.loss_scale)
-        trained = self._selector.score_training_sample(best.name, predictions := PredictionSummary())
+        trained, predictions = self._selector.score_training_sample(best.name)
         self._check_predictions(predictions, trained, history.step_count, start)
         link = self._selector.directory / BEST_NAME
         return link if link.is_symlink() else self._selector.directory / best.name
@@ -179,13 +172,13 @@ class MonitorService:
         checkpoint = Checkpoint(path, is_lazy=True)
         history = read_loss_history(checkpoint)
         start = self._require_no_regression(score, history.loss_scale)
-        comparisons, predictions = self._selector.list_comparisons(score), PredictionSummary()
-        trained = self._selector.score_training_sample(FINAL_NAME, predictions)
-        job = replace(self._run.job, config=self._config, import_paths=self._run.import_paths)
+        comparisons = self._selector.list_comparisons(score)
+        trained, predictions = self._selector.score_training_sample(FINAL_NAME)
+        call_evaluator = self._selector.evaluator.call_function
         if verdict := judge_run(
             *(history, comparisons, trained, self._selector.table.evaluated_training_loss),
             held_out_loss=score.loss,
-            measure_step_losses=lambda: measure_step_losses(job, checkpoint, self._selector.evaluator),
+            measure_step_losses=lambda: call_evaluator(measure_step_losses, self._selector.job, checkpoint),
         ):
             self._report_verdict(verdict, "the run ended worse than it had been", FINAL_NAME)
         self._check_predictions(predictions, trained, history.step_count, start)
@@ -319,15 +312,6 @@ class MonitorService:
                 self._is_taking_checkpoint = False
 
     def _run_evaluations(self) -> None:
-        self._selector.process = self._process
-        try:
-            self._evaluate_until_closed()
-        finally:
-            self._selector.process = None
-            if self._process:
-                self._process.close()
-
-    def _evaluate_until_closed(self) -> None:
         if self._settings.evaluate_seconds or self._settings.checkpoint_seconds:
             with suppress(_ClosedError):
                 self._score_start(self._sleep_while_open, 1)

@@ -24,7 +24,7 @@ def read_loss_history(checkpoint: Checkpoint) -> LossHistory:
     return DivergenceDetector(read_detector_state(state)).get_history()
 
 
-def measure_step_losses(job: Job, checkpoint: Checkpoint, evaluator: Evaluator) -> list[float]:
+def measure_step_losses(evaluator: Evaluator, job: Job, checkpoint: Checkpoint) -> list[float]:
     """Return the losses of the weights of `checkpoint`, as the workers compute them, in the steps of `upper_loss`.
 
     Later data may be harder, as in a curriculum. If the factory fails, as after the deletion of its pretrained weights,
@@ -37,7 +37,7 @@ def measure_step_losses(job: Job, checkpoint: Checkpoint, evaluator: Evaluator) 
     for batches in steps:
         with suppress(DataError):  # The step has no labels.
             result = evaluator.evaluate_parameters(
-                parameters, thread_count=None, microbatch_count=batches[-1].stop, sample_size=sum(map(len, batches))
+                parameters, microbatch_count=batches[-1].stop, sample_size=sum(map(len, batches))
             )
             losses.append(result.metrics["loss"])
     return losses

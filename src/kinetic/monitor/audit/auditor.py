@@ -23,6 +23,7 @@ from kinetic.protocol.version_format import unpack_block
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.job import EarlierLimit
 from kinetic.runtime.run import Run
+from kinetic.runtime.user_process import call_user_code
 
 # Batches of clips differ in size, and only the first one is measured.
 _BATCH_SIZE_TOLERANCE = 2
@@ -46,7 +47,7 @@ def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
             checkpoints,
             run.fetch_segments(run.read_workers().values()),
             # An empty buffer admits a batch with the larger stash.
-            lambda: measure_footprints(run.job, run.import_paths, is_backlogged=False),
+            lambda: call_user_code(measure_footprints, run.job, run.import_paths, is_backlogged=False),
             writer.write_block if writer else None,
             earlier_limits=run.job.earlier_limits,
             read_commit_records=run.read_commit_records,

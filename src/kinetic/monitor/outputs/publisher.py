@@ -1,6 +1,5 @@
 """Sends the monitor's entries to its log, to TensorBoard and to the user's functions."""
 
-import pkgutil
 from asyncio import CancelledError
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -9,7 +8,7 @@ from kinetic.errors import ConfigError
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, append_entries, create_entry
 from kinetic.monitor.outputs.tensorboard import EventDirectory
 from kinetic.monitor.status.schema import RunStatus
-from kinetic.runtime.user_modules import activate_import_paths
+from kinetic.runtime.user_modules import import_object
 
 TENSORBOARD_NAME = "tensorboard"
 # Points are spaced by the job's progress, which bounds the event files however long the job takes.
@@ -20,9 +19,8 @@ MetricsHandler = Callable[[dict[str, float], int], object]
 
 
 def import_callback(name: str, import_paths: list[str]) -> MetricsHandler:
-    activate_import_paths(import_paths)
     try:
-        callback: MetricsHandler = pkgutil.resolve_name(name)
+        callback: MetricsHandler = import_object(name, import_paths)
     except (Exception, SystemExit) as error:  # the import runs the user's code
         raise ConfigError(f"cannot import monitor.callback {name!r}: {type(error).__name__}: {error}") from error
     if not callable(callback):

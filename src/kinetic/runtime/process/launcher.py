@@ -38,6 +38,7 @@ from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.runtime.storage.disk import read_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, write_file
 from kinetic.runtime.storage.store import GuardedStore, Store
+from kinetic.runtime.user_process import get_user_process
 
 _LOOPBACK_HOST = "127.0.0.1"
 _JOIN_TIMEOUT_SECONDS = 300.0
@@ -155,6 +156,8 @@ def run_cluster_workers(
             for index, path in enumerate(directories)
         ]
         with start_supervisor(access, job, specs) as supervisor:
+            if user_process := get_user_process():
+                user_process.close()  # The workers need its memory.
             while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
                 time.sleep(job.plan.heartbeat_seconds)
             startup.close()  # From now on, each worker renews its own slot.

@@ -27,14 +27,13 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kinetic.backends.factory_files import Snapshot, select_snapshots, snapshots
 from kinetic.errors import KineticError
 from kinetic.native.loader import load_kernels
 from kinetic.resources import read_memory_limit
 from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
-from kinetic.runtime.model_sources import freeze_sources, read_imported_sources
+from kinetic.runtime.model_sources import freeze_sources
 from kinetic.runtime.planning import select_spill_threshold
 from kinetic.runtime.process.forks import die_with_parent, isolate_forks, mark_descendants, terminate_orphans
 from kinetic.runtime.process.logs import flush_logs
@@ -43,6 +42,7 @@ from kinetic.runtime.process.stop_wait import compute_stop_seconds
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 from kinetic.runtime.storage.disk import read_identity
+from kinetic.runtime.user_process import THREAD_LIMITS, get_user_process
 from kinetic.streams import ignore_write_errors, print_without_blocking
 from kinetic.text import escape_text
 
@@ -50,7 +50,6 @@ _PR_SET_CHILD_SUBREAPER = 36
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _ERROR_BYTES_MAX = 1024
 _STATE_COPY_COUNT = 2  # of a node that leads: the optimizer's, and about as much in weights, gradients and messages
-_THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
 _ALLOCATOR_SETTINGS = {
     "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
@@ -68,7 +67,6 @@ class Assignment(Struct, frozen=True):
     workers: list[WorkerSpec]
     launcher_pid: int
     sources: dict[str, bytes]  # by file, the user's modules with which the launcher has checked the job
-    snapshots: dict[str, Snapshot]
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,8 +85,7 @@ class _Child:
 @contextmanager
 def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
-    sources = read_imported_sources() if job.config.model.factory or job.config.data.factory else {}
-    job_snapshots = select_snapshots(job.model_profile.chain)
+    sources = user_process.sources if (user_process := get_user_process()) else {}
     threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
     job = replace(job, spill_threshold_bytes=threshold_bytes)
     # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
@@ -100,16 +97,14 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
             # A file that a worker opens would take the descriptor of a closed stream.
             stdout=None if sys.__stdout__ else subprocess.DEVNULL,
             stderr=None if sys.__stderr__ else subprocess.DEVNULL,
-            env={**_ALLOCATOR_SETTINGS, **os.environ, **_THREAD_LIMITS},
+            env={**_ALLOCATOR_SETTINGS, **os.environ, **THREAD_LIMITS},
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
     try:
         if process.stdin:
             with process.stdin:
-                process.stdin.write(
-                    msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources, job_snapshots))
-                )
+                process.stdin.write(msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources)))
         yield process
     finally:
         try:
@@ -286,7 +281,6 @@ def main() -> ExitCode:
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     freeze_sources(assignment.sources)  # A worker that restarts must not import an edit.
-    snapshots.update(assignment.snapshots)
     if assignment.job.config.model.factory:
         importlib.import_module("torch")
     load_kernels()  # once, so that no worker loads LLVM

@@ -19,6 +19,7 @@ import uvloop
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kinetic.backends.probe_record import ModelChangedError
 from kinetic.config import parse_size
 from kinetic.errors import (
     ConfigError,
@@ -324,7 +325,8 @@ class Worker:
             reducer,
             self._spill,
         )
-        return node, model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
+        is_brief = model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
+        return node, is_brief and not job.config.data.factory  # A corpus may be bound to the pass thread.
 
     async def _supervise_nodes(self, driver: Driver, group: NodeGroup, slot: Slot) -> ExitCode:
         node, verified_at = group.home, time.monotonic()
@@ -372,6 +374,8 @@ class Worker:
         if isinstance(error, FencedError):  # the job in the store is no longer this worker's
             if not isinstance(error, RecoveryStartedError):
                 logger.error("%s", error)
+            raise error
+        if isinstance(error, ModelChangedError) and not self._access.run_directory:  # only this machine leaves
             raise error
         detail = "\n".join([str(error), *getattr(error, "__notes__", ())])
         detail = detail if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
