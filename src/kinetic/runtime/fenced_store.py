@@ -39,6 +39,10 @@ class FencedStore:
         self._guards: tuple[Guard, ...] = ()
         self._state: RecoveryState | None = None
 
+    @property
+    def has_epoch(self) -> bool:
+        return self._state is not None
+
     def require_epoch(self, epoch: int) -> None:
         """From now on raise `RecoveryStartedError` unless the store is trusted, and has not been recovered again."""
         self._state, self._guards = RecoveryState(epoch), ()

@@ -454,9 +454,7 @@ class Leader:
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:
-        # Another worker may have answered at the address of a disk in the roster.
-        if all(name in base.locations or self._keeper.is_admitted(name) for name in changed.locations):
-            self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
+        self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
 
     def _handle_saved(self) -> None:
         if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:

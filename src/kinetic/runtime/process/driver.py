@@ -20,6 +20,7 @@ from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
 from kinetic.runtime.access import Access
+from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
@@ -28,7 +29,6 @@ from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.pruning import prune_periodically
 from kinetic.runtime.storage.snapshot import Snapshot
-from kinetic.runtime.storage.store import Store
 from kinetic.runtime.storage.versions import VersionService
 
 # After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
@@ -41,7 +41,7 @@ logger = logging.getLogger(__name__)
 class Driver:
     """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
 
-    def __init__(self, access: Access, job: Job, store: Store, disk: Disk, activity: Activity) -> None:
+    def __init__(self, access: Access, job: Job, store: FencedStore, disk: Disk, activity: Activity) -> None:
         self._plan, self._store, self._activity = job.plan, store, activity
         self._loop = asyncio.get_running_loop()
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
@@ -115,12 +115,8 @@ class Driver:
         on_result: Callable[[int | None], None],
         guards: Sequence[Guard] = (),
     ) -> None:
-        def send_requests() -> int | None:
-            if (new_revision := self._store.swap_record(key, revision, value, *guards)) and not value:
-                self._store.delete_record(key, new_revision)
-            return new_revision
-
-        self._store_threads.submit(self._call_store, send_requests, on_result)
+        request = partial(self._store.swap_record, key, revision, value, *guards)
+        self._store_threads.submit(self._call_store, request, on_result)
 
     def create_snapshot(
         self,

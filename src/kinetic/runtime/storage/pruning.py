@@ -7,6 +7,7 @@ import msgspec
 
 from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.store import Store
 
@@ -20,8 +21,10 @@ def prune_versions(disk: Disk, store: Store, idle_seconds: float) -> None:
             disk.delete_unlisted_files(stages[key], commit_record)
 
 
-async def prune_periodically(disk: Disk, store: Store, failure_timeout_seconds: float) -> None:
+async def prune_periodically(disk: Disk, store: FencedStore, failure_timeout_seconds: float) -> None:
     while True:
         await asyncio.sleep(2 * failure_timeout_seconds)
+        if not store.has_epoch:  # A recovery may need the files that an untrusted record calls obsolete.
+            continue
         with suppress(KineticError, OSError):  # The worker's other requests to the store and the disk report these.
             await asyncio.to_thread(prune_versions, disk, store, failure_timeout_seconds)
