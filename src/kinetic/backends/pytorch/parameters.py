@@ -1,6 +1,5 @@
 """A module's trainable parameters as one flat float32 buffer, which is how the learning rule sees them."""
 
-import sys
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -8,6 +7,8 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from kinetic.backends.pytorch.torch_internals import allow_retained_graphs as allow_retained_graphs
+from kinetic.backends.pytorch.torch_internals import copy_tensors, multiply_tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.wire import read_items
 
@@ -16,12 +17,6 @@ _DEVICE_VERSION_COUNT = 3  # those of the forward, the interim and the true back
 
 def create_layout(parameters: Mapping[str, Tensor]) -> Layout:
     return Layout({name: tuple(parameter.shape) for name, parameter in parameters.items()})
-
-
-def allow_retained_graphs() -> None:
-    """Keep `torch.compile` on this thread from reusing saved tensors, because a graph gets several backward passes."""
-    if config := sys.modules.get("torch._functorch.config"):  # slow to import, and `torch.compile` has done so
-        config.donated_buffer = False  # type: ignore[attr-defined]
 
 
 def compute_gradients(
@@ -53,7 +48,7 @@ def flatten_gradients(gradients: Sequence[Tensor | None], factor: float = 1.0) -
         for item in vectors
     ]
     if use_counts:
-        torch._foreach_mul_([item for item in vectors if item is not None], factor)
+        multiply_tensors([item for item in vectors if item is not None], factor)
     return vectors
 
 
@@ -83,7 +78,7 @@ class FlatParameters:
         self._device_versions = dict([*self._device_versions.items(), (key, entry)][-_DEVICE_VERSION_COUNT:])
         # CUDA kernels and cuDNN's recurrent layers need the alignment and layout of the original allocations.
         if self.parameters:
-            torch._foreach_copy_([item.data for item in self.parameters], self._split_tensor(entry[1].float()))
+            copy_tensors([item.data for item in self.parameters], self._split_tensor(entry[1].float()))
 
     @torch.no_grad()
     def multiply_gradients(self, gradients: Sequence[Array | Tensor | None]) -> float:

@@ -31,6 +31,7 @@ from kinetic.backends.pytorch.buffer_policy import BufferPolicy
 from kinetic.backends.pytorch.buffers import BufferSums, FixedState, values_decoder
 from kinetic.backends.pytorch.counters import PassPosition, advance_counters
 from kinetic.backends.pytorch.loading import load_module_state
+from kinetic.backends.pytorch.torch_internals import get_write_count, set_forward_hooks
 from kinetic.backends.spilling import spill_array
 from kinetic.errors import NonFiniteError
 from kinetic.interfaces import Tensors
@@ -66,7 +67,7 @@ class BufferEffect:
 
 
 def _get_write_stamp(buffer: Tensor) -> tuple[int, int]:
-    return buffer.data_ptr(), buffer._version
+    return buffer.data_ptr(), get_write_count(buffer)
 
 
 def _set_compiled_momentum(layer: Any, *_: object) -> None:
@@ -112,9 +113,7 @@ class ReplicaBuffers:
         self._last_microbatch = self._version_microbatch = -1
         for layer in state.batch_norms:
             vars(layer)["kinetic_statistics"] = ()
-            layer._forward_pre_hooks[_MOMENTUM_HOOK_ID] = _set_compiled_momentum
-            layer._forward_hooks[_MOMENTUM_HOOK_ID] = _average_compiled_calls
-            layer._forward_hooks.move_to_end(_MOMENTUM_HOOK_ID, last=False)  # type: ignore[attr-defined]
+            set_forward_hooks(layer, _MOMENTUM_HOOK_ID, _set_compiled_momentum, _average_compiled_calls, prepend=True)
 
     def load_values(self, data: memoryview) -> None:
         """Select the values in a result of `LeaderBuffers.encode_values`."""

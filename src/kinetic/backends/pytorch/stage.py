@@ -37,7 +37,6 @@ from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_nam
 from kinetic.backends.pytorch.parameter_writes import ParameterWriteChecker
 from kinetic.backends.pytorch.parameters import (
     FlatParameters,
-    allow_retained_graphs,
     flatten_gradients,
 )
 from kinetic.backends.pytorch.probe import PeriodicProbe, ProbeInputs
@@ -46,6 +45,7 @@ from kinetic.backends.pytorch.replica_buffers import BufferEffect, ReplicaBuffer
 from kinetic.backends.pytorch.seeding import derive_seed, find_module_generators, lock_generators, seed_generators
 from kinetic.backends.pytorch.side_sums import SideSums
 from kinetic.backends.pytorch.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
+from kinetic.backends.pytorch.torch_internals import allow_retained_graphs, get_write_count
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Gradients, Weights
@@ -208,14 +208,14 @@ class PytorchStage:
             tensors = [*saved, *forward_pass.inputs, *forward_pass.outputs, targets.labels, *targets.extras.values()]
             stash.forward_pass, stash.weight_addresses = forward_pass, self._weights.list_device_addresses()
             stash.graph_bytes = count_graph_bytes(forward_pass.outputs, tensors, self._module)
-            stash.saved_versions = [(tensor, tensor._version) for tensor in saved]
+            stash.saved_versions = [(tensor, get_write_count(tensor)) for tensor in saved]
         return result, stash
 
     @convert_memory_errors()
     def backward(self, stash: PytorchStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         loss_or_trust, gradients, count_ratio = boundary.decode_gradients(gradient, self._device)
         forward_pass = stash.forward_pass
-        if any(tensor._version != version for tensor, version in stash.saved_versions):
+        if any(get_write_count(tensor) != version for tensor, version in stash.saved_versions):
             forward_pass = None  # a later pass has overwritten a tensor, which autograd does not check under hooks
         if stash.weight_addresses != self._weights.list_device_addresses():
             forward_pass = None
