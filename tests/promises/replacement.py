@@ -24,9 +24,10 @@ from tests.cluster.support import Job, wait_until
 from tests.etcd import EtcdCluster
 from tests.promises.check import Limits, create_report
 from tests.promises.observe import Observer
+from tests.promises.samplers import read_commit_records
 
 NOTICE_SECONDS = 30
-OBSERVER_PERIODS_S = {"commit_records": 0.1, "versions": 2.0, "checkpoints": 20.0, "blocks": 20.0}
+OBSERVER_PERIODS_S = {"commit_records": 0.1, "status": 10.0, "versions": 2.0, "checkpoints": 20.0, "blocks": 20.0}
 SETTINGS = {
     "model.stages": 4,
     "model.width": 128,
@@ -47,7 +48,7 @@ class Trial:
     def read_commits(self):
         """Return each stage's commit, or None while the store cannot name them all."""
         with suppress(KineticError):
-            commits = [record.commit for _, record in sorted(self._job.run.read_commit_records().items())]
+            commits = [record.commit for _, record in sorted(read_commit_records(self._job.run).items())]
             return commits if len(commits) == self._job.run.plan.stage_count and all(commits) else None
         return None
 

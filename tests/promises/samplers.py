@@ -16,6 +16,7 @@ import safetensors.numpy
 from kinetic.errors import KineticError
 from kinetic.interfaces import Model, Tensors
 from kinetic.protocol.records import CommitRecord
+from kinetic.protocol.recovery.state import STATE_KEY, decode_state
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from kinetic.runtime.evaluation import create_evaluator
 from kinetic.runtime.job import create_job_model, open_job_dataset
@@ -68,13 +69,20 @@ def measure_admission_bytes(run: Run) -> list[int] | None:
     return byte_counts
 
 
+def read_commit_records(run: Run) -> dict[int, CommitRecord]:
+    """Raise `KineticError` while a cluster's store must be rebuilt, since `status` then says that it is not valid."""
+    if not run.access.run_directory:
+        run.store.require_epoch(decode_state(run.store.unfenced.get_records([STATE_KEY]))[0].epoch)
+    return run.read_commit_records()
+
+
 class CommitRecordSampler:
     def __init__(self) -> None:
         self._commit_records: dict[int, CommitRecord] = {}
         self._sampled_at = float("-inf")
 
     def __call__(self, run: Run) -> Iterator[events.Event]:
-        commit_records, changes = run.read_commit_records(), []
+        commit_records, changes = read_commit_records(run), []
         for stage in self._commit_records.keys() - commit_records.keys():
             changes.append(events.CommitRecordChange(stage, 0, None, ()))
         for stage, commit_record in commit_records.items():
@@ -121,7 +129,7 @@ def sample_status(run: Run) -> Iterator[events.Event]:
 def sample_versions(run: Run) -> Iterator[events.Event]:
     commits = {
         stage: commit_record.commit
-        for stage, commit_record in run.read_commit_records().items()
+        for stage, commit_record in read_commit_records(run).items()
         if commit_record.commit
     }
     for stage, tensors in run.fetch_versions(commits).items():
