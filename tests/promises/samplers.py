@@ -128,9 +128,7 @@ def sample_status(run: Run) -> Iterator[events.Event]:
 
 def sample_versions(run: Run) -> Iterator[events.Event]:
     commits = {
-        stage: commit_record.commit
-        for stage, commit_record in read_commit_records(run).items()
-        if commit_record.commit
+        stage: commit_record.commit for stage, commit_record in read_commit_records(run).items() if commit_record.commit
     }
     for stage, tensors in run.fetch_versions(commits).items():
         yield events.VersionSample(stage, commits[stage], are_finite(tensors))
@@ -177,7 +175,7 @@ def inspect_checkpoint(run: Run, directory: Path, wait_seconds: float) -> events
     with suppress(KineticError):
         pins = {
             stage: commit
-            for stage, commit_record in run.read_commit_records().items()
+            for stage, commit_record in read_commit_records(run).items()
             for commit in (*commit_record.pins, commit_record.commit)
             if commit and commit.state == entries[stage].state
         }

@@ -4,7 +4,9 @@ import math
 from functools import partial
 
 from kinetic.protocol.evacuation import Evacuation
+from kinetic.protocol.procedures import Procedure
 from kinetic.protocol.records import Member
+from kinetic.protocol.roster_editor import RosterEditor
 from kinetic.protocol.version_format import compute_checksum
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_until
@@ -19,6 +21,7 @@ class Departure:
     def __init__(self, cluster, machine, on_ready):
         self._cluster, self._machine, self._process, self._on_ready = cluster, machine, machine.process, on_ready
         self.copy_version, self.check_versions = self._process.files.copy_version, self._process.files.check_versions
+        self.write_roster = self._process.files.write_roster
         self._process.is_leaving, self._saved_at = True, None
         self._save_deadline = self.now + _SAVE_TIMEOUTS * cluster.plan.failure_timeout_seconds
         self._save_deadline += 2 * cluster.scenario.estimate_commit_seconds()
@@ -48,18 +51,20 @@ class Departure:
     def _list_members(self):
         return [Member(item.disk.worker_id, item.address, item.disk.host, item.slot) for item in self._cluster.machines]
 
-    def _poll_exit(self):
+    def _poll_exit(self, *, has_left_roster=False):
         if not self._process.is_alive:
             return
         if self._saved_at is None and (self._process.prepare_exit() or self.now > self._save_deadline):
             self._saved_at = self.now
         self._process.queue_event(self._evacuation.handle_tick)
         is_running = self._saved_at is not None and not self._process.is_blocked
-        if is_running and (
-            self._evacuation.has_timed_out() or not self._evacuation.list_unsettled_stages(self._saved_at)
-        ):
+        is_settled = is_running and not self._evacuation.list_unsettled_stages(self._saved_at)
+        if is_running and (self._evacuation.has_timed_out(self._saved_at) or (is_settled and has_left_roster)):
             self._cluster.statistics["departures"] += 1
             self._on_ready()
+        elif is_settled:
+            steps = RosterEditor(self._cluster.plan, self).leave_roster(self._process.disk.worker_id)
+            Procedure(steps, lambda _: self._poll_exit(has_left_roster=True))
         else:
             self._cluster.scheduler.call_later(self._cluster.plan.tick_seconds, self._poll_exit)
 

@@ -2,8 +2,10 @@
 
 import typing
 from collections import Counter
+from functools import partial
 
 from kinetic.protocol import messages
+from tests.simulation.departures import Departure
 from tests.simulation.network import RESET
 
 _MESSAGE_TYPES = typing.get_args(messages.Message)
@@ -158,6 +160,19 @@ class Faults:
     def inject_graceful_exit(self, seconds):
         machine = self._choose_machine()
         self.stop_gracefully(machine, lambda: self.restart_machine(machine, seconds, is_power_loss=False))
+
+    def inject_departure(self, seconds):
+        """Send SIGTERM, and a SIGKILL at the end of the notice. Other faults may keep the copies from moving."""
+        cluster = self._cluster
+
+        def end_process(machine, process):
+            if machine.process is process:
+                self.restart_machine(machine, seconds * self._random.random(), is_power_loss=False)
+
+        for machine in self._choose_machines():
+            if (process := machine.process) and process.epoch is not None and not process.is_leaving:
+                self._call_at_end(2 * seconds, end_process, machine, process)
+                Departure(cluster, machine, partial(end_process, machine, process))
 
     def inject_move(self, seconds):
         """Restart a machine, with its address and its disk, in a free slot of another stage if there is one."""

@@ -26,6 +26,8 @@ _STORE_TIMEOUTS = 4  # without an answer of the store, after which no location c
 _ANSWER_TIMEOUTS = 1  # after which a round continues without a disk's answer
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
+_AWAITED_COMMITS_MAX = 4  # Later ones are no progress, since a leader that knows no other disk never stops.
+
 
 class EvacuationHost(StoreHost, Protocol):
     """All members except the last two are those of `Host`."""
@@ -51,7 +53,7 @@ class Evacuation:
     def __init__(self, plan: Plan, member: Member, host: EvacuationHost) -> None:
         self._plan, self._member, self._host = plan, member, host
         self._stages: dict[int, _StageEvacuation] = {}
-        self._started_at = self._answered_at = host.now
+        self._answered_at = host.now
         self._polled_at = -math.inf
         self._is_polling = self._is_job_stopped = False
 
@@ -65,12 +67,17 @@ class Evacuation:
             )
         ]
 
-    def has_timed_out(self) -> bool:
+    def list_endangered_stages(self) -> list[int]:
+        """Return the stages with a version of which the last round found no copy on a disk that stays."""
+        return [stage for stage, item in self._stages.items() if item.has_last_copy and not self._is_job_stopped]
+
+    def has_timed_out(self, since: float) -> bool:
+        """Return whether the store is silent, or nothing has progressed for a long time from `since` on."""
         now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
         if self._polled_at - self._answered_at > _STORE_TIMEOUTS * timeout_seconds:
             return True
-        copied_at = max((now if item.is_copying else item.copied_at for item in self._stages.values()), default=0.0)
-        return now - max(self._started_at, copied_at) > _IDLE_TIMEOUTS * timeout_seconds
+        times = [now if item.is_copying else item.progressed_at for item in self._stages.values()]
+        return now - max([since, *times]) > _IDLE_TIMEOUTS * timeout_seconds
 
     def handle_tick(self) -> None:
         for item in self._stages.values():
@@ -124,11 +131,11 @@ class _StageEvacuation:
         self, plan: Plan, member: Member, host: EvacuationHost, stage: int, on_progress: Callable[[], None]
     ) -> None:
         self._plan, self._member, self._host, self._stage, self._on_progress = plan, member, host, stage, on_progress
-        self.is_running = self.is_copying = self._has_copied = False
-        self.copied_at = -math.inf
-        self._first_id: CommitId | None = None  # later versions do not extend the timeout, since they never end
+        self.is_running = self.is_copying = self.has_last_copy = self._has_copied = False
+        self.progressed_at, self._newest_count = -math.inf, 0
         self._excluded_ids = {member.worker_id}  # of the disks that are leaving or silent, or have failed to write
-        self._newest_id, self._newest_seen_at = CommitId(0, 0), -math.inf
+        self._newest_id = self._awaited_id = CommitId(0, 0)
+        self._newest_seen_at = -math.inf
         self._started_at = self._settled_at = -math.inf  # the start of the current round, and of the last that settled
         self._settled_id: CommitId | None = None  # the newest file then; None if all staying disks had the newest
         self._record = CommitRecord(0, member)
@@ -160,7 +167,8 @@ class _StageEvacuation:
         """`newest_id` is this disk's newest file from before `record` was read."""
         if newest_id != self._newest_id:
             self._newest_id, self._newest_seen_at = newest_id, started_at
-        self._first_id = self._first_id or newest_id
+            self._newest_count += 1
+            self._record_progress(newest_id)
         self._started_at, self._record, self._member_ids = started_at, record, member_ids
         self._versions = record.list_versions()
         self._answers, self._has_new_candidates, self._has_copied = {}, False, False
@@ -172,6 +180,12 @@ class _StageEvacuation:
         self.is_running, self._awaited_disks = True, set(asked_disks)
         for disk in asked_disks:
             self._host.check_versions(disk.address, self._stage, checksums, partial(self._handle_check, disk))
+
+    def _record_progress(self, commit_id: CommitId) -> None:
+        if self._newest_count <= _AWAITED_COMMITS_MAX:
+            self._awaited_id = self._newest_id
+        if commit_id <= self._awaited_id:
+            self.progressed_at = self._host.now
 
     def _select_disks(self, disks: Sequence[Member]) -> list[Member]:
         """Return the listed disks, and one in each of some other failure domains. Each exclusion adds a domain."""
@@ -242,8 +256,7 @@ class _StageEvacuation:
             self._host.log_event(f"{subject} is copied from this leaving disk to {target.address}")
             self._answers[target].add(version.id)
             self._has_copied = True
-            if self._first_id and version.id <= self._first_id:
-                self.copied_at = self._host.now
+            self._record_progress(version.id)
         else:
             self._host.log_event(f"cannot copy {subject} to {target.address}: {result.error}", "warning")
             self._exclude_disk(target)
@@ -295,7 +308,7 @@ class _StageEvacuation:
             self._on_progress()
 
     def _settle(self) -> None:
-        commit = self._record.commit
+        commit, self.has_last_copy = self._record.commit, not all(map(self._list_holders, self._versions))
         is_pending = self._newest_id.term == self._record.term and (not commit or self._newest_id > commit.id)
         if (
             commit and self._member.worker_id in commit.locations

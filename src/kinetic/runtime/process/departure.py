@@ -40,21 +40,24 @@ class Departure:
 
     async def wait_for_copies(self, record_repair: RecordRepair) -> None:
         """Return once disks that stay have this disk's versions and step records, or no further disk can be found."""
-        started_at, has_sent_records = time.monotonic(), False
-        while not self._evacuation.has_timed_out():
+        started_at, is_finished = time.monotonic(), False
+        while not self._evacuation.has_timed_out(started_at):
             self._activity.extend_exit()
             if self._evacuation.list_unsettled_stages(started_at):
-                has_sent_records = False
+                is_finished = False
                 await asyncio.sleep(self._plan.tick_seconds)
-            elif has_sent_records:
-                await self._leave_roster()
+            elif is_finished:
+                if stages := self._evacuation.list_endangered_stages():
+                    logger.warning(
+                        "no disk that stays has the saved versions of stages %s; keep this data directory", stages
+                    )
                 return
-            else:  # They follow the versions. A commit may arrive meanwhile, so the versions are checked once more.
+            else:  # A commit may arrive meanwhile, so the versions are checked once more.
                 await record_repair.send_blocks(self._activity.extend_exit)
-                has_sent_records = True
+                await self._leave_roster()
+                is_finished = True
         if stages := self._evacuation.list_unsettled_stages(started_at):
-            names = ", ".join(map(str, stages))
-            logger.warning("saved versions of stage %s could not be moved, so keep this data directory", names)
+            logger.warning("the saved versions of stages %s could not be moved; keep this data directory", stages)
 
     @property
     def now(self) -> float:
