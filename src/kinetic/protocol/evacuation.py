@@ -53,7 +53,7 @@ class Evacuation:
     def __init__(self, plan: Plan, member: Member, host: EvacuationHost) -> None:
         self._plan, self._member, self._host = plan, member, host
         self._stages: dict[int, _StageEvacuation] = {}
-        self._answered_at = host.now
+        self._silent_since = math.inf  # the start of the oldest poll since the store's last answer
         self._polled_at = -math.inf
         self._is_polling = self._is_job_stopped = False
 
@@ -74,7 +74,7 @@ class Evacuation:
     def has_timed_out(self, since: float) -> bool:
         """Return whether the store is silent, or nothing has progressed for a long time from `since` on."""
         now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
-        if self._polled_at - self._answered_at > _STORE_TIMEOUTS * timeout_seconds:
+        if self._polled_at - self._silent_since > _STORE_TIMEOUTS * timeout_seconds:
             return True
         times = [now if item.is_copying else item.progressed_at for item in self._stages.values()]
         return now - max([since, *times]) > _IDLE_TIMEOUTS * timeout_seconds
@@ -91,6 +91,7 @@ class Evacuation:
     def _poll_store(self) -> None:
         if not self._is_polling:
             self._is_polling, self._polled_at = True, self._host.now
+            self._silent_since = min(self._silent_since, self._polled_at)
             self._host.list_disks(self._read_commit_records)
 
     def _read_commit_records(self, disks: Sequence[Member] | None) -> None:
@@ -103,7 +104,7 @@ class Evacuation:
         self._is_polling = False
         if disks is None or records is None:
             return
-        self._answered_at = self._host.now
+        self._silent_since = math.inf
         control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control) if CONTROL_KEY in records else Control()
         self._is_job_stopped = control.is_stopped or control.failure is not None  # Then no disk stays.
         commit_records = {
