@@ -55,9 +55,9 @@ class Departure:
         if not self._process.is_alive:
             return
         if self._saved_at is None and (self._process.prepare_exit() or self.now > self._save_deadline):
-            self._saved_at = self.now
+            self._saved_at = self.now + self._cluster.plan.heartbeat_seconds  # as the worker waits for its last reports
         self._process.queue_event(self._evacuation.handle_tick)
-        is_running = self._saved_at is not None and not self._process.is_blocked
+        is_running = self._saved_at is not None and self.now >= self._saved_at and not self._process.is_blocked
         is_settled = is_running and not self._evacuation.list_unsettled_stages(self._saved_at)
         if is_running and (self._evacuation.has_timed_out(self._saved_at) or (is_settled and has_left_roster)):
             self._cluster.statistics["departures"] += 1
