@@ -61,8 +61,8 @@ def read_roster(server):
     return msgspec.json.decode(server.records.get(ROSTER_KEY, (b"{}",))[0], type=RosterRecord)
 
 
-def count_quorum(hosts, copy_count):
-    return max(1, min(copy_count, len(set(hosts.values())) - copy_count + 1))
+def count_quorum(roster, copy_count):
+    return max(1, min(copy_count, len(set(roster.hosts.values())) - roster.absent_count - copy_count + 1))
 
 
 class RosterChecker:
@@ -86,7 +86,7 @@ class RosterChecker:
             return
         self._cluster.statistics["roster removals"] += len(roster.hosts) < len(previous.hosts)
         synced_hosts = {host for name, host in previous.hosts.items() if name in self._synced_ids.get(roster.id, ())}
-        if previous.hosts and len(synced_hosts) < count_quorum(previous.hosts, self._cluster.plan.durable_copies):
+        if previous.hosts and len(synced_hosts) < count_quorum(previous, self._cluster.plan.durable_copies):
             raise Violation("roster", f"{roster} is active, but only {sorted(synced_hosts)} of {previous} have it")
         for stage, record in server.commit_records.items():
             self.check_commit_record(server, stage, record)
@@ -129,13 +129,13 @@ class Operator:
         """Return whether too few disks remain for the pending roster to become active."""
         hosts, copy_count = record.active.hosts or record.pending.hosts, self._cluster.plan.durable_copies
         live_hosts = {machine.disk.host for machine in self._cluster.machines if machine.disk.worker_id in hosts}
-        return len(live_hosts) < (count_quorum(hosts, copy_count) if record.active.hosts else copy_count)
+        return len(live_hosts) < (count_quorum(record.active, copy_count) if record.active.hosts else copy_count)
 
     def _has_lost_quorum(self):
         disks = {machine.disk.worker_id: machine.disk for machine in self._cluster.machines}
         if not (rosters := [disk.state.roster for disk in disks.values() if disk.state.roster]):
             return True
-        hosts = max(rosters, key=lambda roster: roster.id).hosts
+        roster = max(rosters, key=lambda roster: roster.id)
         is_damaged = self._cluster.checkers.durability.has_damaged_file
-        lost_hosts = {host for name, host in hosts.items() if name not in disks or is_damaged(disks[name])}
-        return len(lost_hosts) >= count_quorum(hosts, self._cluster.plan.durable_copies)
+        lost_hosts = {host for name, host in roster.hosts.items() if name not in disks or is_damaged(disks[name])}
+        return len(lost_hosts) >= count_quorum(roster, self._cluster.plan.durable_copies)

@@ -99,6 +99,7 @@ class Roster(Struct, frozen=True):
     epoch: int = 0
     number: int = 0
     hosts: dict[str, str] = {}  # the failure domain by worker id
+    absent_count: int = 0  # of the domains that had no running member when it was made
 
     @property
     def id(self) -> tuple[int, int]:

@@ -34,8 +34,12 @@ class RosterRecord(Struct, frozen=True):
 
 
 def compute_quorum(roster: Roster, durable_copies: int) -> int:
-    """Return Q. A change survives the loss of D - 1 domains, and a recovery hears from at least D."""
-    return max(1, min(durable_copies, count_domains(roster, roster.hosts) - durable_copies + 1))
+    """Return Q. A change survives the loss of D - 1 domains, and a recovery hears from at least D.
+
+    A lower Q is as safe, so domains that were already absent do not count. They could not help with the next change.
+    """
+    present_count = count_domains(roster, roster.hosts) - roster.absent_count
+    return max(1, min(durable_copies, present_count - durable_copies + 1))
 
 
 def count_domains(roster: Roster, worker_ids: Iterable[str]) -> int:

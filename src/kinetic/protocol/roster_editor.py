@@ -16,8 +16,7 @@ from kinetic.protocol.records import WORKER_PREFIX, CommitRecord, Member, Roster
 from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, RosterRecord, compute_quorum, count_domains
 
 _LEAVE_TIMEOUTS, _LEAVE_ATTEMPTS_MAX = 2, 32  # bound the time that a leaving worker spends on the roster
-# From this many disks for each copy, leaving workers would contend for the record, and are not needed for a quorum.
-_LEAVE_DISKS_PER_COPY_MAX = 8
+_SMALL_ROSTER_DISKS_PER_COPY = 8  # in a larger roster, a few absent disks do not affect the quorum
 
 
 class Membership(NamedTuple):
@@ -34,6 +33,7 @@ class RosterEditor:
     def __init__(self, plan: Plan, host: StoreHost) -> None:
         self._plan, self._host = plan, host
         self.record, self._revision = RosterRecord(), 0
+        self._small_disk_count = _SMALL_ROSTER_DISKS_PER_COPY * plan.durable_copies
         self.problem: str | None = None  # why the pending change cannot be completed
 
     async def read_membership(self) -> Membership:
@@ -59,16 +59,16 @@ class RosterEditor:
 
     async def add_disks(self, epoch: int, hosts: Mapping[str, str], membership: Membership) -> bool:
         """Return whether the keys of the disks in `hosts` may now be written, under `record.guard`."""
-        if not hosts.items() <= self.record.active.hosts.items():
-            if len(set(membership.hosts.values())) < 2 * self._plan.durable_copies:
-                # With so few domains, the predecessors of quickly replaced disks would raise the quorum beyond reach.
-                await self.remove_disks(sorted(self.record.active.hosts.keys() - membership.hosts.keys()), membership)
-            active = self.record.active
+        active = self.record.active
+        if not hosts.items() <= active.hosts.items():
             # It adds the members of all stages, so that a job's start takes few changes.
             others = {name: host for name, host in membership.hosts.items() if name not in membership.leaving_ids}
-            roster = Roster(epoch, active.number + 1, {**others, **active.hosts, **hosts})
-            if count_domains(roster, roster.hosts) < self._plan.durable_copies:
+            all_hosts = {**others, **active.hosts, **hosts}
+            if len(set(all_hosts.values())) < self._plan.durable_copies:
                 return False
+            roster = _create_roster(
+                epoch, active.number + 1, all_hosts, others.keys() - await self._find_silent_disks(others)
+            )
             await self._write_record(replace(self.record, pending=roster, retiring_ids=()))
             await self._complete_change(membership)
         elif not hosts.keys().isdisjoint(self.record.retiring_ids):
@@ -87,7 +87,10 @@ class RosterEditor:
         membership = await self.read_membership()  # From now on, no commit record adds one of these disks.
         if removed_ids := self._select_removable(removed_ids, membership):
             hosts = {worker_id: host for worker_id, host in active.hosts.items() if worker_id not in removed_ids}
-            await self._write_record(replace(self.record, pending=Roster(active.epoch, active.number + 1, hosts)))
+            roster = _create_roster(
+                active.epoch, active.number + 1, hosts, membership.hosts.keys() - membership.leaving_ids
+            )
+            await self._write_record(replace(self.record, pending=roster))
             await self._complete_change(membership)
             self._host.log_event(f"the disks of the workers {', '.join(removed_ids)} have left the roster")
 
@@ -97,11 +100,23 @@ class RosterEditor:
         for _ in range(_LEAVE_ATTEMPTS_MAX):
             with suppress(StepError):
                 roster = await self.read_roster(membership := await self.read_membership())
-                if len(roster.hosts) <= _LEAVE_DISKS_PER_COPY_MAX * self._plan.durable_copies:
+                # Many workers would contend for the record. If all are leaving, the same disks will return.
+                if len(roster.hosts) <= self._small_disk_count and membership.hosts.keys() - membership.leaving_ids:
                     await self.remove_disks([worker_id], membership)
                 return
             if self.problem or self._host.now > deadline:
                 return
+
+    async def _find_silent_disks(self, member_ids: Collection[str]) -> set[str]:
+        """A commit record names its dead members until it has a new leader, so those of a small roster are asked."""
+        active = self.record.active
+        worker_ids = [
+            name for name in active.hosts if name in member_ids and len(active.hosts) <= self._small_disk_count
+        ]
+        members = await self.read_workers(worker_ids)
+        calls = {item.worker_id: partial(self._host.write_roster, item.address, active) for item in members}
+        answers: dict[str, str | None] = await gather_calls(calls)
+        return set(worker_ids).difference(answers.values())
 
     def _select_removable(self, worker_ids: Sequence[str], membership: Membership) -> tuple[str, ...]:
         """`durable_copies` failure domains remain, also before the first commit."""
@@ -144,6 +159,11 @@ class RosterEditor:
         record = replace(record, version=self.record.version + 1)
         self._revision = await swap_record(self._host, ROSTER_KEY, self._revision, msgspec.json.encode(record))
         self.record = record
+
+
+def _create_roster(epoch: int, number: int, hosts: dict[str, str], present_ids: Collection[str]) -> Roster:
+    present_hosts = {host for worker_id, host in hosts.items() if worker_id in present_ids}
+    return Roster(epoch, number, hosts, len(set(hosts.values()) - present_hosts))
 
 
 def _order_disks(roster: Roster, membership: Membership) -> list[str]:

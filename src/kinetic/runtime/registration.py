@@ -258,7 +258,8 @@ def verify_signatures(store: Store, stored: Job) -> Job:
     """Return `stored` with verified signatures if every stage has saved a version since they were recorded."""
     if (earlier_ids := stored.model_profile.unverified_commit_ids) is None:
         return stored
-    if any(new <= old for new, old in zip(_read_commit_ids(store, stored), earlier_ids, strict=True)):
+    pairs = zip(_read_commit_ids(store, stored), earlier_ids, strict=True)
+    if any(new <= old or new[1] == 0 for new, old in pairs):  # Number 0 is a recovery's copy of an earlier version.
         return stored
     profile = replace(stored.model_profile, has_verified_signatures=True, unverified_commit_ids=None)
     return replace(stored, model_profile=profile)

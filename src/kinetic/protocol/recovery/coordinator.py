@@ -224,7 +224,9 @@ class Coordinator:
         hosts = {worker_id: reported_hosts.get(worker_id, host) for worker_id, host in selection.roster.hosts.items()}
         present_hosts = {reported_hosts[worker_id] for worker_id in hosts if worker_id in reported_hosts}
         is_replaced = self._is_exclusive or selection.risks or len(present_hosts) < self._plan.durable_copies
-        roster = Roster(epoch, 0, reported_hosts if is_replaced else hosts)
+        roster = (
+            Roster(epoch, 0, reported_hosts) if is_replaced else Roster(epoch, 0, hosts, selection.roster.absent_count)
+        )
         reports = {address: item for address, item in survey.reports.items() if item.worker_id in roster.hosts}
         calls = {
             stage: partial(Procedure, self._save_version(stage, version, epoch, survey.reports, reports))
