@@ -1,6 +1,5 @@
-"""Under `backprop`, the stages of a job that is interrupted or stopped save the same step, so its resume is exact."""
+"""Under `backprop`, a resume is exact although the stages have saved different steps."""
 
-import signal
 import time
 
 import numpy as np
@@ -10,7 +9,6 @@ from safetensors.numpy import load_file
 
 from kinetic import api
 from tests.cluster.support import wait_until
-from tests.known_bugs.support import PromiseError, check_promise
 
 MODEL_SOURCE = """
 import ctypes
@@ -62,43 +60,44 @@ def start_delay(job):
     wait_until(lambda: not delay_path.exists(), job.describe_state)
 
 
-def stop_in_backward_pass(job, action):
-    start_delay(job)
-    if action == "stop":
-        api.stop_run(job.location)
-    else:
-        for command in job.commands:
-            command.process.send_signal(signal.SIGTERM)
-    for command in job.commands:
-        command.wait_for_exit()
-
-
-def assert_equal_saved_steps(job):
-    saved_steps = [record.commit.state.step for record in job.run.read_commit_records().values()]
-    assert len(set(saved_steps)) == 1, f"{saved_steps}\n{job.describe_state()}"
-
-
-@pytest.mark.parametrize("action", ["signal", "stop"])
-def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action):
-    settings = {"training.microbatches_per_step": 1}  # With several, timing decides the order of the additions.
-    job, reference_job = (create_delayed_job(create_job, settings, microbatch_count=200) for _ in range(2))
-    job.block_completion()
-    job.start_training()
-    stop_in_backward_pass(job, action)
-    job.allow_completion()
+def assert_equal_weights(job, reference_job):
     for launcher in (job.start_training(), reference_job.start_training()):
         assert launcher.wait_for_exit() == 0, launcher.read_output()
     weights, expected = (load_file(item.final_directory / "model.safetensors") for item in (job, reference_job))
     np.testing.assert_equal(weights, expected)
 
 
-@pytest.mark.parametrize("action", ["signal", "stop"])
-def test_stages_of_a_cluster_save_the_same_step(create_job, cluster_settings, action):
-    job = create_delayed_job(create_job, cluster_settings | {"cluster.replicas": 2})
-    for name in "ab":
-        job.start_worker(name, "--processes", 3)
-    stop_in_backward_pass(job, action)
-    assert_equal_saved_steps(job)
+@pytest.mark.parametrize(
+    ("action", "delayed_stage", "holds_lock"), [("signal", 0, ""), ("stop", 1, ""), ("signal", 1, "1"), ("kill", 0, "")]
+)
+def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action, delayed_stage, holds_lock):
+    # With several microbatches a step, timing decides the order of the additions.
+    settings = {"training.microbatches_per_step": 1, "model.arguments.delayed_stage": delayed_stage}
+    job, reference_job = (create_delayed_job(create_job, settings, microbatch_count=200) for _ in range(2))
+    job.environment["HOLDS_LOCK"] = holds_lock
+    job.block_completion()
+    training = job.start_training()
+    start_delay(job)
+    if action == "stop":
+        api.stop_run(job.location)
+    elif action == "signal":
+        training.process.terminate()
+    else:
+        job.wait_for_commit_records(lambda records: records[2].commit.state.step > records[0].step)
+        training.kill_group()
+    training.wait_for_exit()
+    job.allow_completion()
+    assert_equal_weights(job, reference_job)
+
+
+def test_job_that_is_killed_repeatedly_has_the_weights_of_an_uninterrupted_job(create_job):
+    settings = SETTINGS | {"training.microbatches_per_step": 1, "data.microbatch_frames": 256, "model.width": 64}
+    job, reference_job = (create_job(settings, microbatch_count=16 * 6000) for _ in range(2))
+    for step in (500, 1500, 2500):
+        training = job.start_training()
+        job.wait_for_commit_records(lambda records, step=step: all(item.step > step for item in records.values()))
+        training.kill_group()
+    assert_equal_weights(job, reference_job)
 
 
 @pytest.mark.parametrize("dead_stage", [0, 1])
@@ -114,32 +113,6 @@ def test_workers_save_and_exit_if_a_stage_is_dead(create_job, cluster_settings, 
         worker.wait_for_exit()
         record = job.run.read_commit_records()[stage]
         assert record.commit.state.step == record.step >= expected[stage].step, job.describe_state()
-
-
-@pytest.mark.xfail(raises=PromiseError, reason="bug 56: a stage that leaves before a drain has ended misses its step")
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_stages_save_the_same_step_if_one_has_left_before_the_stop(create_job, cluster_settings, signal_number):
-    settings = {"model.arguments.delayed_stage": 1, "training.microbatches_per_step": 1}
-    job = create_delayed_job(create_job, cluster_settings | settings)
-    workers = [job.start_worker(f"machine{stage}", "--stage", stage) for stage in range(3)]
-    start_delay(job)
-    workers[1].process.send_signal(signal_number)
-    workers[1].wait_for_exit()
-    api.stop_run(job.location)
-    for worker in workers:
-        worker.wait_for_exit()
-    saved_steps = {record.commit.state.step for record in job.run.read_commit_records().values()}
-    check_promise(len(saved_steps) == 1, f"the stages have saved steps {saved_steps}")
-
-
-@pytest.mark.parametrize("delayed_stage", [0, 1])
-def test_drain_waits_for_a_pass_that_holds_the_interpreter_lock(create_job, delayed_stage):
-    settings = {"model.arguments.delayed_stage": delayed_stage, "training.microbatches_per_step": 1}
-    job = create_delayed_job(create_job, settings | {"cluster.durable_copies": 1})
-    job.environment |= {"HOLDS_LOCK": "1", "DELAY_SECONDS": "12"}
-    job.start_training()
-    stop_in_backward_pass(job, "signal")
-    assert_equal_saved_steps(job)
 
 
 @pytest.mark.parametrize(("rule", "holds_lock"), [("backprop", ""), ("synthetic", "1")])

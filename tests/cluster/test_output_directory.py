@@ -14,11 +14,8 @@ from kinetic import api
 from kinetic.errors import KineticError
 from kinetic.monitor.outputs.log import LOG_NAME, LogReader
 from kinetic.runtime.access import update_control
-from kinetic.runtime.evaluation import create_initial_parameters
-from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
 from kinetic.training import retention
-from kinetic.training.selection import CheckpointSelector
 from tests.cluster.support import MICROBATCH_FRAMES, assert_refusal, run_command, wait_until, write_shards
 from tests.cluster.test_compatibility import FIXTURE_DIRECTORY
 from tests.etcd import EtcdCluster
@@ -320,16 +317,3 @@ def test_retention_continues_while_resumes_evaluate_again(create_job):
         training.kill_group()
         marker.touch()
     assert len(list(directory.glob("periodic-*"))) <= 6
-
-
-def test_sample_of_mismatched_stages_does_not_vouch_for_a_low_training_loss(create_job):
-    job = create_job(SETTINGS | {"monitor.evaluate_seconds": 3600, "data.path": "shards"}, 1000)
-    write_shards(job.directory / "shards", 64 * MICROBATCH_FRAMES)
-    trained = Checkpoint(api.train_model(job.job_file, job.run_directory)).parameters
-    with Run(job.location) as run:
-        initial = create_initial_parameters(run.config, [], run.job.model_profile)
-        selector, loss = CheckpointSelector(run, run.config, job.run_directory), api.get_status(job.location).loss
-        selector.record_sample_training_loss(loss, 1000, trained | {"input": initial["input"]}, lambda: None)
-        assert selector.table.evaluated_training_loss > 1.5 * loss
-        selector.record_sample_training_loss(loss, 1000, trained, lambda: None)
-        assert selector.table.evaluated_training_loss <= 1.2 * loss

@@ -300,7 +300,7 @@ class AlignmentChecker:
         self._cluster, self._plan = cluster, cluster.plan
         self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
-        self.has_single_faults = False  # the job recovers from each fault before the next
+        self.has_lost_pin = False  # no copy of a common cut was reachable for 10 failure timeouts
 
     def check_forward(self, batch, state):
         plan, step = self._plan, batch // self._plan.batches_per_step
@@ -338,14 +338,16 @@ class AlignmentChecker:
         return find_open_step(plan, applied | available & (1 << plan.get_step_end(step)) - 1) > step
 
     def _check_backprop_step(self, state, batches, expected):
-        """No gradient comes from older weights. Newer ones are used only after overlapping failures."""
+        """Every gradient is exact. Newer weights are allowed only if the common cut's pins may be missing."""
         if batches != [batch for batch in expected if not state.parent.applied >> batch & 1]:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
-        is_exact = self.is_failure_free or self.has_single_faults
+        cluster = self._cluster
+        has_recovered = any(record.epoch for record in cluster.commit_records.values())
+        is_exact = not (cluster.is_resumed or has_recovered or self.has_lost_pin)
         prefix = (1 << expected[0]) - 1
         for version in versions:
-            if prefix & ~version.applied or (is_exact and version.applied != prefix):
+            if prefix & ~version.applied or (is_exact and version.applied != state.parent.applied):
                 raise Violation("alignment", f"backprop step {state.step} used gradients of step {version.step}")
 
     def _has_feedback(self, state, step):

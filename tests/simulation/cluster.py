@@ -75,7 +75,7 @@ class Cluster:
         self.commit_records = {}  # by stage
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
-        self.checkpoint_request = self.served_request = 0
+        self.checkpoint_request = self.served_request = self.sample_id = 0
         self.checkers, self.roster_checker = Checkers(self), RosterChecker(self)
         self.machines = []
         for stage in range(self.plan.stage_count):
@@ -142,7 +142,12 @@ class Cluster:
     def request_checkpoint(self):
         self.checkpoint_request += 1
         self.print_trace("exporter", f"makes request {self.checkpoint_request}")
-        self.store.write_record(CONTROL_KEY, msgspec.msgpack.encode(Control(self.checkpoint_request)))
+        self.set_sample_id(self.sample_id)
+
+    def set_sample_id(self, sample_id):
+        self.sample_id = sample_id
+        control = Control(self.checkpoint_request, sample_id=sample_id)
+        self.store.write_record(CONTROL_KEY, msgspec.msgpack.encode(control))
 
     def add_checkpoint(self, pins):
         files = [self.checkers.consistency.read_pin(stage, pins[stage]) for stage in sorted(pins)]

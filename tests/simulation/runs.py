@@ -73,9 +73,11 @@ def run_with_faults(cluster):
     scale = max(1.0, cluster.scenario.estimate_step_seconds())
     mean_gap_seconds, checkpoint_share = scale * random.choice([0.2, 0.6, 1.5]), random.choice([0, 0.3, 0.6])
     cluster.scheduler.run_for(random.choice([0, 1, 1.5]))
-    for _ in range(random.randint(1, 30)):
+    for index in range(random.randint(1, 30)):
         if random.random() < checkpoint_share and (random.random() < 0.3 or not is_exporting(cluster)):
             cluster.request_checkpoint()
+        elif cluster.checkpoint_request:  # The checkers allow for cuts only after a request.
+            cluster.set_sample_id(index % 4)
         cluster.scheduler.run_for(random.expovariate(1 / mean_gap_seconds))
         if cluster.is_finished():
             break

@@ -13,9 +13,7 @@ from tests.simulation.scenario import create_cluster
 
 
 def start_exact_run(seed=0, **changes):
-    cluster = start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
-    cluster.checkers.alignment.has_single_faults = True
-    return cluster
+    return start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
 
 
 def inject_faults(cluster, stage, fault_name):
@@ -34,6 +32,7 @@ def inject_faults(cluster, stage, fault_name):
         cluster.scheduler.run_for(3.03)
         await_recovery(cluster, faults)
     finish_job(cluster, faults)
+    assert not cluster.checkers.alignment.has_lost_pin
 
 
 @pytest.mark.parametrize("fault_name", ["long pass", "follower crash", "leader crash", "handover"])
@@ -107,13 +106,14 @@ def test_backprop_is_exact_if_the_stages_exit_or_crash_one_after_another(gap_sec
 
 
 def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():
-    cluster = start_training(create_cluster(rule="backprop", replica_count=1, microbatch_count=1200))
+    cluster = start_exact_run(replica_count=1)
     run_until(cluster, lambda: select_start_pin(cluster.plan, cluster.commit_records[1]))
     faults, pin = Faults(cluster), select_start_pin(cluster.plan, cluster.commit_records[1])
     for machine in cluster.machines:
         faults.restart_machine(machine, 0.01, is_power_loss=False)
         machine.disk.files.pop((1, pin.id), None)
     finish_job(cluster, faults)
+    assert cluster.checkers.alignment.has_lost_pin
 
 
 def test_backprop_is_exact_if_a_sole_replica_saves_a_step_and_crashes_before_sending_its_gradient():

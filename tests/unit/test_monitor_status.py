@@ -10,7 +10,6 @@ from pyroaring import BitMap
 from rich.console import Console
 
 from kinetic import api
-from kinetic.errors import KineticError
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.monitor.outputs.progress import describe_binding_limit
 from kinetic.monitor.outputs.prometheus import encode_metrics
@@ -23,7 +22,6 @@ from kinetic.monitor.status.observer import Observer
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import CONTROL_KEY, Control, WorkerRecord
 from kinetic.runtime.run import Run
-from kinetic.training.aligned_versions import fetch_aligned_parameters
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
 
 
@@ -326,26 +324,6 @@ def test_summary_names_the_limit_that_binds_first():
     plan, footprints = create_plan(max_staleness_steps=100), [Footprint(4000, 2400), Footprint(10, 10), Footprint(0, 0)]
     assert describe_binding_limit(plan, footprints).endswith("100 steps of 10.16KiB: K binds first.")
     assert describe_binding_limit(replace(plan, max_staleness_steps=101), footprints).endswith("buffer binds first.")
-
-
-def test_evaluation_takes_each_version_at_the_same_point_in_the_data(run, monkeypatch):
-    batch_counts = [200, 150, 100, 50]
-
-    def advance_stages(_seconds):
-        for stage in range(4):
-            batch_counts[stage] += 50
-            run.change_state(stage, step=batch_counts[stage], applied=encode_ids(BitMap(range(batch_counts[stage]))))
-
-    def fetch_versions(_run, commits):
-        return {stage: {f"model/{stage}": commit.state.step} for stage, commit in commits.items()}
-
-    advance_stages(0)
-    with Run(run.directory) as client:
-        monkeypatch.setattr(Run, "fetch_versions", fetch_versions)
-        assert fetch_aligned_parameters(client, advance_stages) == (2500, dict.fromkeys("0123", 250))
-        monkeypatch.undo()
-        with pytest.raises(KineticError, match="no saved version is reachable for stage 0"):
-            fetch_aligned_parameters(client, advance_stages)
 
 
 @pytest.mark.parametrize("silent_stage", [None, 20])

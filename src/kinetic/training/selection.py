@@ -1,7 +1,6 @@
 """Takes and evaluates a run's checkpoints, retains the useful ones, and judges the run by their held-out scores."""
 
 import json
-import math
 import shlex
 import shutil
 import threading
@@ -197,16 +196,6 @@ class CheckpointSelector:
             if loss is not None and (lowest is None or loss < lowest):
                 self.table.evaluated_training_loss = loss
                 self.table.write_scores()
-
-    def record_sample_training_loss(
-        self, loss: float | None, microbatch_count: int, parameters: Tensors, on_batch: Callable[[], None]
-    ) -> None:
-        """A sample's stages may be a few commits apart, so `loss` counts only as far as their own loss confirms it."""
-        lowest = self.table.evaluated_training_loss
-        if loss is not None and microbatch_count and (lowest is None or loss < lowest):
-            result = self.evaluator.evaluate_parameters(parameters, on_batch, 1, microbatch_count=microbatch_count)[0]
-            if math.isfinite(result.metrics["loss"]):
-                self.record_training_loss(max(loss, result.metrics["loss"]))
 
     def score_training_sample(self, name: str) -> tuple[Score, PredictionSummary]:
         microbatch_count, parameters = _read_parameters(self.directory / name)

@@ -345,9 +345,7 @@ class MonitorService:
             training_loss = self.status.loss
             score = self._selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
             self._log_metrics(f"After {microbatch_count:,} microbatches", microbatch_count, score.metrics)
-            self._selector.record_sample_training_loss(
-                training_loss, microbatch_count, parameters, self._sleep_while_open
-            )
+            self._selector.record_training_loss(training_loss)
         return time.monotonic() - started_at - waited_seconds
 
     def _score_requested_checkpoint(self, microbatch_count: int | None) -> None:

@@ -113,7 +113,10 @@ class Buffer:
 
     def has_space(self, version: Version | None, attempt_count: int = 1) -> bool:
         """Return whether further attempts fit, with the version that they would hold."""
-        attempt_bytes = self._largest_bytes[self.is_backlogged] or self._largest_bytes[False]
+        # A backlogged pass keeps no more than another, and its first size may be an outlier.
+        attempt_bytes = min(
+            filter(None, (self._largest_bytes[self.is_backlogged], self._largest_bytes[False])), default=0
+        )
         attempt_bytes = max(attempt_bytes, self._overflow.byte_count if self._overflow else 0)
         version_bytes = len(version.message.data) if version and not version.reference_count else 0
         interim_bytes = min(len(self.attempts) + attempt_count, self._interim_count_max) * self._output_bytes

@@ -41,7 +41,6 @@ from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.departure import Departure
-from kinetic.runtime.process.drain import drain_pipeline
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.pass_errors import ReportingStage
@@ -152,8 +151,6 @@ class Worker:
         if training.cancelled() and self._has_epoch and not self._access.run_directory:
             member = Member(disk.worker_id, driver.network.address, disk.host, 0)
             departure = Departure(self._plan, member, self._store, driver.versions, disk, self._activity)
-        if exit_code == ExitCode.STOPPED:
-            await drain_pipeline(self._job, self._store, driver, self._activity)
         await self._leave_job(driver, disk, releases_slot=departure is not None)
         if departure:
             await departure.wait_for_copies(record_repair)
@@ -419,7 +416,6 @@ class Worker:
 
     async def _wait_for_late_workers(self, driver: Driver, disk: Disk) -> None:
         """Machines notice `stop` at different times, and a leader needs the disks of others to save its steps."""
-        await drain_pipeline(self._job, self._store, driver, self._activity)
         await self._save_steps(driver, compute_stop_seconds(self._job))
         stages = self._list_writing_stages(disk)
         await wait_for_leaders(self._job, self._store, driver.network, self._activity, stages, is_stopped=True)
