@@ -102,6 +102,12 @@ def test_only_the_built_in_model_with_a_look_ahead_uses_old_weights_and_sheds(ov
     assert not other.has_overlap and other.quorum == other.batches_per_step and not other.allows_shedding
 
 
+@pytest.mark.parametrize("override", ["training.betas=[0.95,0.99]", "training.learning_rate=0.03"])
+def test_high_rate_or_momentum_uses_no_old_weights(override):
+    plan = plan_job(override)
+    assert not plan.has_overlap and plan.quorum == plan.batches_per_step
+
+
 def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     plan, explicit, unlimited = (plan_job(f"limits.max_staleness_steps={steps}") for steps in ("none", 1000, 100_000))
     steps, long_plan = (0, 800, 1599), plan_job(step_count=50_000)

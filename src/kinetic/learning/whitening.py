@@ -2,8 +2,9 @@
 
 A late gradient makes the weights oscillate along the directions of high curvature, which are also those of high
 gradient variance. Each tensor is viewed as a matrix G. For each of its two axes, the transform P multiplies the leading
-eigenvectors of the covariance (G G' or G' G), and their complement, by sqrt(2 / (1 + v)). Here v is the variance in
+eigenvectors of the gradient's covariance, and their complement, by sqrt(2 / (1 + v)). Here v is the variance in
 that direction over the mean of all directions. An element that is zero stays zero, which keeps unused rows and masks.
+The covariance is about the recent mean, because a gradient that persists is no oscillation and needs the full rate.
 
 Array names end in their dimensions: N is the size of an axis, M that of the other axis, and R the rank.
 """
@@ -21,7 +22,7 @@ RANK_MAX = 16
 # After the first `_INITIAL_STEPS`, in each of which both happen, the covariances get a sample and the bases are renewed
 # with these periods.
 SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
-AVERAGE_SAMPLES = 16
+AVERAGE_SAMPLES, MEAN_SAMPLES = 16, 4  # the lengths of the moving covariances and of the moving mean
 _EXPLICIT_SIZE_MAX = 128  # along a shorter axis, one product with an N x N matrix is faster than two of rank R
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 _SQUARE_SUM_MIN, _PRODUCT_MIN = 1e-30, 1e-12
@@ -37,9 +38,9 @@ class _Axis:
         self._products_NR[:], self._variances_R[:] = self._basis_NR / size, 1 / size
         self.update_transform()
 
-    def observe_gradient(self, gradient_NM: Array, square_sum: float, rate: float) -> None:
+    def observe_deviation(self, deviation_NM: Array, square_sum: float, rate: float) -> None:
         self._products_NR *= 1 - rate
-        self._products_NR += gradient_NM @ (gradient_NM.T @ (self._basis_NR * (rate / square_sum)))
+        self._products_NR += deviation_NM @ (deviation_NM.T @ (self._basis_NR * (rate / square_sum)))
 
     def renew_basis(self) -> None:
         self._basis_NR[:], triangle_RR = np.linalg.qr(self._products_NR)
@@ -74,6 +75,19 @@ class _WhitenedTensor:
     def __init__(self, shape: tuple[int, ...], weights: Array, values: Array) -> None:
         self.weights, self.values, self.matrix = weights, values, values.reshape(_get_matrix_shape(shape))
         self.axes = {axis: _Axis(self.matrix.shape[axis], rank) for axis, rank in _select_ranks(shape).items()}
+        self.mean = np.zeros(self.matrix.shape if self.axes else 0, np.float32)
+
+    def observe_gradient(self, sample_count: int, *, renews_bases: bool) -> None:
+        deviation = self.matrix - self.mean
+        native.add_scaled(self.mean.ravel(), deviation.ravel(), 1 / min(sample_count, MEAN_SAMPLES))
+        if (square_sum := native.sum_squares(deviation.ravel())) < _SQUARE_SUM_MIN:
+            self.mean[:] = self.matrix  # before the deviations decay to subnormals
+            return
+        for index, axis in self.axes.items():
+            rate = 1 / min(sample_count, AVERAGE_SAMPLES)
+            axis.observe_deviation(deviation.T if index else deviation, square_sum, rate)
+            if renews_bases:
+                axis.renew_basis()
 
     def transform_matrix(self, matrix: Array) -> Array:
         for index, axis in self.axes.items():
@@ -94,15 +108,10 @@ class Whitener:
         self._step_count += 1
         initial_count = min(self._step_count, _INITIAL_STEPS)
         period_count, phase = divmod(self._step_count - initial_count, SAMPLE_PERIOD_STEPS)
-        rate = 1 / min(initial_count + period_count, AVERAGE_SAMPLES)
         for index, tensor in self._iterate_tensors(has_gradient):
-            if not phase and (square_sum := native.sum_squares(tensor.values)) > _SQUARE_SUM_MIN:
-                # The tensors take turns, so that no step has all the decompositions.
+            if not phase:  # The tensors take turns, so that no step has all the decompositions.
                 is_due = not period_count or (period_count + index) % (BASIS_PERIOD_STEPS // SAMPLE_PERIOD_STEPS) == 0
-                for axis_index, axis in tensor.axes.items():
-                    axis.observe_gradient(tensor.matrix.T if axis_index else tensor.matrix, square_sum, rate)
-                    if is_due:
-                        axis.renew_basis()
+                tensor.observe_gradient(initial_count + period_count, renews_bases=is_due)
             result = tensor.transform_matrix(tensor.matrix)
             native.replace_nonzero(tensor.values, (tensor.transform_matrix(result) if is_squared else result).ravel())
 
@@ -112,28 +121,32 @@ class Whitener:
             native.replace_change(tensor.weights, tensor.values, tensor.transform_matrix(tensor.matrix).ravel())
 
     def dump_state(self) -> Tensors:
-        states = {name: axis.state for name, axis in self._iterate_axes()}
-        return states | {f"{self._prefix}step_count": np.array([self._step_count])}
+        return self._get_arrays() | {f"{self._prefix}step_count": np.array([self._step_count])}
 
     def load_state(self, state: Tensors) -> None:
         """A tensor that was not whitened when `state` was saved starts from the identity."""
         self._step_count = int(state.get(f"{self._prefix}step_count", np.zeros(1))[0])
-        for name, axis in self._iterate_axes():
-            if name in state and state[name].shape == axis.state.shape:
-                axis.state[:] = state[name]
+        for name, values in self._get_arrays().items():
+            if name in state and state[name].shape == values.shape:
+                values[:] = state[name]
+        for tensor in self._tensors:
+            for axis in tensor.axes.values():
                 axis.update_transform()
 
     def _iterate_tensors(self, has_gradient: Sequence[bool]) -> Iterator[tuple[int, _WhitenedTensor]]:
         return ((index, item) for index, item in enumerate(self._tensors) if has_gradient[index] and item.axes)
 
-    def _iterate_axes(self) -> Iterator[tuple[str, _Axis]]:
+    def _get_arrays(self) -> Tensors:
+        arrays = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
-            yield from ((f"{self._prefix}{name}/{index}", axis) for index, axis in tensor.axes.items())
+            arrays[f"{self._prefix}{name}/mean"] = tensor.mean
+            arrays |= {f"{self._prefix}{name}/{index}": axis.state for index, axis in tensor.axes.items()}
+        return arrays
 
 
 def estimate_whitening_bytes(layout: Layout) -> int:
-    """Return the size of `Whitener.dump_state`."""
-    return sum(
+    """Return an upper bound of the arrays of `Whitener.dump_state`."""
+    return 4 * layout.size + sum(
         4 * (2 * _get_matrix_shape(shape)[axis] + 1) * rank
         for shape in layout.shapes.values()
         for axis, rank in _select_ranks(shape).items()

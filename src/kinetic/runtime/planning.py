@@ -16,6 +16,8 @@ _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4
 _TREE_REPLICAS_MIN = 8
 _ADVANCE_PIN_COUNT_MAX = 24
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
+# Above these, old weights raise the loss (journal/one-learning-rule.md).
+_DAMPED_RATE_MAX, _DAMPED_MOMENTUM_MAX = 0.004, 0.9
 
 
 def _select_batch_microbatches(config: JobConfig) -> int:
@@ -69,9 +71,15 @@ def _scale_time(config: JobConfig) -> float:
     return max(1.0, _count_workers_per_core(config) / 4)
 
 
-def _tolerates_old_weights(config: JobConfig) -> bool:
-    """Old weights and shedding need the look-ahead at every stage, which the built-in model from random weights has."""
-    return not (config.model.factory or config.model.initial_weights) and config.training.lookahead_steps != 0
+def _has_lookahead(config: JobConfig) -> bool:
+    """Old weights and shedding need a look-ahead at every stage, which the built-in model from random weights has."""
+    is_tuned_model = not (config.model.factory or config.model.initial_weights)
+    return is_tuned_model and config.training.rule == "synthetic" and config.training.lookahead_steps != 0
+
+
+def _allows_old_weights(config: JobConfig) -> bool:
+    is_damped = config.training.betas[0] <= _DAMPED_MOMENTUM_MAX and config.training.learning_rate <= _DAMPED_RATE_MAX
+    return config.training.rule == "delayed" or (is_damped and _has_lookahead(config))
 
 
 def _select_lead_fraction(max_staleness_steps: int | None, step_count: int) -> float:
@@ -115,7 +123,6 @@ def create_plan(
     commit_seconds = max(0.5 if is_local else 0.25, size_seconds)
     step_count = (microbatch_count - first_microbatch) // config.training.microbatches_per_step
     has_explicit_limit = bool(limits.max_staleness_steps or limits.buffer_bytes)
-    is_tolerant = config.training.rule == "synthetic" and _tolerates_old_weights(config)
     plan = Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -127,9 +134,9 @@ def create_plan(
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         lead_fraction_max=_select_lead_fraction(limits.max_staleness_steps, step_count),
         has_lag_limit=not has_explicit_limit,
-        allows_old_weights=config.training.rule == "delayed" or is_tolerant,
+        allows_old_weights=_allows_old_weights(config),
         outruns_slower_stages=has_explicit_limit,
-        allows_shedding=is_tolerant,
+        allows_shedding=_has_lookahead(config),
         max_unsaved_steps=limits.max_unsaved_steps,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
