@@ -1,3 +1,4 @@
+import os
 from types import SimpleNamespace
 from unittest import mock
 
@@ -5,8 +6,8 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.runtime.job import Job
+from kinetic.runtime.process.gpus import assign_gpu
 from kinetic.runtime.process.watchdog import PASS_QUEUE, SETUP_QUEUE, STEP_QUEUE, Activity, Watchdog
-from kinetic.runtime.process.worker import _assign_gpu
 
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
 
@@ -41,13 +42,22 @@ def test_setup_has_ten_times_the_timeout_of_a_pass_and_does_not_raise_it():
     assert watchdog.describe_hang() == "building the model has not returned for 600 s"
 
 
-@pytest.mark.parametrize(("device", "expected"), [("cuda", [0, 1, 2, 0]), ("cuda:1", [1] * 4)])
-def test_workers_of_a_machine_take_its_gpus_in_turn(device, expected):
+@pytest.mark.parametrize(
+    ("device", "visible_names", "expected"),
+    [("cuda", None, "0120"), ("cuda:1", None, "1111"), ("cuda", "7,4,5", "7457"), ("cuda:1", "7,4,5", "4444")],
+)
+def test_workers_of_a_machine_each_see_one_of_its_gpus_in_turn(device, visible_names, expected):
     pytest.importorskip("torch")
     config = load_config(overrides=["model.factory=package:function", f"model.device={device}"])
     job = Job(run_id="", config=config, plan=PLAN, data_fingerprint="", import_paths=[])
-    with mock.patch("torch.cuda.device_count", return_value=3):
-        assert [_assign_gpu(job, index).config.model.device for index in range(4)] == [f"cuda:{i}" for i in expected]
+    environment = {"CUDA_VISIBLE_DEVICES": visible_names} if visible_names else {}
+    for process_index, expected_name in enumerate(expected):
+        with (
+            mock.patch("torch.cuda.device_count", return_value=3),
+            mock.patch.dict(os.environ, environment, clear=True),
+        ):
+            assert assign_gpu(job, process_index).config.model.device == "cuda:0"
+            assert os.environ["CUDA_VISIBLE_DEVICES"] == expected_name
 
 
 def test_optimizer_construction_does_not_raise_the_timeout():

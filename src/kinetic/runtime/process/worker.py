@@ -42,6 +42,7 @@ from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verif
 from kinetic.runtime.network.addresses import parse_address
 from kinetic.runtime.process.departure import Departure
 from kinetic.runtime.process.driver import Driver
+from kinetic.runtime.process.gpus import assign_gpu
 from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.pass_errors import ReportingStage
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
@@ -94,7 +95,7 @@ def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -
         read_control(store)
     create_directory(directory)
     with open_directory(directory) as opened_directory, lock_directory(directory, timeout_seconds=5):
-        worker = Worker(access, _assign_gpu(job, spec.process_index), spec, activity, store, opened_directory)
+        worker = Worker(access, assign_gpu(job, spec.process_index), spec, activity, store, opened_directory)
         configure_logging(opened_directory, uses_stderr=not access.run_directory)
         loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
         try:
@@ -102,17 +103,6 @@ def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -
         except RecoveryStartedError as error:
             logger.warning("%s This worker restarts.", error)
             return ExitCode.EVICTED
-
-
-def _assign_gpu(job: Job, process_index: int) -> Job:
-    """Plain "cuda" gives the workers of a machine its visible GPUs in turn."""
-    config = job.config
-    if config.model.device != "cuda" or not config.model.factory:
-        return job
-    import torch  # PyTorch is optional
-
-    device = f"cuda:{process_index % max(1, torch.cuda.device_count())}"
-    return replace(job, config=replace(config, model=replace(config.model, device=device)))
 
 
 class Worker:
