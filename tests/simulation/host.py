@@ -81,7 +81,7 @@ class NodeHost:
         if self.process.files.snapshot is snapshot:
             self.process.files.snapshot = None
 
-    def load_version(self, commit, addresses, on_result):
+    def load_version(self, commit, addresses, on_result, *, is_pin):
         def handle_file(data):
             on_result(decode_version(data)[1] if data else f"no valid copy at {', '.join(addresses)}")
 

@@ -148,6 +148,9 @@ class Host(StoreHost, Protocol):
         """Ask the disk at `address` which of these version files it holds. The result is None without an answer."""
 
     def load_version(
-        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None]
+        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
     ) -> None:
-        """Pull the commit's file from any of `addresses` and verify it. A string says why no copy was usable."""
+        """Pull the commit's file from any of `addresses` and verify it. A string says why no copy was usable.
+
+        Unless `is_pin`, a disk refuses the request if it knows that a later commit was acknowledged.
+        """

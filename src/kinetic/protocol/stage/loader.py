@@ -14,14 +14,20 @@ class Loader:
     """Asks until a copy verifies."""
 
     def __init__(
-        self, context: Context, commit: Commit, reports: Iterable[ReplicaReport], on_loaded: Callable[[Tensors], None]
+        self,
+        context: Context,
+        commit: Commit,
+        reports: Iterable[ReplicaReport],
+        on_loaded: Callable[[Tensors], None],
+        *,
+        is_pin: bool = False,
     ) -> None:
         self._context, self._host, self.commit, self._on_loaded = context, context.host, commit, on_loaded
         self._retry_at: float | None = context.host.now  # None while a request is outstanding
         self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
             context.member.worker_id: 0.0
         }
-        self.stall = Stall()
+        self.stall, self._is_pin = Stall(), is_pin
         self._problem: str | None = None
 
     def describe_wait(self) -> str:
@@ -43,7 +49,8 @@ class Loader:
             return
         members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
         members.sort(key=lambda member: self._slowdowns.get(member.worker_id, 1.0))
-        self._host.load_version(self.commit, [member.address for member in members], self._handle_result)
+        addresses = [member.address for member in members]
+        self._host.load_version(self.commit, addresses, self._handle_result, is_pin=self._is_pin)
 
     def _handle_result(self, result: Tensors | str) -> None:
         if not isinstance(result, str):

@@ -85,7 +85,8 @@ class Recomputation:
 
     def _load_pin(self, pin: Commit) -> None:
         self._pin = pin
-        self._loader = Loader(self._context, pin, self._get_record().replicas, partial(self._handle_pin, pin))
+        reports = self._get_record().replicas
+        self._loader = Loader(self._context, pin, reports, partial(self._handle_pin, pin), is_pin=True)
         self._loader.handle_tick()
 
     def _handle_pin(self, pin: Commit, tensors: Tensors) -> None:

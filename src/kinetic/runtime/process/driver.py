@@ -150,9 +150,10 @@ class Driver:
         self._start_task(self.versions.check_versions(address, stage, checksums), on_result)
 
     def load_version(
-        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None]
+        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
     ) -> None:
-        self._start_task(self.versions.load_version(self._get_leading_stage(), commit, addresses), on_result)
+        stage = self._get_leading_stage()
+        self._start_task(self.versions.load_version(stage, commit, addresses, is_pin=is_pin), on_result)
 
     def _get_leading_stage(self) -> int:
         assert self.group

@@ -17,7 +17,7 @@ from kinetic.runtime.storage.transfer import fetch_identity
 
 # After `stop`, the wait in failure timeouts for a silent leader or disk. A spare would replace it after as long.
 STOP_TIMEOUTS = 8
-BUSY_TIMEOUTS_MAX = 40  # the longest that an exiting worker waits for a drain, or for slow commits
+BUSY_TIMEOUTS_MAX = 40  # the longest that an exiting worker waits for slow commits
 
 
 def compute_stop_seconds(job: Job) -> float:

@@ -155,9 +155,11 @@ class VersionService:
             return (await channel.receive(transfer.RosterWritten)).worker_id
         return None
 
-    async def load_version(self, stage: int, commit: Commit, addresses: Sequence[str]) -> Tensors | str:
+    async def load_version(
+        self, stage: int, commit: Commit, addresses: Sequence[str], *, is_pin: bool = False
+    ) -> Tensors | str:
         own_first = sorted(addresses, key=lambda address: address != self._network.address)
-        return await transfer.fetch_version(self._network, stage, commit, own_first, is_newest=True)
+        return await transfer.fetch_version(self._network, stage, commit, own_first, is_newest=not is_pin)
 
     def _get_snapshot_content(self, request: CopyRequest) -> bytes | SourceFile:
         if not self._snapshot or (self._snapshot.stage, self._snapshot.id) != (request.stage, request.id):
