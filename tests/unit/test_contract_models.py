@@ -32,6 +32,7 @@ from torch.nn import functional
 
 from kinetic.backends.probe_record import ModelChangedError
 from kinetic.backends.pytorch import probe
+from kinetic.backends.pytorch.rebuild_probe import describe_inputs
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model
@@ -511,6 +512,37 @@ def test_only_a_new_build_is_refused_after_a_change_of_the_factorys_file(program
         reopen(is_validated=True).evaluate(chain.get_parameters(), chain.dataset.iterate_validation())
     reopen(is_validated=True).create_stage(1)
     reopen_model(resumed := reopen(), resumed.profile, is_validated=True).create_stage(0)
+
+
+def build_configured_pipeline(settings):
+    def create_optimizer(parameters, _):
+        return torch.optim.AdamW(parameters.values(), settings["lr"], betas=(0.9, settings["beta"]))
+
+    stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 64), nn.Dropout(settings["dropout"])), nn.Linear(64, CLASS_COUNT)]
+    loss = nn.CrossEntropyLoss(label_smoothing=settings["smoothing"])
+    return Pipeline(stages, loss=loss, create_optimizer=create_optimizer)
+
+
+@pytest.mark.parametrize(
+    ("name", "stage", "message"),
+    [("dropout", 0, "other outputs"), ("smoothing", 1, "other outputs"), ("lr", 0, "lr=0.2"), ("beta", 1, "betas=0.2")],
+)
+def test_restarted_worker_refuses_an_edited_setting_that_only_training_uses(name, stage, message):
+    settings = {"dropout": 0.1, "smoothing": 0.1, "lr": 0.1, "beta": 0.1}
+    chain = Chain(partial(build_configured_pipeline, settings))
+    settings[name] = 0.2
+    reopen = partial(reopen_model, chain.model, chain.model.profile, is_validated=True)
+    with pytest.raises(ModelChangedError, match=f"stage {stage} .*{message}"):
+        (model := reopen()).create_stage(stage)
+        model.create_optimizer(stage, None)
+    if name != "smoothing":
+        assert reopen().evaluate(chain.get_parameters(), chain.dataset.iterate_validation()) == chain.evaluate_model()
+
+
+def test_job_record_holds_no_input_tokens():
+    tokens = torch.randint(1, 30_000, (4, 200)) * (torch.arange(200) < 150)
+    (spec,) = describe_inputs(probe.ProbeInputs([tokens], {}), None, torch.device("cpu")).tensors
+    assert spec.shape == (4, 200) and len(spec.data) < 40
 
 
 @parametrize_programs({"torch": CHANGED_PROGRAMS["torch"]})

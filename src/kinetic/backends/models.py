@@ -17,6 +17,7 @@ def create_model(
     profile: ModelProfile | None = None,
     *,
     is_validated: bool = False,
+    is_trained: bool = False,
     replica_count: int = 1,
     has_explicit_staleness_limit: bool = False,
     saved_parameters: Tensors | None = None,
@@ -24,7 +25,8 @@ def create_model(
     """Raises `ConfigError` for a model that cannot be trained on `dataset`.
 
     `profile` is that of the job, or of the job that it continues, and fixes the split into stages. With `is_validated`
-    it was measured for these settings, so the dry run of the whole model is skipped.
+    it was measured for these settings, so the dry run of the whole model is skipped. With `is_trained` the model is
+    only evaluated, so its heads, optimizers and unsaved state are not checked.
 
     With `saved_parameters`, the file `model.initial_weights` is not read. A PyTorch model loads those tensors instead,
     and all others keep the values of a model without that setting.
@@ -46,6 +48,7 @@ def create_model(
     result: Model = adapter.PytorchModel(
         *(model, training, predictor, dataset, profile),
         is_validated=is_validated,
+        is_trained=is_trained,
         replica_count=replica_count,
         has_explicit_staleness_limit=has_explicit_staleness_limit,
         saved_parameters=saved_parameters,

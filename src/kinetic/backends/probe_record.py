@@ -30,24 +30,39 @@ class InputSpec(Struct, frozen=True, array_like=True):
     is_on_host: bool
 
 
-class ProbeRecord(Struct, frozen=True, array_like=True):
-    """A stage's outputs in evaluation mode, for drawn parameters and inputs."""
+class StageInputs(Struct, frozen=True, array_like=True):
+    tensors: list[InputSpec]
+    named_tensors: dict[str, InputSpec]
+    targets: dict[str, InputSpec] = {}  # of the last stage: the fields of `Targets`, and "extras/NAME"
+    input_time: int = 0
+    label_count: float = 0.0
 
-    inputs: list[InputSpec]
-    named_inputs: dict[str, InputSpec]
-    fingerprints: list[list[float]]  # one for each output
-    tolerance: float  # it is above `CPU_FLOAT32_TOLERANCE` if the outputs are sensitive to rounding errors
+
+class ModeRecord(Struct, frozen=True, array_like=True):
+    """The results of a forward pass with drawn parameters and inputs."""
+
+    fingerprints: list[list[float]]  # one for each output, and then for the loss
+    tolerance: float  # it is above `CPU_FLOAT32_TOLERANCE` if the results are sensitive to rounding errors
     device: str  # the type, the model and the version of PyTorch
     is_random: bool  # whether the pass draws random numbers, which depend on `device`
 
-    def is_mismatch(self, other: "ProbeRecord") -> bool:
+    def measure_distance(self, other: "ModeRecord") -> float:
+        return measure_distance(np.array(self.fingerprints), np.array(other.fingerprints))
+
+    def is_mismatch(self, other: "ModeRecord") -> bool:
         """Return False if the two cannot be compared."""
-        if (self.inputs, self.named_inputs) != (other.inputs, other.named_inputs):
-            return False
         if self.is_random and self.device != other.device:
             return False
-        distance = measure_distance(np.array(self.fingerprints), np.array(other.fingerprints))
-        return distance > max(self.tolerance, other.tolerance)
+        return self.measure_distance(other) > max(self.tolerance, other.tolerance)
+
+
+class ProbeRecord(Struct, frozen=True, array_like=True):
+    inputs: StageInputs
+    modes: dict[bool, ModeRecord]  # by `is_training`; it lacks a mode in which the drawn values are invalid
+
+    def is_mismatch(self, other: "ProbeRecord") -> bool:
+        modes = self.modes.keys() & other.modes.keys() if self.inputs == other.inputs else ()
+        return any(self.modes[is_training].is_mismatch(other.modes[is_training]) for is_training in modes)
 
 
 def encode_probes(records: Sequence[ProbeRecord | None]) -> bytes:
@@ -69,9 +84,9 @@ def list_changed_stages(saved: ModelProfile, current: ModelProfile) -> list[int]
     ]
 
 
-def describe_changed_stage(stage: int) -> str:
+def describe_changed_stage(stage: int, difference: str = "computes other outputs") -> str:
     return (
-        f"model.factory builds a stage {stage} that computes other outputs than when the job was started or resumed, "
+        f"model.factory builds a stage {stage} that {difference} than when the job was started or resumed, "
         "so a file, an environment variable or a library that it uses differs, or it draws unseeded random numbers. "
         "Restore that, or to adopt the change, stop the job and resume it. Pipeline(verify_passes=False) disables "
         "this check"

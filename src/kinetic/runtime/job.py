@@ -148,6 +148,7 @@ def create_job_model(
     profile: ModelProfile | None = None,
     *,
     is_validated: bool = False,
+    is_trained: bool = False,
     saved_parameters: Tensors | None = None,
 ) -> Model:
     if config.model.factory or config.data.factory:  # `dataset` imports its factory on first use
@@ -160,6 +161,7 @@ def create_job_model(
         dataset,
         profile,
         is_validated=is_validated,
+        is_trained=is_trained,
         replica_count=config.cluster.replicas,
         has_explicit_staleness_limit=config.limits.max_staleness_steps is not None,
         saved_parameters=saved_parameters,

@@ -11,6 +11,7 @@ from kinetic.interfaces import Batch, Tensors
 from kinetic.runtime.evaluation import Evaluator, create_initial_parameters
 from kinetic.runtime.job import HeldOutSample, Job
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.runtime.user_process import count_threads
 
 _FRAME_LIMIT = 8192
 
@@ -22,7 +23,9 @@ def measure_sample(evaluator: Evaluator, parameters: Tensors, frame_limit: int) 
         data.summaries.append(summarize_batch(batch))
         return batch
 
-    result = evaluator.evaluate_parameters(parameters, frame_limit, convert_batch=record_batch)
+    result = evaluator.evaluate_parameters(
+        parameters, frame_limit, thread_count=count_threads(), convert_batch=record_batch
+    )
     return HeldOutSample(frame_limit, result.example_count, result.metrics["loss"], data)
 
 

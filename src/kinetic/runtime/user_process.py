@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 from kinetic.errors import FileAccessError, KineticError
+from kinetic.resources import count_cores
 from kinetic.runtime.model_sources import freeze_sources
 from kinetic.runtime.process.forks import die_with_parent, isolate_forks
 from kinetic.runtime.user_modules import activate_import_paths
@@ -33,8 +34,15 @@ T = TypeVar("T")
 # Sums round differently with more threads, and threads that wait for each other are very slow on a busy machine.
 THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 _COMMAND = f"from {__name__} import serve_calls; serve_calls()"  # `-m` would define its classes twice
+_LIMIT_NAME = "KINETIC_CALLER_THREADS"
 _POLL_SECONDS = 0.1
 _EXIT_SECONDS = 3.0  # for the user's exit handlers
+
+
+def count_threads() -> int:
+    """Return the number of compute threads that the command may use while no worker runs."""
+    limit = os.environ.get(_LIMIT_NAME) or os.environ.get("OMP_NUM_THREADS", "")
+    return (limit.isdecimal() and int(limit)) or count_cores()
 
 
 class _Reply(NamedTuple):
@@ -104,7 +112,7 @@ class UserProcess:
                 stdout=None if sys.__stdout__ else subprocess.DEVNULL,
                 stderr=None if sys.__stderr__ else subprocess.DEVNULL,
                 cwd=self._working_directory,
-                env={"OMP_WAIT_POLICY": "PASSIVE", **os.environ, **THREAD_LIMITS},
+                env={"OMP_WAIT_POLICY": "PASSIVE", **os.environ, **THREAD_LIMITS, _LIMIT_NAME: str(count_threads())},
                 pass_fds=[child_connection.fileno()],
                 start_new_session=True,  # Ctrl-C is for the parent.
             )

@@ -1,16 +1,14 @@
 """A monitor's evaluator. It is built once, in the process that runs the job's factories, or else in this one."""
 
-import os
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from kinetic.interfaces import Tensors
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.resources import count_cores
 from kinetic.runtime.evaluation import Evaluation, Evaluator, create_initial_parameters
 from kinetic.runtime.job import Job
-from kinetic.runtime.user_process import get_user_process
+from kinetic.runtime.user_process import count_threads, get_user_process
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -41,8 +39,7 @@ class EvaluatorProxy:
 
         `parameters` None stands for the initial weights, and `thread_count` None for every core.
         """
-        limit = os.environ.get("OMP_NUM_THREADS", "")
-        options["thread_count"] = thread_count or (limit.isdecimal() and int(limit)) or count_cores()
+        options["thread_count"] = thread_count or count_threads()
         function = partial(_pass_evaluator, self._job, _evaluate_parameters, (self._job, parameters, options))
         return self._call_function(function, on_batch)
 

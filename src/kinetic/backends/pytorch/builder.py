@@ -6,9 +6,11 @@ from functools import partial
 from typing import Any
 
 import msgspec
+import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.batch_head import BatchHead
@@ -41,6 +43,8 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset, ModelProfile, Tensors
 from kinetic.learning.layout import Array
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+
+_SETTING_COUNT_MAX = 32  # bounds the job record
 
 
 @dataclasses.dataclass
@@ -140,6 +144,16 @@ class PipelineBuilder:
             model_parameters=parameters,
             microbatch_count=self.dataset.microbatch_count,
         )
+
+    def describe_optimizers(self, options: OptimizerOptions | None, parameters: Mapping[str, nn.Parameter]) -> str:
+        """Return the floats in the parameter groups of new optimizers, which may come from a file."""
+        if not (create_updater := self.get_updater_factory(options, parameters)):
+            return ""
+        size = create_layout(parameters).size
+        optimizers = create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32)).optimizers
+        items = (item for optimizer in optimizers for group in optimizer.param_groups for item in group.items())
+        texts = {f"{key}={value:.6g}" for key, values in items for value in tree_leaves(values) if type(value) is float}
+        return ", ".join(sorted(texts)[:_SETTING_COUNT_MAX])
 
 
 def _call_head_factory(create_head: HeadFactory, stage: int, model: nn.Module) -> nn.Module:

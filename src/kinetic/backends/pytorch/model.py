@@ -6,7 +6,7 @@ from functools import partial
 
 import torch
 
-from kinetic.backends.probe_record import ModelChangedError, decode_probes, describe_changed_stage
+from kinetic.backends.probe_record import ModelChangedError, ProbeRecord, decode_probes, describe_changed_stage
 from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.builder import PipelineBuilder
 from kinetic.backends.pytorch.cached_modules import list_running_tensor_ids, preserve_state
@@ -19,7 +19,7 @@ from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.optimizer_factory import read_optimizer_options
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
-from kinetic.backends.pytorch.rebuild_probe import is_changed
+from kinetic.backends.pytorch.rebuild_probe import RebuildProbe
 from kinetic.backends.pytorch.seeding import CPU
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.validation import ModelValidator, has_own_loss
@@ -47,6 +47,7 @@ class PytorchModel:
         profile: ModelProfile | None = None,
         *,
         is_validated: bool = False,
+        is_trained: bool = False,
         replica_count: int = 1,
         has_explicit_staleness_limit: bool = False,
         saved_parameters: Tensors | None = None,
@@ -70,14 +71,16 @@ class PytorchModel:
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = takes_batch(pipeline.loss)
         self._devices = _select_devices(model.device, self.stage_count)
+        self._has_own_loss, self._average_decay = has_own_loss(pipeline), pipeline.average_decay
         if not self._is_validated:
-            (validator := ModelValidator(builder, self._devices[:1] * self.stage_count, profile)).run_checks(pipeline)
-            del pipeline
-            self._unused = pipeline = validator.check_new_build()
+            validator = ModelValidator(builder, self._devices[:1] * self.stage_count, profile)
+            validator.run_checks(pipeline, is_trained=is_trained)
+            if not is_trained:  # Otherwise `evaluate` builds the model again, because the dry run may have left caches.
+                del pipeline
+                self._unused = pipeline = validator.check_new_build()
         elif not is_lazy(pipeline):
             self._unused = builder.complete_pipeline(pipeline, training.seed)
-        self._optimizer_options, self._average_decay = read_optimizer_options(pipeline), pipeline.average_decay
-        self._has_own_loss = has_own_loss(pipeline)
+        self._optimizer_options = read_optimizer_options(pipeline)
 
     @property
     def profile(self) -> ModelProfile:
@@ -93,7 +96,7 @@ class PytorchModel:
     @convert_memory_errors()
     @torch.inference_mode(False)
     def create_stage(self, stage: int) -> PytorchStage:
-        pipeline, chain = self._take_pipeline({stage}), self._builder.chain
+        pipeline, chain = self._take_pipeline({stage}, is_training=True), self._builder.chain
         if chain.uses_stage_tensors:
             # The heads and the class weights call the loss too. For them, the stored tensors are constants.
             run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
@@ -114,6 +117,10 @@ class PytorchModel:
         definition, chain = self._definitions.get(stage), self._builder.chain
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
+        if chain.optimizer_settings and (expected := chain.optimizer_settings[stage]) is not None:
+            actual = self._builder.describe_optimizers(self._optimizer_options, definition.trainable)
+            if actual != expected:
+                raise ModelChangedError(describe_changed_stage(stage, f"has other optimizer settings ({actual})"))
         return PytorchOptimizer(
             *(definition, self._training, self._predictor, state),
             self._builder.get_updater_factory(self._optimizer_options, definition.trainable),
@@ -134,12 +141,12 @@ class PytorchModel:
     ) -> dict[str, float]:
         chain = self._builder.chain
         if self._evaluator is None:
-            pipeline = self._take_pipeline(range(self.stage_count))
+            pipeline = self._take_pipeline(range(self.stage_count), is_training=False)
             self._evaluator = PipelineEvaluator(pipeline, chain, self._dataset, self._devices)
         with preserve_state(get_unsplit_model(self._evaluator.pipeline)) if chain.has_cached_modules else nullcontext():
             return self._evaluator.evaluate_parameters(parameters, batches, predictions)
 
-    def _take_pipeline(self, stages: Container[int]) -> Pipeline:
+    def _take_pipeline(self, stages: Container[int], *, is_training: bool) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`."""
         builder, pipeline, self._unused = self._builder, self._unused, None
         is_probed = pipeline is not None and not self._is_validated
@@ -148,11 +155,18 @@ class PytorchModel:
         # Saved buffers and frozen parameters, and those of a cached stage that has run, are not the recorded ones.
         if pipeline.verify_passes and not is_probed and builder.saved_parameters is None:
             for stage, record in decode_probes(self.profile).items():
-                is_comparable = stage in stages and not list_running_tensor_ids(pipeline.stages[stage])
-                if is_comparable and is_changed(pipeline.stages[stage], record, self._devices[stage]):
-                    self._create_definition(pipeline, stage)  # It names any tensor that differs.
-                    raise ModelChangedError(describe_changed_stage(stage))
+                if stage in stages and not list_running_tensor_ids(pipeline.stages[stage]):
+                    self._require_same_results(pipeline, stage, record, is_training)
         return pipeline
+
+    def _require_same_results(self, pipeline: Pipeline, stage: int, record: ProbeRecord, is_training: bool) -> None:
+        """An evaluation accepts another training mode, such as another dropout rate, but that pass may fill a cache."""
+        loss = Loss(pipeline, self._builder.chain)
+        probe = RebuildProbe(pipeline.stages[stage], loss, record.inputs, self._devices[stage])
+        changes = {mode: probe.is_changed(mode, expected) for mode, expected in record.modes.items()}
+        if changes.get(False) or (is_training and changes.get(True)):
+            self._create_definition(pipeline, stage)  # It names any tensor that differs.
+            raise ModelChangedError(describe_changed_stage(stage))
 
     def _rebuild_stage(self, stage: int) -> StageDefinition:
         return self._create_definition(self._builder.build_pipeline(self._training.seed, {stage}), stage)

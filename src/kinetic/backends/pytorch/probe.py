@@ -126,7 +126,13 @@ def disable_compilation() -> AbstractContextManager[object]:
 
 
 def run_probe(
-    module: nn.Module, inputs: ProbeInputs, device: torch.device, *, is_training: bool, variant: int = 0
+    module: nn.Module,
+    inputs: ProbeInputs,
+    device: torch.device,
+    *,
+    is_training: bool,
+    has_backward: bool = False,
+    variant: int = 0,
 ) -> ProbeResult:
     """Make a pass with the parameters that `variant` selects. The caller sets the buffers, and restores them."""
     leaves = [item.detach().requires_grad_(item.requires_grad) for item in inputs.tensors]
@@ -143,10 +149,10 @@ def run_probe(
     ):
         states = [generator.get_state() for generator in generators]
         results = convert_outputs(module(*(item.clone() for item in leaves), **named_tensors))
-        if is_training:
-            roots = get_differentiable(results)
-            if inputs.compute_loss:
-                results += (roots := [inputs.compute_loss(results)])
+        roots = get_differentiable(results)
+        if inputs.compute_loss:
+            results += (roots := [inputs.compute_loss(results)])
+        if has_backward:
             results.append(_sample_gradients(roots, [*leaves, *module.parameters()]))
         fingerprints = [compute_fingerprint(item.detach().cpu().float().numpy()) for item in results]
         is_random = any(not item.get_state().equal(state) for item, state in zip(generators, states, strict=True))
@@ -191,7 +197,9 @@ class PeriodicProbe:
             tensors=[item.detach().clone().requires_grad_(item.requires_grad) for item in inputs.tensors],
             named_tensors={name: item.clone() for name, item in inputs.named_tensors.items()},
         )
-        self._run_probe = partial(use_buffers, partial(run_probe, self._module, inputs, self._device, is_training=True))
+        self._run_probe = partial(
+            use_buffers, partial(run_probe, self._module, inputs, self._device, is_training=True, has_backward=True)
+        )
 
     def check_stage(self) -> None:
         """Call it between passes, on their thread."""

@@ -70,5 +70,6 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     constant_loss: float = 0.0  # see `measure_constant_loss`; 0 for a standard loss
     no_grad_stages: list[int] = []  # whose outputs have no autograd graph in the dry run
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
+    optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

@@ -1,8 +1,11 @@
-"""Probes a newly built stage in evaluation mode, on inputs that any process can draw from the job record."""
+"""Probes a newly built stage, on inputs that any process can draw from the job record."""
 
-import platform
+import re
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -11,24 +14,32 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from kinetic.backends.probe_record import CPU_FLOAT32_TOLERANCE, DEFAULT_TOLERANCE, InputSpec, ProbeRecord
+from kinetic.backends.probe_record import CPU_FLOAT32_TOLERANCE, DEFAULT_TOLERANCE, InputSpec, ModeRecord, StageInputs
+from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.checks import borrow_module
-from kinetic.backends.pytorch.fingerprint import measure_distance
+from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.probe import ProbeInputs, draw_values, run_probe
+from kinetic.backends.pytorch.seeding import CPU
 
 _DATA_BYTES_MAX = 2048  # of one input; the job record must fit one request to etcd
 # A stage is also probed with inputs that have this relative noise, which is far above the errors between processors.
 _FLOAT32_NOISE, _DEFAULT_NOISE = 3e-6, 1e-3
-_NOISE_MARGIN = 5
+_NOISE_MARGIN = 10
+_TARGET_NAMES = ("labels", "lengths", "label_lengths")
+_EXTRA_PREFIX = "extras/"
 
 
-def describe_inputs(
-    tensors: Sequence[Tensor], named_tensors: Mapping[str, Tensor], device: torch.device
-) -> ProbeRecord:
-    """Return a record without results."""
-    named_inputs = {name: _describe_input(item, device) for name, item in named_tensors.items()}
-    return ProbeRecord([_describe_input(item, device) for item in tensors], named_inputs, [], 0.0, "", False)
+def describe_inputs(inputs: ProbeInputs, targets: Targets | None, device: torch.device) -> StageInputs:
+    """`targets` are those of the last stage."""
+    tensors = [_describe_input(item, device) for item in inputs.tensors]
+    named_tensors = {name: _describe_input(item, device) for name, item in inputs.named_tensors.items()}
+    if targets is None:
+        return StageInputs(tensors, named_tensors)
+    fields = {name: getattr(targets, name) for name in _TARGET_NAMES}
+    fields |= {_EXTRA_PREFIX + name: item for name, item in targets.extras.items()}
+    specs = {name: _describe_input(item, CPU) for name, item in fields.items() if item is not None}
+    return StageInputs(tensors, named_tensors, specs, targets.input_time, targets.label_count)
 
 
 def _describe_input(tensor: Tensor, device: torch.device) -> InputSpec:
@@ -56,46 +67,71 @@ def _draw_input(key: str, spec: InputSpec, device: torch.device, noise: float) -
     return values.to("cpu" if spec.is_on_host else device, dtype)
 
 
-def _describe_device(device: torch.device) -> str:
-    name = torch.cuda.get_device_name(device) if device.type == "cuda" else platform.machine()
-    return f"{device.type} {name} {torch.__version__}"
-
-
-def record_probe(
-    module: nn.Module, inputs: ProbeRecord, device: torch.device, *, variant: int = 0, noise: float = 0.0
-) -> ProbeRecord:
-    """Return `inputs` with the results of `module`, which is unchanged afterwards."""
-    tensors = [_draw_input(f"input {index}", spec, device, noise) for index, spec in enumerate(inputs.inputs)]
-    named_tensors = {name: _draw_input(name, spec, device, noise) for name, spec in inputs.named_inputs.items()}
-    with borrow_module(module, device):
-        result = run_probe(module, ProbeInputs(tensors, named_tensors), device, is_training=False, variant=variant)
-    return replace(
-        inputs,
-        fingerprints=result.fingerprints.tolist(),
-        tolerance=CPU_FLOAT32_TOLERANCE if device.type == "cpu" else DEFAULT_TOLERANCE,
-        device=_describe_device(device),
-        is_random=result.is_random,
+def _draw_targets(inputs: StageInputs) -> Targets:
+    fields = {name: _draw_input(name, spec, CPU, 0.0) for name, spec in inputs.targets.items()}
+    extras = {name.removeprefix(_EXTRA_PREFIX): item for name, item in fields.items() if name not in _TARGET_NAMES}
+    return Targets(
+        fields["labels"],
+        fields.get("lengths"),
+        fields.get("label_lengths"),
+        inputs.input_time,
+        extras,
+        inputs.label_count,
     )
 
 
-def is_changed(module: nn.Module, expected: ProbeRecord, device: torch.device) -> bool:
-    try:
-        return expected.is_mismatch(record_probe(module, expected, device))
-    except Exception as error:
-        if is_out_of_memory(error):
-            raise
-        return expected.device == _describe_device(device)  # Another device may lack one of its operators.
+@cache
+def _describe_device(device: torch.device) -> str:
+    if device.type == "cuda":
+        return f"{torch.cuda.get_device_name(device)} {torch.__version__}"
+    model_names = re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[:1]
+    return " ".join([device.type, *model_names, torch.backends.cpu.get_cpu_capability(), torch.__version__])
 
 
-def calibrate_tolerance(
-    module: nn.Module, record: ProbeRecord, device: torch.device, *, is_float32: bool
-) -> ProbeRecord:
-    """Raise the tolerance for a stage that amplifies rounding errors, as a quantizer or a router does."""
-    is_precise = is_float32 and device.type == "cpu"
-    noisy = record_probe(module, record, device, noise=_FLOAT32_NOISE if is_precise else _DEFAULT_NOISE)
-    distance = measure_distance(np.array(record.fingerprints), np.array(noisy.fingerprints))
-    tolerance = CPU_FLOAT32_TOLERANCE if is_precise else DEFAULT_TOLERANCE
-    return replace(record, tolerance=max(tolerance, _NOISE_MARGIN * distance))
+@dataclass(frozen=True)
+class RebuildProbe:
+    """Each method leaves `module` unchanged."""
+
+    module: nn.Module
+    loss: Loss
+    inputs: StageInputs
+    device: torch.device
+
+    def record_mode(self, is_training: bool, *, variant: int = 0, noise: float = 0.0) -> ModeRecord:
+        specs, device = self.inputs, self.device
+        inputs = ProbeInputs(
+            [_draw_input(f"input {index}", spec, device, noise) for index, spec in enumerate(specs.tensors)],
+            {name: _draw_input(name, spec, device, noise) for name, spec in specs.named_tensors.items()},
+            partial(self._compute_loss, _draw_targets(specs)) if specs.targets else None,
+        )
+        with borrow_module(self.module, device):
+            result = run_probe(self.module, inputs, device, is_training=is_training, variant=variant)
+        tolerance = CPU_FLOAT32_TOLERANCE if device.type == "cpu" else DEFAULT_TOLERANCE
+        return ModeRecord(result.fingerprints.tolist(), tolerance, _describe_device(device), result.is_random)
+
+    def _compute_loss(self, targets: Targets, outputs: list[Tensor]) -> Tensor:
+        """Return 0 if the loss rejects the drawn targets, so that the outputs are still compared."""
+        try:
+            return self.loss.compute_sum(outputs, targets)
+        except Exception as error:
+            if is_out_of_memory(error):
+                raise
+            return torch.zeros(())
+
+    def is_changed(self, is_training: bool, expected: ModeRecord) -> bool:
+        try:
+            return expected.is_mismatch(self.record_mode(is_training))
+        except Exception as error:
+            if is_out_of_memory(error):
+                raise
+            return expected.device == _describe_device(self.device)  # Another device may lack one of its operators.
+
+    def calibrate_tolerance(self, is_training: bool, record: ModeRecord, *, is_float32: bool) -> ModeRecord:
+        """Raise the tolerance for a stage that amplifies rounding errors, as a quantizer or a router does."""
+        is_precise = is_float32 and self.device.type == "cpu"
+        noisy = self.record_mode(is_training, noise=_FLOAT32_NOISE if is_precise else _DEFAULT_NOISE)
+        tolerance = CPU_FLOAT32_TOLERANCE if is_precise else DEFAULT_TOLERANCE
+        return replace(record, tolerance=max(tolerance, _NOISE_MARGIN * record.measure_distance(noisy)))
 
 
 class PrecisionMeter(TorchFunctionMode):

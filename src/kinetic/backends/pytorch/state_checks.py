@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeVar
 import torch
 from torch import Tensor, nn
 
-from kinetic.backends.probe_record import ProbeRecord
+from kinetic.backends.probe_record import ModeRecord, ProbeRecord, StageInputs
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
 from kinetic.backends.pytorch.fingerprint import measure_distance
@@ -23,7 +23,7 @@ from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_nam
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.probe import STATE_REMEDY, ProbeInputs, run_probe, select_tolerance
 from kinetic.backends.pytorch.profile import ChainProfile
-from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, calibrate_tolerance, describe_inputs, record_probe
+from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, RebuildProbe, describe_inputs
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Array
@@ -38,7 +38,7 @@ class _Baseline(NamedTuple):
     """The results of one stage of the first build. A probe that has failed has its exception."""
 
     training: Array | Exception
-    evaluation: ProbeRecord | Exception
+    evaluation: ModeRecord | Exception
     is_float32: bool
     fixed_checksum: int
 
@@ -51,22 +51,20 @@ class StateChecker:
         self._batch, self._run, self._chain, self._devices = batch, run, chain, devices
         self._stages = range(len(devices))[::-1]
         self._baselines: dict[int, _Baseline] = {}
-        self._inputs: dict[int, ProbeRecord] = {}
+        self._inputs: dict[int, StageInputs] = {}
 
     def record_baselines(self, pipeline: Pipeline, previous: Mapping[int, ProbeRecord]) -> None:
         """`previous` has the job's records. Their inputs are kept if they still fit, so that results are comparable."""
         for stage in self._stages:
-            module, device = pipeline.stages[stage], self._devices[stage]
-            inputs = describe_inputs(*self._create_inputs(pipeline, stage)[:2], device)
-            is_kept = stage in previous and _list_shapes(previous[stage]) == _list_shapes(inputs)
-            self._inputs[stage] = previous[stage] if is_kept else inputs
-            probe_outputs = partial(record_probe, module, self._inputs[stage], device)
+            targets = self._run.targets if stage == self._stages[0] else None
+            inputs = describe_inputs(self._create_inputs(pipeline, stage), targets, self._devices[stage])
+            is_kept = stage in previous and _list_shapes(previous[stage].inputs) == _list_shapes(inputs)
+            self._inputs[stage] = previous[stage].inputs if is_kept else inputs
+            evaluate_stage = partial(self._create_probe(pipeline, stage).record_mode, False)
             with PrecisionMeter() as meter:  # Other weights fill each cache, as an earlier evaluation does.
-                _capture_error(partial(probe_outputs, variant=1))
-            training = self._probe_gradients(pipeline, stage)
-            self._baselines[stage] = _Baseline(
-                training, _capture_error(probe_outputs), meter.is_float32, _compute_fixed_checksum(module)
-            )
+                _capture_error(partial(evaluate_stage, variant=1))
+            training, checksum = self._probe_gradients(pipeline, stage), _compute_fixed_checksum(pipeline.stages[stage])
+            self._baselines[stage] = _Baseline(training, _capture_error(evaluate_stage), meter.is_float32, checksum)
 
     def require_same_passes(self, pipeline: Pipeline, cause: str) -> None:
         """Repeat the probes of the first build, after `cause`."""
@@ -75,30 +73,42 @@ class StateChecker:
 
     def check_new_build(self, pipeline: Pipeline) -> list[ProbeRecord | None]:
         """Return each stage's record. `pipeline` has made no pass, like that of a worker or an evaluator."""
-        records: list[ProbeRecord | None] = [None] * len(self._stages)
-        for stage in self._stages:
-            module, device, baseline = pipeline.stages[stage], self._devices[stage], self._baselines[stage]
-            if _compute_fixed_checksum(module) != baseline.fixed_checksum:
-                logger.warning("Builds of stage %d are not compared: their buffers or frozen parameters differ.", stage)
-                continue
-            probe_outputs = partial(record_probe, module, self._inputs[stage], device)
-            record = _capture_error(probe_outputs)
-            self._require_same_gradients(pipeline, stage, "earlier passes, another stage or unseeded random numbers")
-            if isinstance(record, Exception) or isinstance(baseline.evaluation, Exception):
-                error = record if isinstance(record, Exception) else baseline.evaluation
-                logger.warning("Builds of stage %d are not compared: with drawn inputs it raises %r", stage, error)
-                continue
-            with suppress(Exception):  # The noise may make an input invalid.
-                record = calibrate_tolerance(module, record, device, is_float32=baseline.is_float32)
-            # A cache that only a training pass fills is still that of the initial weights in `record`.
-            if record.is_mismatch(baseline.evaluation) and probe_outputs().is_mismatch(baseline.evaluation):
-                raise ConfigError(
-                    f"stage {stage} returns other values in evaluation mode after an evaluation of other weights, so "
-                    "it keeps a cache or other state that is not saved. Clear a cache in train() or in each training "
-                    f"pass. As for other state: {STATE_REMEDY}"
+        return [self._check_stage(pipeline, stage) for stage in self._stages][::-1]
+
+    def _check_stage(self, pipeline: Pipeline, stage: int) -> ProbeRecord | None:
+        probe, baseline, modes = self._create_probe(pipeline, stage), self._baselines[stage], {}
+        if _compute_fixed_checksum(probe.module) != baseline.fixed_checksum:
+            logger.warning("Builds of stage %d are not compared: their buffers or frozen parameters differ.", stage)
+            return None
+        results = {
+            is_training: _capture_error(partial(probe.record_mode, is_training)) for is_training in (True, False)
+        }
+        self._require_same_gradients(pipeline, stage, "earlier passes, another stage or unseeded random numbers")
+        for is_training, result in results.items():
+            if isinstance(result, Exception):
+                mode = "training" if is_training else "evaluation"
+                logger.warning(
+                    "Builds of stage %d are not compared in %s mode: drawn inputs raise %r", stage, mode, result
                 )
-            records[stage] = record
-        return records
+                continue
+            modes[is_training] = result
+            with suppress(Exception):  # The noise may make an input invalid.
+                modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=baseline.is_float32)
+        if (
+            False in modes
+            and isinstance(baseline.evaluation, ModeRecord)
+            and modes[False].is_mismatch(baseline.evaluation)
+        ):
+            raise ConfigError(
+                f"stage {stage} returns other values in evaluation mode after an evaluation of other weights, so it "
+                "keeps a cache or other state that is not saved. Clear a cache in train() or in each training pass. "
+                f"As for other state: {STATE_REMEDY}"
+            )
+        return ProbeRecord(probe.inputs, modes)
+
+    def _create_probe(self, pipeline: Pipeline, stage: int) -> RebuildProbe:
+        loss = Loss(pipeline, self._chain)
+        return RebuildProbe(pipeline.stages[stage], loss, self._inputs[stage], self._devices[stage])
 
     def _require_same_gradients(self, pipeline: Pipeline, stage: int, cause: str) -> None:
         expected, actual = self._baselines[stage].training, self._probe_gradients(pipeline, stage)
@@ -121,7 +131,9 @@ class StateChecker:
 
         def compute_fingerprints() -> Array:
             with borrow_module(module, device):
-                return run_probe(module, self._create_inputs(pipeline, stage), device, is_training=True).fingerprints
+                return run_probe(
+                    module, self._create_inputs(pipeline, stage), device, is_training=True, has_backward=True
+                ).fingerprints
 
         return _capture_error(compute_fingerprints)
 
@@ -147,8 +159,9 @@ def _capture_error(function: Callable[[], T]) -> T | Exception:
         return error.with_traceback(None)
 
 
-def _list_shapes(record: ProbeRecord) -> list[object]:
-    return [(name, item.dtype, item.shape) for name, item in (*enumerate(record.inputs), *record.named_inputs.items())]
+def _list_shapes(inputs: StageInputs) -> list[object]:
+    specs = (*enumerate(inputs.tensors), *inputs.named_tensors.items(), *inputs.targets.items())
+    return [(name, spec.dtype, spec.shape) for name, spec in specs]
 
 
 def _compute_fixed_checksum(module: nn.Module) -> int:

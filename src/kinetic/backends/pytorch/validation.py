@@ -61,8 +61,10 @@ class ModelValidator:
         self._dataset, self._training = builder.dataset, builder.training
         self._first_layers = WeakSet[nn.Module]()
         self._state_checker: StateChecker | None = None
+        self._optimizer_settings: list[str] = []
 
-    def run_checks(self, result: Pipeline) -> None:
+    def run_checks(self, result: Pipeline, *, is_trained: bool) -> None:
+        """`is_trained` selects only those that an evaluation needs."""
         builder, devices, training = self._builder, self._devices, self._training
         pipeline = builder.complete_pipeline(result, training.seed)
         self._first_layers.update(list_stateful_layers(get_unsplit_model(pipeline)))
@@ -71,24 +73,29 @@ class ModelValidator:
         )
         reject_dropped_inputs(pipeline.stages[0], getattr(self._dataset, "dropped_keys", ()))
         runs = [run_chain(pipeline, batch, devices) for batch in batches.values()]
-        if self._previous is None and isinstance(result.stages, nn.Sequential) and result.create_head is None:
+        if not (self._previous or is_trained or result.create_head) and isinstance(result.stages, nn.Sequential):
             pipeline = self._measure_split(pipeline, result.stages, list(batches.values()))
             runs = [run_chain(pipeline, batch, devices) for batch in batches.values()]
-        if not any(parameter.requires_grad for stage in pipeline.stages for parameter in stage.parameters()):
+        if not (is_trained or any(item.requires_grad for stage in pipeline.stages for item in stage.parameters())):
             raise ConfigError(f"{builder.model.factory} returned a model without trainable parameters")
-        if training.microbatches_per_step > 1:
-            require_linear_hooks(get_unsplit_model(pipeline))
         with seed_generators(training.seed, CPU), borrow_module(collect_loss_modules(pipeline), devices[-1]):
             prepared_runs = self._check_loss(pipeline, batches, runs)
+            if is_trained:
+                return
             head_sizes = self._check_heads(pipeline, prepared_runs)
+        if training.microbatches_per_step > 1:
+            require_linear_hooks(get_unsplit_model(pipeline))
         samples = list(zip(batches.values(), runs, strict=True))
         self._measure_buffer_rules(pipeline, samples)
         builder.update_chain(recomputed_stages=list_recomputed_stages(pipeline, samples, devices))
         if pipeline.verify_passes:
             self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
             self._state_checker.record_baselines(pipeline, decode_probes(self._previous or ModelProfile()))
-        if self._check_optimizers(pipeline, head_sizes) and self._state_checker:
-            self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
+        has_hooks = self._check_optimizers(pipeline, head_sizes)
+        if self._state_checker:
+            self._optimizer_settings = self._describe_optimizers(pipeline)
+            if has_hooks:
+                self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
 
     def check_new_build(self) -> Pipeline:
         """Return a model with the initial weights."""
@@ -112,11 +119,21 @@ class ModelValidator:
         builder.update_chain(
             has_cached_modules=any(layer in self._first_layers for layer in list_stateful_layers(model))
         )
-        records = self._state_checker.check_new_build(pipeline) if self._state_checker else []
-        if builder.saved_parameters is None:  # Otherwise the buffers and frozen parameters are not the job's.
-            builder.update_chain(probes=encode_probes(records))
+        if self._state_checker:
+            records = self._state_checker.check_new_build(pipeline)
+            if builder.saved_parameters is None:  # Otherwise the buffers and frozen parameters are not the job's.
+                builder.update_chain(probes=encode_probes(records))
+            pairs = zip(self._optimizer_settings, self._describe_optimizers(pipeline), strict=True)
+            builder.update_chain(optimizer_settings=[first if first == second else None for first, second in pairs])
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
         return pipeline
+
+    def _describe_optimizers(self, pipeline: Pipeline) -> list[str]:
+        options, pairs = (
+            read_optimizer_options(pipeline),
+            zip(pipeline.stages, self._builder.name_tensors(pipeline), strict=True),
+        )
+        return [self._builder.describe_optimizers(options, select_trainable(*pair)) for pair in pairs]
 
     def _measure_split(self, pipeline: Pipeline, model: nn.Sequential, batches: list[Batch]) -> Pipeline:
         """Return `pipeline` with the split that the layers' times call for, and record that in the profile."""
