@@ -132,3 +132,41 @@ def test_exception_of_a_later_stage_names_the_examples_and_not_the_learning_rate
     assert result.returncode == 1 and "the job failed at stage 1" in result.stderr and "Kernel size" in result.stderr
     assert re.search(r"forward pass of microbatch \d+, .*: train\[23\] \(length 3\)", result.stderr)
     assert "Correct the cause" in result.stderr and "learning_rate" not in result.stderr
+
+
+DATABASE_RECIPE_SOURCE = """
+import sqlite3
+
+import torch
+
+from kinetic.data import Corpus
+
+torch.library.define("recipe::identity", "(Tensor values) -> Tensor")  # A second import would fail.
+connection = sqlite3.connect(":memory:")
+
+
+class Rows:
+    def __len__(self):
+        return 300
+
+    def __getitem__(self, index):
+        (label,) = connection.execute("select ? % 3", [index]).fetchone()
+        return torch.eye(3)[label] + 0.1 * torch.randn(3), label
+
+
+def build_data(count):
+    return Corpus(Rows(), Rows())
+
+
+def build_model():
+    return [torch.nn.Linear(3, 8), torch.nn.Linear(8, 3)]
+"""
+
+
+@pytest.mark.parametrize("settings", [{}, {"model.factory": "recipe:build_model"}])
+def test_job_trains_on_a_connection_that_an_import_opens(create_recipe_job, settings):
+    job = create_recipe_job("build_data", settings | {"cluster.replicas": 1})
+    (job.directory / "recipe.py").write_text(DATABASE_RECIPE_SOURCE)
+    result = job.run_training()
+    assert result.returncode == 0, result.stderr
+    assert json.loads(run_command("evaluate", job.final_directory, "--json").stdout)["accuracy"] > 0.9
