@@ -188,6 +188,16 @@ AS_WRONG_AS_PYTORCH = {
     ),
     "edit_in_earlier_release": (Program(add_noise, EpochExamples, edited_row=7, overrides=VERSION_1), True),
     "edit_of_noise_file": (Program(add_noise_file, EpochExamples, edited_row=-1), False),
+    "unsampled_in_place_view": (
+        Program(
+            partial(mask_late, is_in_place=True, only_index=UNSAMPLED_INDEX),
+            EpochExamples,
+            LARGE_COUNT,
+            collate_view,
+            overrides=ONE_EXAMPLE,
+        ),
+        False,
+    ),
     "unsampled_in_place": (
         Program(partial(mask_late, is_in_place=True, only_index=UNSAMPLED_INDEX), EpochExamples, LARGE_COUNT),
         False,
@@ -202,7 +212,7 @@ def summarize_rows(batches):
 
 
 def read_with_pytorch(corpus):
-    epochs, loader = [], torch.utils.data.DataLoader(corpus.train, 2, shuffle=True, collate_fn=corpus.collate)
+    epochs, loader = [], torch.utils.data.DataLoader(corpus.train, 1, shuffle=True, collate_fn=corpus.collate)
     for epoch in range(EPOCH_COUNT):
         getattr(corpus.train, "set_epoch", int)(epoch)
         epochs.append(summarize_rows(np.asarray(features) for features, _ in loader))
@@ -286,6 +296,19 @@ def test_program_goes_as_wrong_as_in_pytorch(name, tmp_path, monkeypatch):
     if is_resume_refused:
         with pytest.raises(ConfigError, match=r"differs from the data that was trained on.*verify_values = false"):
             verify_data(job, is_new_job=False)
+
+
+def test_example_that_depends_on_the_thread_count_is_refused_with_other_threads(tmp_path, monkeypatch, request):
+    """Every process that compares data has one thread, but release 0.3.0 computed a job's digest with all."""
+    request.addfinalizer(partial(torch.set_num_threads, torch.get_num_threads()))
+    program = Program(lambda examples, index: examples.stored[index] + (index == 7) * torch.get_num_threads())
+    trial = Trial(program, tmp_path, monkeypatch, checks_every_read=True)
+    torch.set_num_threads(2)
+    earlier_job = trial.start_job()
+    torch.set_num_threads(1)
+    assert trial.run_worker(trial.start_job()) == read_with_pytorch(trial.build_corpus())
+    with pytest.raises(ConfigError, match="verify_values = false"):
+        verify_data(earlier_job, is_new_job=False)
 
 
 def test_worker_refuses_a_switch_that_a_slow_set_epoch_hid_from_the_start(tmp_path, monkeypatch):

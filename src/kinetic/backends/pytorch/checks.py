@@ -107,7 +107,7 @@ def run_chain(
         description = f"stage {stage}, called with {describe_tensors(tensors)},"
         if stage == 0 and len(tensors) > 1:
             description = f"{description[:-1]} (Pipeline(pass_lengths=False) omits the lengths),"
-        with report_user_errors(description), borrow_module(module, device):
+        with report_user_errors(description, batch), borrow_module(module, device):
             inputs = [tensor.detach().requires_grad_(tensor.requires_grad) for tensor in move_outputs(tensors, device)]
             run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
             if stage == 0 and pipeline.pass_lengths and len(inputs) == 1:

@@ -92,7 +92,7 @@ class PipelineEvaluator:
             if len(set(self._devices)) > 1:  # stages may share a frozen parameter
                 module.to(device)
             named_inputs = copy_named_inputs(self._loss.profile.input_names[stage], targets, device)
-            with report_user_errors(f"stage {stage}, during evaluation,"), use_device(device):
+            with report_user_errors(f"stage {stage}, during evaluation,", batch), use_device(device):
                 values = convert_outputs(module(*move_outputs(values, device), **named_inputs))
         return values, targets
 

@@ -26,16 +26,17 @@ from kinetic.backends.pytorch.torch_internals import (
     list_gradient_hooks,
     set_children,
 )
+from kinetic.data.descriptions import describe_batch
 from kinetic.errors import ConfigError, KineticError
-from kinetic.interfaces import Dataset, Tensors
+from kinetic.interfaces import Batch, Dataset, Tensors
 from kinetic.learning.settings import ModelSettings
 
 LOSS_NAME = "loss"  # the prefix in checkpoints of a loss module that is not part of the model
 
 
 @contextmanager
-def report_user_errors(description: str) -> Iterator[None]:
-    """Turn an exception in user code into a `ConfigError` that includes its traceback."""
+def report_user_errors(description: str, batch: Batch | None = None) -> Iterator[None]:
+    """Turn an exception in user code into a `ConfigError` that includes its traceback, and names `batch`."""
     try:
         yield
     except ConfigError as error:
@@ -46,6 +47,7 @@ def report_user_errors(description: str) -> Iterator[None]:
         if is_out_of_memory(error):
             raise MemoryError(f"{description} ran out of memory: {error}") from error
         lines = traceback.format_exception(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
+        lines += [f"It occurred on {describe_batch(batch)}."] if batch else []
         raise ConfigError(f"{description} raised {type(error).__name__}: {error}\n{''.join(lines)}") from error
 
 
