@@ -462,8 +462,8 @@ def test_run_of_0_3_0_keeps_its_calls_of_set_epoch(open_corpus, part_count, is_c
 def test_waveforms_of_different_lengths_may_have_channel_first_sources_if_the_loss_takes_the_batch(open_corpus):
     examples = [(np.ones(time), np.ones((2, time)) / 2) for time in (1600, 1610)]
     dataset = open_corpus(Corpus(examples, examples), keeps_labels=True)
+    assert [set(batch.lengths) for batch in read_all(dataset)] == [{1600, 1610}]
     for batch in (*read_all(dataset), *dataset.iterate_validation()):
-        assert set(batch.lengths) == {1600, 1610}
         np.testing.assert_array_equal(batch.labels, batch.features[:, None].repeat(2, 1) / 2, strict=True)
 
 
