@@ -124,3 +124,5 @@ def test_run_whose_hook_assigns_the_rate_names_the_upgrade_step(released_job):
     path = released_job.directory / "release_model.py"
     path.write_text(path.read_text().removesuffix(RATE_HOOK_UPGRADE))
     assert_refusal(released_job.run_training(), "owns_learning_rate=True")
+    metrics = evaluate_checkpoint(released_job, released_job.directory / "checkpoint", released_job.job_file)
+    assert metrics["loss"] == pytest.approx(read_expected(released_job)["metrics"]["loss"], abs=1e-4)

@@ -71,6 +71,16 @@ def test_a_process_that_has_crashed_is_replaced_by_one_with_the_same_sources(pro
     assert read_value() == 1
 
 
+def test_only_the_users_modules_have_a_snapshot(process, tmp_path, monkeypatch):
+    (target := tmp_path / "target").mkdir()
+    (target / "installed_library-1.dist-info").mkdir()
+    (target / "installed_library.py").touch()
+    (tmp_path / "recipe.py").write_text("import installed_library")
+    monkeypatch.syspath_prepend(target)
+    run_source(process, "import recipe")
+    assert list(process.sources) == [str(tmp_path / "recipe.py")]
+
+
 def test_errors_and_warnings_reach_the_caller(process, caplog):
     with pytest.raises(ConfigError, match=r"^the cause$"):
         run_source(process, "from kinetic.errors import ConfigError; raise ConfigError('the cause')")

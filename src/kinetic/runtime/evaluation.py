@@ -186,5 +186,11 @@ def _create_model(
     if class_names and isinstance(dataset, ShardDataset):
         dataset.map_classes(class_names)
     return dataset, create_job_model(
-        config, dataset, import_paths, profile, is_validated=profile is not None, saved_parameters=saved_parameters
+        config,
+        dataset,
+        import_paths,
+        profile,
+        is_validated=profile is not None,
+        is_trained=True,
+        saved_parameters=saved_parameters,
     )

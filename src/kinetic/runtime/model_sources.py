@@ -42,13 +42,13 @@ def compute_source_digests(
     executed_names = [name for name in modules if earlier_modules is not None and name not in earlier_modules]
     names += filter(_has_layer_class, executed_names)
     layer_names = [name for name in executed_names if _has_layer(name, modules[name].file)]
-    imported_names = _list_imported_modules(names, modules, import_paths)
+    imported_names = _list_imported_modules(names, modules)
     names += [
         name
         for name, source in modules.items()
         if (name in imported_names or find_module_source(name, import_paths)) and _has_layer(name, source.file)
     ]
-    imported_names += _list_imported_modules(layer_names, modules, import_paths)
+    imported_names += _list_imported_modules(layer_names, modules)
     return {
         name: digest
         for name in dict.fromkeys(names + imported_names)
@@ -56,14 +56,12 @@ def compute_source_digests(
     }
 
 
-def _list_imported_modules(names: list[str], modules: dict[str, ModuleSource], import_paths: list[str]) -> list[str]:
-    """Return the `modules` that `names` import, also indirectly, except libraries from `pip install --target`."""
-    other_paths = {source.import_path for source in modules.values()} - set(map(Path, import_paths))
-    library_paths = {path for path in other_paths if any(path.glob("*.dist-info"))}
+def _list_imported_modules(names: list[str], modules: dict[str, ModuleSource]) -> list[str]:
+    """Return the `modules` that `names` import, also indirectly."""
     imported_names = [name for name in dict.fromkeys(names) if name in modules]
     for importer in imported_names:
         for name in _iterate_imports(importer, modules[importer].file):
-            if name in modules and name not in imported_names and modules[name].import_path not in library_paths:
+            if name in modules and name not in imported_names:
                 imported_names.append(name)
     return imported_names
 

@@ -10,6 +10,7 @@ import sysconfig
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -42,7 +43,14 @@ def find_module_source(module_name: str, import_paths: Iterable[str]) -> ModuleS
 
 
 def is_user_file(file: str) -> bool:
-    return not file.startswith(_LIBRARY_PREFIXES)
+    """A directory of installed packages may also come from `pip install --target`, a `.pth` file or Nix."""
+    other_paths = (path for path in sys.path if path not in _active_paths and file.startswith(f"{path}/"))
+    return not (file.startswith(_LIBRARY_PREFIXES) or any(map(_has_distributions, other_paths)))
+
+
+@cache
+def _has_distributions(directory: str) -> bool:
+    return bool(directory) and any(Path(directory).glob("*.dist-info"))
 
 
 def list_user_modules() -> dict[str, ModuleSource]:
