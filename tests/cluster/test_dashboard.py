@@ -65,6 +65,9 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
             etcd.pause_member(0)
             page.wait_for_selector("#state:text-is('unknown')")
             wait_for_event(page, "No status")
+            assert re.search(
+                r"the request timed out\)\. The figures .* read \d+:\d\d ago\.$", page.inner_text("#error")
+            )
             etcd.resume_member(0)
             wait_for_event(page, "The status is readable again")
             page.wait_for_selector("#state:text-is('running')")

@@ -14,10 +14,10 @@ from kinetic.monitor.outputs import dashboard, log
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_duration
-from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.protocol.records import CONTROL_KEY, WORKER_PREFIX, Control, Member, WorkerRecord
 from kinetic.runtime.run import Run
 from tests.browser import open_page
-from tests.monitor_support import SyntheticRun
+from tests.monitor_support import BUFFER_BYTES, SyntheticRun
 
 MARKUP = '<img src="x" id="injected"><b>text</b>'
 START_TIME = 1_700_000_000  # 2023-11-14 22:13:20 UTC
@@ -78,7 +78,7 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
     page.on("console", lambda message: errors.append(message.text))
     page.on("request", lambda request: requests.append(request.url))
     page.goto(url)
-    page.wait_for_selector("#state[data-state=running]")
+    page.wait_for_selector("#state:has-text('running')")
     assert page.locator("#heat-map button").count() == 4
 
     run.change_commit_record(0, step=190)
@@ -316,3 +316,101 @@ def test_requested_checkpoint_is_pending_until_every_stage_has_reached_it(run, u
     run.pin_version(3, 210)
     page.wait_for_selector("#events td:text-is('Checkpoint of 2,100 microbatches saved at every stage')")
     assert "pending" not in page.inner_text("#checkpoints")
+
+
+def test_outage_stays_listed_among_many_checkpoints_and_loans(run, page):
+    entries = [create_logged_entry(0, "transition", message="Stage 2 unresponsive: no heartbeat")]
+    for seconds in range(1, 400, 4):
+        entries += [
+            create_logged_entry(seconds, "transition", message="Stage 1 borrows 1 worker from stage 0"),
+            create_logged_entry(seconds + 1, "transition", message="Stage 1 has returned the workers that it borrowed"),
+            create_logged_entry(seconds + 2, "transition", message="Checkpoint requested"),
+            create_logged_entry(seconds + 3, "checkpoint", message=f"Checkpoint periodic-{seconds:06}"),
+        ]
+    append_entries(run.directory / LOG_NAME, entries)
+    with api.serve_dashboard(run.directory) as url:
+        page.goto(url)
+        page.wait_for_selector("#events td:text-is('Checkpoint periodic-000397')")
+        assert page.locator("#events td:last-child").all_inner_texts()[3:] == ["Stage 2 unresponsive: no heartbeat"]
+        page.check("#all-events")
+        assert page.locator("#events tr").count() == 201
+
+
+def test_page_starts_anew_when_its_port_serves_another_run(tmp_path, url, page):
+    small = urllib3.request("GET", url + "snapshot.json").json()
+    with (
+        SyntheticRun(tmp_path / "large", 48, failure_timeout_seconds=3600) as large_run,
+        api.serve_dashboard(large_run.directory) as large_url,
+    ):
+        page.goto(large_url)
+        page.click("#heat-map button[data-stage='40']")
+        page.evaluate("getSelection().selectAllChildren(document.querySelector('#stage-title'))")
+        small["status"]["run_id"] = "other"
+        page.route("**/snapshot.json", lambda route: route.fulfill(json=small))
+        page.wait_for_selector("#shape:has-text('4 stages')")
+        assert page.inner_text("#stage-title").startswith("Stage 0") and page.locator("#heat-map button").count() == 4
+
+
+def test_goodput_is_zero_during_a_short_stop(run, page):
+    metrics = {"microbatches_per_second": 1000}
+    entries = [create_logged_entry(seconds, "training", metrics=metrics) for seconds in (0, 2, 16, 18)]
+    entries = [
+        replace(entry, saved_microbatches=count) for entry, count in zip(entries, (0, 2000, 4800, 6800), strict=True)
+    ]
+    append_entries(run.directory / LOG_NAME, entries)
+    run.write_record(CONTROL_KEY, Control(is_stopped=True))
+    with api.serve_dashboard(run.directory) as url:
+        page.goto(url)
+        heights = list_chart_heights(page, "#goodput polyline")
+        zero_height = float(page.get_attribute("#goodput line", "y1"))
+        assert [abs(height - zero_height) < 1 for height in heights] == [False, False, True, True, False, False]
+        assert page.inner_text("#figures div:has(dt:text-is('Goodput')) dd") == "0"
+
+
+def test_badge_warns_of_a_running_job_that_saves_nothing(url, page):
+    page.goto(url)
+    page.wait_for_selector("#state[data-state=warning]:text-is('running · saving nothing')")
+
+
+def test_spares_are_listed_and_the_banner_has_the_age_of_the_figures(run, page):
+    spare = WorkerRecord(Member("spare", "127.0.0.1:9", "spare-host", 0), None, 4321, "/data/spare")
+    run.write_record(WORKER_PREFIX + "spare", spare)
+    with api.serve_dashboard(run.directory) as url:
+        page.goto(url)
+        page.wait_for_selector("#spares tr:has-text('spare-host'):has-text('4321')")
+        assert "+ 1 spare " in page.inner_text("#shape")
+    page.wait_for_selector("#error:has-text('server does not answer'):text-matches('read 0:(0[3-9]|[1-5].) ago')")
+
+
+CONTRAST_SCRIPT = """() => {
+    const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+    const measureLuminance = (colors) => {
+        for (const color of colors) (context.fillStyle = color), context.fillRect(0, 0, 1, 1);
+        const channels = [...context.getImageData(0, 0, 1, 1).data].map((value) => value / 255);
+        const linear = channels.map((value) => (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4));
+        return 0.2126 * linear[0] + 0.7152 * linear[1] + 0.0722 * linear[2] + 0.05;
+    };
+    const listBackgrounds = (element) =>
+        element ? [...listBackgrounds(element.parentElement), getComputedStyle(element).backgroundColor] : [];
+    const hasText = (element) => [...element.childNodes].some((node) => node.nodeType === 3 && node.data.trim());
+    return [...document.querySelectorAll("body *:not(svg *)")].filter(hasText).map((element) => {
+        const ratio = measureLuminance(listBackgrounds(element)) / measureLuminance([getComputedStyle(element).color]);
+        return [Math.max(ratio, 1 / ratio), element.outerHTML];
+    });
+}"""
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_all_text_has_a_contrast_of_at_least_4_5(run, url, page, color_scheme):
+    page.emulate_media(color_scheme=color_scheme)
+    run.change_commit_record(0, step=190, metrics={"agreement": 1.0, "trust": 0.7})
+    run.change_replicas(0, pause="buffer", buffer_bytes=BUFFER_BYTES, outbox_batches=500)
+    run.change_replicas(1, [1], pause="stranded")
+    run.change_replicas(2, downstream_silence_seconds=4000.0)
+    page.goto(url)
+    page.click("#heat-map button[data-stage='1']")
+    page.wait_for_selector("#replicas tr[data-state=stranded]")
+    assert [item for item in page.evaluate(CONTRAST_SCRIPT) if item[0] < 4.5] == []
+    page.route("**/snapshot.json", lambda route: route.abort())
+    page.wait_for_selector("#state:text-is('unknown')")
+    assert [item for item in page.evaluate(CONTRAST_SCRIPT) if item[0] < 4.5] == []

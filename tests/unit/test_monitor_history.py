@@ -123,7 +123,7 @@ def test_resumed_run_is_starting_until_its_new_leaders_work(run, watcher):
     watcher.silent_stages = set()
     for stage in range(4):
         run.change_commit_record(stage, term=2)
-    assert watcher.read_events(3) == ["Run running"]
+    assert watcher.read_events(3) == ["Run started"]
 
 
 def test_goodput_leaves_out_the_time_in_which_the_run_was_starting(run, watcher):

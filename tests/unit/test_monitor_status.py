@@ -371,3 +371,54 @@ def test_stage_that_cannot_save_names_its_limit_of_unsaved_steps(run):
     first = status.stages[0]
     assert (status.state, first.limit, first.stage_at_fault) == ("stalled", "limits.max_unsaved_steps", 0)
     assert first.reason == f"too few disks; max_unsaved_steps={limit} steps are not yet saved"
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """The observer's clock, which advances only when a test changes `seconds`."""
+    fake = SimpleNamespace(seconds=0.0, monotonic=lambda: fake.seconds)
+    monkeypatch.setattr("kinetic.monitor.status.observer.time", fake)
+    return fake
+
+
+def test_bottleneck_is_the_stage_whose_backlog_takes_longest_and_does_not_flicker(tmp_path, clock):
+    with SyntheticRun(tmp_path / "run", failure_timeout_seconds=3600) as run, Run(run.directory) as client:
+        observer = Observer(client)
+        run.change_replicas(1, inbox_batches=200, capacity=100.0)
+        run.change_replicas(2, inbox_batches=40, capacity=2.5)
+        for pause, capacity in [(None, 100.0), ("window", 100.0), (None, 10.0), (None, 100.0)]:
+            clock.seconds += 1
+            run.change_replicas(1, capacity=capacity)
+            run.change_replicas(2, pause=pause)
+            assert observer.read_status().bottleneck_stage == 2
+
+
+def test_only_a_replica_that_stays_slow_beyond_the_usual_spread_is_named(tmp_path, clock):
+    with SyntheticRun(tmp_path / "run", 4, 3, failure_timeout_seconds=3600) as run, Run(run.directory) as client:
+        observer = Observer(client)
+        for index in range(20):
+            clock.seconds += 1
+            for stage in range(4):  # Every leader is three times slower, and each other replica is delayed at times.
+                run.change_replicas(stage, [0], capacity=33.0)
+                run.change_replicas(stage, [1, 2], capacity=100.0)
+            run.change_replicas(index % 4, [1], capacity=6.0 if index > 2 else 100.0)
+            run.change_replicas(2, [2], capacity=5.0)
+            stages = observer.read_status().stages
+            assert [item.worker_id for stage in stages for item in stage.replicas if item.state == "slow"] == ["2-2"]
+
+
+def test_remaining_time_follows_the_mean_goodput_and_not_its_swings(tmp_path, clock):
+    with SyntheticRun(tmp_path / "run", failure_timeout_seconds=3600) as run, Run(run.directory) as client:
+        observer, batch_count = Observer(client), 200
+        for index in range(120):
+            clock.seconds, batch_count = index, batch_count + (1 if index // 10 % 2 else 7)
+            run.save_batches(batch_count)
+            status = observer.read_status()
+            if index >= 60:
+                assert status.remaining_seconds == pytest.approx((1000 - batch_count) / 4, rel=0.15)
+
+
+def test_full_replica_without_a_share_does_not_pause_its_stage(run):
+    run.change_replicas(0, [1], pause="buffer")
+    run.change_commit_record(0, shares=(1.0, 0.0))
+    assert read_status(run).stages[0].state == "running"

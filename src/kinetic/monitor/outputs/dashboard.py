@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -28,7 +28,7 @@ from kinetic.monitor.outputs.checkpoint_list import (
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, create_entry, create_training_entry
 from kinetic.monitor.outputs.prometheus import encode_metrics
 from kinetic.monitor.outputs.reasons import list_reasons, name_stages
-from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
+from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable, is_routine
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.status.summary import describe_gradient_delay, describe_loss
@@ -38,7 +38,7 @@ from kinetic.runtime.run import Run
 _SAMPLE_SECONDS = 1.0
 _CURVE_POINTS_MAX = 1000
 _EVENT_COUNT_MAX = 200
-_SAMPLE_EVALUATION_PREFIX = "After "  # These frequent entries would push all other events out of the list.
+_SAMPLE_EVALUATION_PREFIX = "After "  # These frequent entries are shown only in the chart.
 _ASSETS = {
     "/": ("index.html", "text/html; charset=utf-8"),
     "/dashboard.css": ("dashboard.css", "text/css; charset=utf-8"),
@@ -54,6 +54,7 @@ _HEADERS = {
 class Snapshot(Struct, frozen=True):
     name: str
     time: float
+    status_time: float  # when `status` was read
     status: RunStatus
     error: str | None  # why `status` is out of date
     delay_summary: str | None
@@ -62,6 +63,7 @@ class Snapshot(Struct, frozen=True):
     training: list[Entry]
     held_out: list[Entry]
     events: list[Entry]
+    routine_events: list[Entry]
     checkpoints: list[CheckpointSummary] | None  # None without a log directory
     pending_checkpoint: str | None  # the stages that have yet to reach it
 
@@ -90,6 +92,7 @@ class Sampler:
         self._reader = LogReader(log_directory / LOG_NAME, run.job.run_id) if log_directory else None
         self._curves = {"training": Curve(), "held_out": Curve()}
         self._events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)
+        self._routine_events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)  # apart, so that they displace no other
         self._requested: deque[CheckpointSummary] = deque(maxlen=_EVENT_COUNT_MAX)
         self._add_entries(self._reader.read_new_entries() if self._reader else [])
         self.snapshot = self._create_snapshot()
@@ -105,7 +108,9 @@ class Sampler:
             except Exception as error:  # If this thread ended, the page would show the last state as current.
                 if not self.snapshot.error:
                     self._events.append(create_entry(self.snapshot.status, "error", message=f"No status: {error}"))
-                self.snapshot = replace(self.snapshot, time=time.time(), error=str(error), events=self._list_events())
+                self.snapshot = replace(
+                    self.snapshot, time=time.time(), error=str(error), events=_sort_entries(self._events)
+                )
 
     def _create_snapshot(self) -> Snapshot:
         status = self._observer.read_status()
@@ -121,6 +126,7 @@ class Sampler:
         return Snapshot(
             name=self._name,
             time=time.time(),
+            status_time=time.time(),
             status=status,
             error=None,
             delay_summary=describe_gradient_delay(status),
@@ -128,13 +134,11 @@ class Sampler:
             reasons=list_reasons(status),
             training=training,
             held_out=sorted(held_out, key=lambda entry: entry.saved_microbatches),
-            events=self._list_events(),
+            events=_sort_entries(self._events),
+            routine_events=_sort_entries(self._routine_events),
             checkpoints=self._list_checkpoints(self._log_directory) if self._log_directory else None,
             pending_checkpoint=name_stages(pending_stages).lower() if pending_stages else None,
         )
-
-    def _list_events(self) -> list[Entry]:
-        return sorted(self._events, key=lambda entry: entry.time)
 
     def _list_checkpoints(self, log_directory: Path) -> list[CheckpointSummary]:
         summaries = [*list_checkpoints(log_directory / CHECKPOINTS_NAME), *self._requested]
@@ -148,7 +152,11 @@ class Sampler:
                 count, loss = entry.saved_microbatches, entry.metrics.get("loss")
                 self._requested.append(CheckpointSummary("requested", None, entry.time, count, None, loss))
             if entry.message and not entry.message.startswith(_SAMPLE_EVALUATION_PREFIX):
-                self._events.append(entry)
+                (self._routine_events if is_routine(entry) else self._events).append(entry)
+
+
+def _sort_entries(entries: Iterable[Entry]) -> list[Entry]:
+    return sorted(entries, key=lambda entry: entry.time)
 
 
 def is_allowed_host(header: str, names: Collection[str]) -> bool:

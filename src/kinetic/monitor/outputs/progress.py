@@ -95,7 +95,7 @@ class ProgressDisplay:
     def show_update(self, status: RunStatus, entries: list[Entry]) -> None:
         now = time.monotonic()
         for entry in entries:
-            if entry.message and entry.message not in ("Run running", "Run complete"):
+            if entry.message and entry.message not in ("Run started", "Run complete"):
                 self._print_line(f"{format_duration(now - self._started_at)} {entry.message}")
         line = describe_progress(status, now - self._started_at)
         if self._console.is_interactive:

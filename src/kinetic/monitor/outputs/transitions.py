@@ -46,6 +46,14 @@ def is_detectable(entry: Entry) -> bool:
     )
 
 
+def is_routine(entry: Entry) -> bool:
+    """Return whether a healthy run keeps making such entries: those of checkpoints, scores, lag and loans."""
+    pattern = r"Checkpoint |Stage \d+ (borrows |has returned |lagging: |is no longer )"
+    return entry.type in ("checkpoint", "held_out") or (
+        entry.type == "transition" and bool(re.match(pattern, entry.message or ""))
+    )
+
+
 class _Condition:
     """Reports the beginning and the end of a condition of each stage, unless it is brief."""
 
@@ -94,7 +102,8 @@ class TransitionDetector:
         elif status.is_training and previous.is_training:
             messages += [*replica_messages, *self._describe_changes(previous, status), *self._describe_stall(status)]
         elif status.state != previous.state:
-            messages.append(f"Run {status.state}" + (f": {status.reason}" if status.reason else ""))
+            verb = "started" if status.state == "running" else status.state
+            messages.append(f"Run {verb}" + (f": {status.reason}" if status.reason else ""))
         if status.checkpoint_request_count > previous.checkpoint_request_count:
             messages.append("Checkpoint requested")
         if (status.checkpoint_microbatches or 0) > (previous.checkpoint_microbatches or 0):

@@ -1,11 +1,11 @@
 """Explains why stages and the run do not advance, and finds the bottleneck."""
 
 import math
-import statistics
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from kinetic.monitor.status.schema import RunState, StageStatus
+from kinetic.monitor.status.stragglers import StragglerDetector
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
@@ -19,12 +19,13 @@ _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
 _LOADING_REASON_PREFIX = "loading "
-_SLOW_REPLICA_RATIO = 2.0
 # A pass counts as hung once it exceeds both this time and this multiple of the replica's mean.
 _HUNG_PASS_SECONDS, _HUNG_PASS_RATIO = 60.0, 10.0
 _IDLE_NOTICE_SECONDS = 5.0
 _STALL_FACTOR = 4  # a run is stalled after this many times the longest time that a healthy step could take
 _UTILIZATION_WEIGHT, _UTILIZATION_MARGIN = 0.1, 0.15
+_BACKLOG_MARGIN = 2.0  # by which another backlog must take longer than the bottleneck's to replace it
+_WAITING_SECONDS = 5.0  # a stage that works off a backlog also waits briefly for the window
 
 
 class Bottleneck(NamedTuple):
@@ -37,6 +38,9 @@ class Diagnoser:
         self._blocked_at: dict[int, float] = {}
         self._mean_utilizations: dict[int, float] = {}
         self._busiest_stage: int | None = None
+        self._bottleneck_stage: int | None = None
+        self._ran_at: dict[int, float] = {}
+        self._stragglers = StragglerDetector()
 
     def diagnose_stages(
         self,
@@ -52,6 +56,7 @@ class Diagnoser:
         not changed.
         """
         silence_seconds = 0.0
+        self._stragglers.mark_slow_replicas(stages, now)
         for stage in stages:
             _classify_replicas(stage)
             stage.stage_at_fault = stage.stage
@@ -65,17 +70,36 @@ class Diagnoser:
                 self._blocked_at[stage.stage] = now
             silence_seconds = min(_get_silence_seconds(stage), now - self._blocked_at.get(stage.stage, -math.inf))
         self._update_busiest_stage(stages)
+        backlogs = self._estimate_backlog_seconds(stages, now)
         for stage in reversed(stages[:-1]):
             if stage.limit in (_STALENESS_LIMIT, _BUFFER_LIMIT) and any(map(is_blocked, stages[stage.stage + 1 :])):
                 stage.stage_at_fault = None  # It would wait for a later stage even if it could save.
             if stage.state != "running" and stage.stage_at_fault is None:
-                stage.stage_at_fault, cause = _find_bottleneck(stages[stage.stage + 1 :], self._busiest_stage)
+                stage.stage_at_fault, cause = _find_bottleneck(stages[stage.stage + 1 :], backlogs, self._busiest_stage)
                 if cause == _BUSIEST_PREDICATE and stage.stage_at_fault != self._busiest_stage:
                     cause += " of the later stages"
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
                 if stage.limit in (_LEAD_LIMIT, _FEEDBACK_LIMIT) and is_blocked(stages[stage.stage_at_fault]):
                     stage.state = "paused"  # these limits also bind briefly in a healthy run
-        return _find_bottleneck(stages, self._busiest_stage)
+        bottleneck = _find_bottleneck(stages, backlogs, self._busiest_stage)
+        self._bottleneck_stage = bottleneck.stage
+        return bottleneck
+
+    def _estimate_backlog_seconds(self, stages: Sequence[StageStatus], now: float) -> dict[int, float]:
+        """Return, by stage, a value proportional to the time that its backlog takes at its present speed.
+
+        A queue in front of a stage that is held by pushback is an effect, not a cause, and is left out.
+        """
+        self._ran_at |= {stage.stage: now for stage in stages if stage.state == "running"}
+        return {
+            stage.stage: stage.backlog_steps
+            / (stage.capacity_microbatches_per_second or 1.0)
+            * (_BACKLOG_MARGIN if stage.stage == self._bottleneck_stage else 1.0)
+            for stage in stages
+            if stage.backlog_steps
+            and stage.state in ("running", "waiting")
+            and now - self._ran_at.get(stage.stage, -math.inf) < _WAITING_SECONDS
+        }
 
     def _update_busiest_stage(self, stages: Sequence[StageStatus]) -> None:
         """Equal stages take turns at the highest utilization, so only a clear and lasting lead changes the choice."""
@@ -143,16 +167,17 @@ def is_blocked(stage: StageStatus) -> bool:
     return stage.stage_at_fault == stage.stage and not (stage.reason or "").startswith(_UNSAVED_REASON_PREFIX)
 
 
-def _find_bottleneck(stages: Sequence[StageStatus], busiest_stage: int | None) -> Bottleneck:
+def _find_bottleneck(
+    stages: Sequence[StageStatus], backlog_seconds: Mapping[int, float], busiest_stage: int | None
+) -> Bottleneck:
     for stage in stages:
         if stage.state == "unresponsive":
             return Bottleneck(stage.stage, "does not answer")
     for stage in sorted(stages, key=is_blocked, reverse=True):
         if stage.stage_at_fault == stage.stage:
             return Bottleneck(stage.stage, f"is {stage.state} ({stage.reason})")
-    # A queue in front of a stage that is held by pushback is an effect, not a cause.
-    longest = max(stages, key=lambda stage: stage.backlog_steps if stage.state == "running" else 0)
-    if longest.backlog_steps and longest.state == "running":
+    longest = max(stages, key=lambda stage: backlog_seconds.get(stage.stage, 0.0))
+    if longest.stage in backlog_seconds:
         verb = "lags, with" if longest.is_lagging else "has"
         return Bottleneck(longest.stage, f"{verb} a backlog of {longest.backlog_steps:,} steps")
     busiest = max(stages, key=lambda stage: (stage.stage == busiest_stage, stage.utilization))
@@ -161,15 +186,10 @@ def _find_bottleneck(stages: Sequence[StageStatus], busiest_stage: int | None) -
 
 def _classify_replicas(stage: StageStatus) -> None:
     for replica in stage.replicas:
-        peer_seconds = [other.pass_seconds for other in stage.replicas if other is not replica and other.pass_seconds]
-        if peer_seconds and replica.pass_seconds:
-            replica.slowdown = round(replica.pass_seconds / statistics.median(peer_seconds), 2)
         if replica.running_seconds > max(_HUNG_PASS_SECONDS, _HUNG_PASS_RATIO * replica.pass_seconds):
             replica.state = "hung"
         elif replica.pause == "stranded":
             replica.state = "stranded"
-        elif replica.state == "running" and replica.slowdown >= _SLOW_REPLICA_RATIO:
-            replica.state = "slow"
 
 
 def _get_silence_seconds(stage: StageStatus) -> float:
@@ -239,7 +259,8 @@ def _has_lead_limit(plan: Plan, stage: StageStatus) -> bool:
 def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     """Set the state of a stage that is healthy itself: it runs, or a declared limit makes it wait for a later one."""
     # A step needs the share of each replica in the routing table, so one that is held back holds its stage.
-    pauses = {replica.pause for replica in stage.replicas if replica.state != "overdue"}
+    routed = [item for item in stage.replicas if not (item.pause == "buffer" and item.batch_share == 0)]
+    pauses = {replica.pause for replica in routed if replica.state != "overdue"}
     has_work = stage.saved_microbatches < plan.microbatch_count
     if _awaits_next_stage(stage):
         stage.state, stage.reason = "starting", "waiting for the next stage"

@@ -7,18 +7,19 @@ from collections.abc import Mapping, Sequence
 _WINDOW_SECONDS = 5.0
 _CHANGE_COUNT_MIN = 3
 _OBSERVATION_SECONDS_MIN = 0.5
-_OVERDUE_SECONDS_MIN = 1.5
+_OVERDUE_WINDOW_SHARE = 0.3  # without a change for this share of the window, the rate may be 0
 _ROUND_TRIP_WINDOW_SECONDS = 10.0
 
 
 class RateMeter:
     """Measures the rate of a count that rises in jumps, whether they are milliseconds or minutes apart.
 
-    The window covers the last `_WINDOW_SECONDS`, and at least two whole intervals between changes. Until it has
+    The window covers the last `window_seconds`, and at least two whole intervals between changes. Until it has
     one, there is no rate for twice `period_seconds`, the expected interval.
     """
 
-    def __init__(self, period_seconds: float = 0.0) -> None:
+    def __init__(self, period_seconds: float = 0.0, window_seconds: float = _WINDOW_SECONDS) -> None:
+        self._window_seconds = window_seconds
         self._first_window_seconds = max(_WINDOW_SECONDS, 2 * period_seconds)
         self._changes: deque[tuple[float, int]] = deque()  # the first count, and each different one, with its time
         self._started_at = 0.0
@@ -34,7 +35,7 @@ class RateMeter:
         # The first count was read at an arbitrary time between two changes, so it is dropped as soon as possible.
         if len(changes) == _CHANGE_COUNT_MIN and changes[0][0] == self._started_at:
             changes.popleft()
-        while len(changes) > _CHANGE_COUNT_MIN and now - changes[1][0] >= _WINDOW_SECONDS:
+        while len(changes) > _CHANGE_COUNT_MIN and now - changes[1][0] >= self._window_seconds:
             changes.popleft()
         (first_at, first_count), (last_at, _) = changes[0], changes[-1]
         has_interval = first_at != self._started_at
@@ -43,7 +44,7 @@ class RateMeter:
         ):
             return None
         if len(changes) == 1 or now - last_at > max(
-            _OVERDUE_SECONDS_MIN, 2 * (last_at - first_at) / (len(changes) - 1)
+            _OVERDUE_WINDOW_SHARE * self._window_seconds, 2 * (last_at - first_at) / (len(changes) - 1)
         ):
             return 0.0
         # The rate is constant between regular changes, and falls once the next one is overdue.

@@ -38,6 +38,7 @@ from kinetic.runtime.storage.files import is_directory_locked
 _POLL_SECONDS = 0.1
 _PROGRESS_WAIT_SECONDS, _RATE_WAIT_SECONDS = 10.0, 5.5  # of a single observation
 _WORKER_REFRESH_SECONDS = 10.0
+_ESTIMATE_WINDOW_SECONDS = 300.0  # of the rate from which the remaining time follows
 _PROBE_BYTES = 64 << 10
 
 _RunPhase = Literal["running", "complete", "stopped", "failed", "dead"]
@@ -57,10 +58,14 @@ class Observer:
     def _reset_meters(self) -> None:
         plan = self._job.plan
         self._stage_meters = [(RateMeter(plan.commit_seconds), RateMeter()) for _ in range(plan.stage_count)]
-        self._goodput_meter = RateMeter(plan.commit_seconds)
-        self._idle_meter = IdleMeter()
+        self._reset_progress_meters()
         self._round_trip_meter = RoundTripMeter()
         self._diagnoser = Diagnoser()
+
+    def _reset_progress_meters(self) -> None:
+        period_seconds = self._job.plan.commit_seconds
+        self._goodput_meter, self._idle_meter = RateMeter(period_seconds), IdleMeter()
+        self._mean_goodput_meter = RateMeter(period_seconds, _ESTIMATE_WINDOW_SECONDS)
 
     def observe_status(self, *, with_rates: bool = False) -> RunStatus:
         """Read until each stage's heartbeat has arrived or is overdue, and the run has progressed or is stalled.
@@ -130,6 +135,7 @@ class Observer:
         if not is_live:
             self._reset_meters()
         goodput = self._goodput_meter.measure_rate(started_at, saved_count)
+        mean_goodput = self._mean_goodput_meter.measure_rate(started_at, saved_count)
         idle_seconds = self._idle_meter.measure_idle_seconds(started_at, (stages[-1].step, saved_count, complete_count))
         for stage, (saved_meter, interim_meter) in zip(stages, self._stage_meters, strict=True):
             stage.state = state
@@ -154,11 +160,13 @@ class Observer:
         if has_workers and run_state != "running":
             reason = describe_recovery(self._run.store) or reason
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
-            self._idle_meter, self._goodput_meter = IdleMeter(), RateMeter(plan.commit_seconds)
+            self._reset_progress_meters()
         first_reports = commit_records[0].replicas if 0 in commit_records else ()
         histograms = {report.member.worker_id: report.round_trips for report in first_reports}
         round_trips = self._round_trip_meter.measure_histogram(started_at, histograms)
         goodput = 0.0 if goodput and idle_seconds and run_state == "stalled" else goodput
+        mean_goodput = (mean_goodput or goodput) if goodput else None
+        remaining_seconds = (plan.microbatch_count - saved_count) / mean_goodput if mean_goodput else None
         pins, metrics = select_newest_pins(plan, commit_records), stages[-1].metrics
         spares = [worker for worker in newest_workers.values() if worker.stage is None]
         spares = (
@@ -175,7 +183,7 @@ class Observer:
             completed_microbatches=complete_count,
             saved_microbatches=saved_count,
             microbatches_per_second=goodput,
-            remaining_seconds=round((plan.microbatch_count - saved_count) / goodput, 1) if goodput else None,
+            remaining_seconds=remaining_seconds and round(remaining_seconds, 1),
             idle_seconds=round(idle_seconds, 1),
             loss=metrics.get("loss") or None,  # an optimizer reports 0 until it has seen a batch
             best_loss=metrics.get("best_loss"),

@@ -37,7 +37,7 @@ class ReplicaStatus(Struct, kw_only=True):
     utilization: float  # 0 in the state `unknown`
     pass_seconds: float  # the mean wall time of one batch's passes; 0 when unknown
     running_seconds: float  # the age of the pass that is running
-    slowdown: float = 1.0  # `pass_seconds` over the median of the stage's other replicas
+    slowdown: float = 1.0  # `pass_seconds` over the median of the stage's other replicas; the median of 10 s
     rss_bytes: int
     peak_rss_bytes: int
     messages_sent: int
@@ -92,7 +92,7 @@ class RunStatus(Struct, kw_only=True):
     completed_microbatches: int  # applied and fed back at every stage
     saved_microbatches: int  # applied at every stage
     microbatches_per_second: float | None  # goodput: the rate of `saved_microbatches`
-    remaining_seconds: float | None  # at that rate
+    remaining_seconds: float | None  # at the mean rate of the last 5 minutes
     idle_seconds: float  # for how long the observer has seen no progress
     loss: float | None  # the last stage's moving average on training data
     best_loss: float | None  # its lowest sustained level; None during the first steps

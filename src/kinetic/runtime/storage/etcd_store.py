@@ -352,7 +352,7 @@ class EtcdStore:
                 except _NoGatewayError:
                     raise
                 except (_RequestError, urllib3.exceptions.HTTPError) as error:
-                    raise _RequestError(str(error), is_ambiguous=False) from error
+                    raise _RequestError(_describe_request_error(error), is_ambiguous=False) from error
                 self._token, self._token_timeout_count = str(response["token"]), 0
             return self._token
 
@@ -384,7 +384,7 @@ class EtcdStore:
             self._latency_seconds = max(seconds, self._latency_seconds)
             # ConnectTimeoutError includes refused connections and failed name resolution.
             is_unsent = isinstance(error, urllib3.exceptions.ConnectTimeoutError)
-            raise _RequestError(str(error), is_ambiguous=not is_unsent) from error
+            raise _RequestError(_describe_request_error(error), is_ambiguous=not is_unsent) from error
         try:
             body = msgspec.json.decode(response.data, type=_Json)
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -434,3 +434,16 @@ def _create_tls_context(ca_file: str | None, certificate_file: str | None, key_f
                 f"Cannot load the store's certificate_file {certificate_file!r} and key_file {key_file!r}: {error}"
             ) from error
     return context
+
+
+def _describe_request_error(error: Exception) -> str:
+    """The text of a urllib3 error has the `repr` of its pool or connection."""
+    if isinstance(error, urllib3.exceptions.NewConnectionError):
+        return f"cannot connect: {getattr(error.__cause__, 'strerror', None) or error.__cause__}"
+    if isinstance(error, urllib3.exceptions.TimeoutError):
+        return "the request timed out"
+    return (
+        f"the connection was closed: {error.args[-1]}"
+        if isinstance(error, urllib3.exceptions.ProtocolError)
+        else str(error)
+    )

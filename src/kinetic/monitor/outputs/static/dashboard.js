@@ -7,16 +7,18 @@ const NARROW_SCREEN = window.matchMedia("(max-width: 1100px)"); // as in dashboa
 const TIME_STEPS_SECONDS = [1, 5, 15, 30, 60, 300, 900, 1800, 3600, 10_800, 21_600, 43_200, 86_400];
 const STATE_SYMBOLS = { running: "", waiting: "", complete: "", lagging: "▼", starting: "…", paused: "‖", stopped: "‖" };
 const HELD_OUT_RISE_MIN = 0.05;
-const GAP_SECONDS_MIN = 10;
+const GAP_SECONDS_MIN = 5;
+const GAP_SPACING_RATIO = 3;
+const ROUTINE_EVENT_COUNT = 3;
 const GLOSSARY = {
   "True gradient": "One that is backpropagated from the real loss. Until it returns, a stage trains on its predictor's estimate.",
   "Saved at every stage": "Microbatches whose update is on disk at all stages.",
   Goodput: "The rate at which microbatches are saved at every stage. It is 0 while any stage saves nothing.",
-  "Time left": "The unsaved microbatches over the present goodput.",
+  "Time left": "The unsaved microbatches over the mean goodput of the last 5 minutes.",
   "Training loss": "The real loss at the last stage. Its best is the lowest level that it has held for 128 steps.",
   "Held-out loss": "The loss of saved weights on data that is not trained on. It is not measured while a stage is cut off.",
   "Round trip": "The median time from a batch's first forward pass to the return of its true gradient, over the last 10 s.",
-  Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one with a backlog, or else the busiest.",
+  Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one whose backlog takes longest, or else the busiest.",
   State: "Green: running, or waiting for the window. ▼: lagging. ‖: paused at a limit. …: starting. ×: not working.",
   Window: "The few steps of work that may wait between two stages. It opens to K only in front of a lagging stage.",
   Lagging: "Far slower than the stage's own usual speed. Such a stage sheds optional passes and may borrow workers.",
@@ -27,15 +29,17 @@ const GLOSSARY = {
   Agreement: "How well the predictor's gradients have matched the true ones, from 0 (unrelated) to 1.",
   Trust: "The weight that the stage gives to its predictor. It does not show that the loss is falling.",
   "Interim gradients": "Estimates that a stage sends to earlier stages while its own output waits. They are not true gradients.",
-  "Slowest replica": "How much longer its passes take than those of the stage's other replicas.",
+  "Slowest replica": "How much longer its passes take than those of the stage's other replicas, over the last 10 s.",
   Replicas: "Workers that serve the stage. One on loan counts at each of its two stages by its share of time.",
   "Missing replicas": "Replicas that the stage should have, and that its leader does not hear or that never joined.",
   Overdue: "A replica whose pass or report is so late that its batches run on the others.",
+  Spare: "A running worker without a stage. It takes the slot of a replica that is gone.",
   Term: "Rises by one with each new leader of a stage.",
 };
 
 let snapshot = null;
 let errorText = null;
+let receivedAt = 0;
 let selectedStage = null;
 let centeredStage = null;
 let pressedElement = null;
@@ -86,7 +90,7 @@ function updateElement(element, ...children) {
   if (isSelected || element.contains(pressedElement)) return;
   const focusedStage = element.contains(document.activeElement) && document.activeElement.dataset.stage;
   element.replaceChildren(...children);
-  if (focusedStage) element.querySelector(`button[data-stage="${focusedStage}"]`).focus({ preventScroll: true });
+  if (focusedStage) element.querySelector(`button[data-stage="${focusedStage}"]`)?.focus({ preventScroll: true });
 }
 
 // The badge and the error follow the run even while they are selected.
@@ -96,15 +100,19 @@ function setText(element, text) {
 
 function drawHeader({ name, status }) {
   const state = errorText ? "unknown" : status.state;
-  const hasWarning = !errorText && status.loss_excess > 0 && ["running", "complete"].includes(state);
-  const label = hasWarning ? `${state} · loss above its best` : state;
+  const hasLossWarning = status.loss_excess > 0 && ["running", "complete"].includes(state);
+  const isIdle = state === "running" && status.microbatches_per_second === 0;
+  const hasWarning = hasLossWarning || isIdle;
+  const label = hasWarning ? `${state} · ${hasLossWarning ? "loss above its best" : "saving nothing"}` : state;
+  const spareCount = status.spares.length;
+  const spares = spareCount ? ` + ${spareCount} ${spareCount > 1 ? "spares" : "spare"}` : "";
   document.title = `${label} · ${name} · Kinetic`;
   getElement("state").dataset.state = hasWarning ? "warning" : state;
   setText(getElement("state"), label);
   setText(getElement("name"), name);
   setText(
     getElement("shape"),
-    `${status.stages.length} stages × ${status.replica_count} · rule ${status.rule} · ` +
+    `${status.stages.length} stages × ${status.replica_count}${spares} · rule ${status.rule} · ` +
       `K = ${formatNumber(status.max_staleness_steps)} steps · buffer ${formatBytes(status.buffer_bytes_max)}`,
   );
 }
@@ -133,14 +141,15 @@ function drawFigures({ status, time, held_out: heldOut }) {
   const isFinal = heldOut.at(-1)?.message?.startsWith("Final");
   const age = heldOut.length ? [`${formatDuration(Math.max(0, time - heldOut.at(-1).time))} ago`] : [];
   const formatRoundTrip = (milliseconds) => (milliseconds == null ? "–" : formatSeconds(milliseconds / 1000));
+  const goodput = ["stopped", "dead", "failed"].includes(status.state) ? 0 : status.microbatches_per_second;
   const figures = [
     [
       "Saved at every stage",
       `${formatNumber(Math.floor((1000 * status.saved_microbatches) / status.total_microbatches) / 10, 1)}%`,
       `${formatNumber(status.saved_microbatches)} of ${formatNumber(status.total_microbatches)}`,
     ],
-    ["Goodput", formatRate(status.microbatches_per_second), "microbatches a second"],
-    ["Time left", formatDuration(status.remaining_seconds), "at this goodput"],
+    ["Goodput", formatRate(goodput), "microbatches a second"],
+    ["Time left", formatDuration(status.remaining_seconds), "at the goodput of the last 5 minutes"],
     ["Training loss", formatNumber(status.loss, 3), "moving average"],
     [isFinal ? "Final held-out loss" : "Held-out loss", formatNumber(loss, 3), [...age, ...otherMetrics].join(", ")],
     ["Round trip", formatRoundTrip(status.round_trip_p50_ms), `last 10 s; p99 ${formatRoundTrip(status.round_trip_p99_ms)}`],
@@ -185,10 +194,11 @@ function listHeatMapRows(status) {
     status.rule === "synthetic" && stage.stage < status.stages.length - 1 ? read(stage) : null;
   const formatFraction = (value) => formatNumber(value, 2);
   const readSlowdown = (stage) => Math.max(1, ...stage.replicas.map((replica) => replica.slowdown)) - 1;
+  const slowdownLimit = Math.max(3, ...status.stages.map(readSlowdown));
   const countReplicas = (stage) => stage.replicas.reduce((sum, replica) => sum + replica.time_share, 0);
   const replicaLimit = Math.max(...status.stages.map(countReplicas), status.replica_count);
   const replicaRows = [
-    ["Slowest replica", "orange", readSlowdown, 3, (value) => `+${formatPercent(value)}`, " pass time"],
+    ["Slowest replica", "orange", readSlowdown, slowdownLimit, (value) => `+${formatPercent(value)}`, " pass time"],
     ["Replicas", "blue", countReplicas, replicaLimit, formatCompact, ""],
     ["Missing replicas", "red", (stage) => stage.missing_replica_count, Math.ceil(status.replica_count / 4), formatNumber, ""],
   ];
@@ -234,9 +244,9 @@ function drawHeatMap({ status }, currentStage) {
       const value = readValue(stage);
       const level = Math.min(1, Math.max(0, (value ?? 0) / limit));
       const title = `Stage ${stage.stage}, ${label.toLowerCase()}: ${formatValue(value)}`;
-      const attributes = { class: level > 0.7 ? "cell strong" : "cell", title };
+      const attributes = { class: "cell", title };
       const cell = createElement("span", attributes, hasText || value == null ? formatValue(value) : "");
-      cell.style.setProperty("--hue", `var(--${hue})`);
+      cell.style.setProperty("--hue", `var(--${hue}-fill)`);
       cell.style.setProperty("--level", formatPercent(level));
       return cell;
     };
@@ -304,7 +314,7 @@ function drawChart(svg, series, listXTicks, { isFromZero, xStart = Infinity }) {
   updateElement(svg, ...shapes);
 }
 
-// Nothing is logged while a run is stopped. Such a gap is drawn at the rate that its two counts imply.
+// Nothing is logged while a run is stopped. Old entries are far apart too, but then so are their neighbours.
 function listGoodputPoints(training) {
   const entries = training.filter((entry) => entry.metrics?.microbatches_per_second != null);
   return entries.flatMap((entry, index) => {
@@ -312,7 +322,9 @@ function listGoodputPoints(training) {
     const seconds = entry.time - previous.time;
     const rate = Math.max(0, entry.saved_microbatches - previous.saved_microbatches) / seconds;
     const isGap = seconds > GAP_SECONDS_MIN && rate < Math.max(point[1], previous.metrics.microbatches_per_second) / 2;
-    return isGap ? [[previous.time, rate], [entry.time, rate], point] : [point];
+    const spacing = Math.min(previous.time - (entries[index - 2]?.time ?? -Infinity), (entries[index + 1]?.time ?? Infinity) - entry.time);
+    const gapRate = seconds > GAP_SPACING_RATIO * spacing ? 0 : rate;
+    return isGap ? [[previous.time, gapRate], [entry.time, gapRate], point] : [point];
   });
 }
 
@@ -371,8 +383,18 @@ function drawStage(stage) {
   );
 }
 
-function drawEvents({ events }) {
-  const rows = events.toReversed().map((entry) => createRow("td", [formatTime(entry.time), entry.message]));
+function drawSpares({ status }) {
+  getElement("spares").hidden = !status.spares.length;
+  const rows = status.spares.map((spare) => createRow("td", [spare.address, spare.host, spare.pid]));
+  updateElement(getElement("spare-list"), createRow("th", ["Address", "Host", "PID"]), ...rows);
+}
+
+function drawEvents({ events, routine_events: routineEvents }) {
+  const routine = getElement("all-events").checked ? routineEvents : routineEvents.slice(-ROUTINE_EVENT_COUNT);
+  const rows = [...events, ...routine]
+    .sort((first, second) => first.time - second.time)
+    .reverse()
+    .map((entry) => createRow("td", [formatTime(entry.time), entry.message], { class: routine.includes(entry) ? "muted" : "" }));
   updateElement(getElement("events"), ...(rows.length ? rows : [createRow("td", ["None yet", ""])]));
 }
 
@@ -391,7 +413,9 @@ function drawCheckpoints({ checkpoints, pending_checkpoint: pendingStages }) {
 
 function drawPage() {
   getElement("error").hidden = !errorText;
-  setText(getElement("error"), errorText ? `${errorText} The figures below are out of date.` : "");
+  const age = snapshot && snapshot.time - snapshot.status_time + (performance.now() - receivedAt) / 1000;
+  const ageText = snapshot ? ` The figures below are out of date: they were read ${formatDuration(age)} ago.` : "";
+  setText(getElement("error"), errorText ? errorText.replace(/\.?$/, ".") + ageText : "");
   if (!snapshot) return;
   const currentStage = selectedStage ?? snapshot.status.bottleneck_stage ?? 0;
   drawHeader(snapshot);
@@ -401,6 +425,7 @@ function drawPage() {
   drawOverview(snapshot, currentStage);
   drawHeatMap(snapshot, currentStage);
   drawStage(snapshot.status.stages[currentStage]);
+  drawSpares(snapshot);
   drawCharts(snapshot);
   drawEvents(snapshot);
   drawCheckpoints(snapshot);
@@ -408,8 +433,13 @@ function drawPage() {
 
 async function pollSnapshot() {
   try {
-    snapshot = await (await fetch("snapshot.json", { signal: AbortSignal.timeout(10_000) })).json();
-    errorText = snapshot.error;
+    const received = await (await fetch("snapshot.json", { signal: AbortSignal.timeout(10_000) })).json();
+    if (snapshot && received.status.run_id !== snapshot.status.run_id) {
+      // The port now serves another run, so no panel may keep the previous one's content.
+      selectedStage = centeredStage = pressedElement = null;
+      getSelection().removeAllRanges();
+    }
+    [snapshot, errorText, receivedAt] = [received, received.error, performance.now()];
   } catch {
     errorText = "The dashboard server does not answer.";
   }
@@ -431,5 +461,6 @@ document.addEventListener("selectionchange", () => (getElement("selection-note")
 for (const [label, text] of Object.entries(GLOSSARY)) {
   getElement("glossary").append(createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, text)));
 }
+getElement("all-events").addEventListener("change", drawPage);
 window.addEventListener("resize", drawPage);
 pollSnapshot();
