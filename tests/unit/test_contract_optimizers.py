@@ -863,6 +863,19 @@ def test_a_hook_may_draw_from_its_own_generator():
     assert (chain.get_parameters()["0.unused.bias"] != chain.train_steps([0]).get_parameters()["0.unused.bias"]).all()
 
 
+def test_a_subclass_with_a_scheduler_makes_no_trial_step():
+    class FailingSgd(torch.optim.SGD):
+        def step(self):
+            raise NotImplementedError
+
+    chain = create_chain(
+        create_optimizer=lambda parameters, rate: FailingSgd(parameters.values(), rate),
+        create_scheduler=lr_scheduler.StepLR,
+    )
+    with pytest.raises(NotImplementedError):
+        chain.train_steps([0])
+
+
 def create_registering_factory(item):
     return lambda parameters, rate, stateful: stateful.update(item=item) or create_adamw(parameters, rate)
 

@@ -31,12 +31,13 @@ from kinetic.backends.pytorch.named_inputs import (
     list_requested_names,
 )
 from kinetic.backends.pytorch.parameter_writes import create_modification_error
-from kinetic.backends.pytorch.parameters import allow_retained_graphs, compute_gradients
+from kinetic.backends.pytorch.parameters import compute_gradients
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
 from kinetic.backends.pytorch.profile import ChainProfile
 from kinetic.backends.pytorch.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.splitting import measure_layer
 from kinetic.backends.pytorch.torch_internals import (
+    allow_retained_graphs,
     has_saved_tensor_hooks,
     is_persistent,
     list_gradient_dtypes,

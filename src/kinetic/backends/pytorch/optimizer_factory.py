@@ -98,7 +98,7 @@ def has_attached_code(optimizer: torch.optim.Optimizer) -> bool:
     step = vars(optimizer).get("step")
     while getattr(step, "__globals__", {}).get("__name__", "").startswith("torch."):
         step = getattr(step, "__wrapped__", None)
-    return step is not None or bool(list_step_hooks(optimizer))
+    return step not in (None, inspect.unwrap(type(optimizer).step)) or bool(list_step_hooks(optimizer))
 
 
 def _create_adamw(parameters: Mapping[str, nn.Parameter], training: TrainingSettings) -> torch.optim.AdamW:

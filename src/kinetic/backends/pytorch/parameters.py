@@ -7,7 +7,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from kinetic.backends.pytorch.torch_internals import allow_retained_graphs as allow_retained_graphs
 from kinetic.backends.pytorch.torch_internals import copy_tensors, multiply_tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.wire import read_items
