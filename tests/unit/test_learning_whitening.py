@@ -27,6 +27,7 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
     for _ in range(400):  # `direction` has half of the variance
         noise = generator.standard_normal((row_count, len(values) // row_count))
         values[:] = (noise + (np.sqrt(row_count - 1) - 1) * np.outer(direction, direction @ noise)).ravel()
+        whitener.start_step()
         whitener.whiten_gradient([True], is_squared=False)
     change = generator.standard_normal(noise.shape)
     weights[:] = values[:] = change.ravel()
@@ -46,6 +47,7 @@ def test_zeros_and_tensors_without_a_gradient_stay_as_they_are(is_squared):
     for _ in range(30):
         gradient = generator.standard_normal(len(values), np.float32) * (generator.random(len(values)) < 0.7)
         values[:] = gradient
+        whitener.start_step()
         whitener.whiten_gradient([True, False, True], is_squared=is_squared)
         whitener.whiten_change([True, False, True])
         assert np.array_equal(values == 0, gradient == 0) and np.array_equal(values[200:], gradient[200:])
@@ -57,6 +59,7 @@ def test_gradients_of_rank_one_and_any_scale_give_finite_results(scale):
     whitener, _, values = create_whitener((200, 30))
     for _ in range(3000):
         values[:] = scale
+        whitener.start_step()
         whitener.whiten_gradient([True], is_squared=True)
     assert np.isfinite(values).all() and np.abs(values).max() <= 4 * scale
 
@@ -68,6 +71,7 @@ def test_oscillating_gradient_is_attenuated_but_a_persistent_one_is_not(get_sign
     (whitener, _, values), generator = create_whitener((40, 30)), np.random.default_rng(0)
     for step in range(300):
         values[:] = 3 * get_sign(step) + generator.standard_normal(len(values))
+        whitener.start_step()
         whitener.whiten_gradient([True], is_squared=False)
     assert abs(values.mean()) < 0.3 if is_attenuated else values.mean() == pytest.approx(3, 0.2)
 
@@ -118,6 +122,28 @@ def test_constraint_of_a_hook_or_a_subclass_holds_after_each_step(create_optimiz
         for values in chain.get_parameters().values():
             np.testing.assert_allclose(np.linalg.norm(values, axis=1), 1, rtol=1e-5)
     assert chain.optimizers[0].dump_state()["optimizer/whitening/step_count"] > 50
+
+
+@pytest.mark.parametrize("optimizer_class", [torch.optim.SGD, type("Subclass", (torch.optim.SGD,), {})])
+def test_penalty_of_a_step_hook_has_the_same_optimum_as_without_whitening(optimizer_class):
+    def add_penalty(optimizer, *_):
+        for parameter in optimizer.param_groups[0]["params"]:
+            parameter.grad = parameter.grad + parameter.detach()
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer = optimizer_class(parameters.values(), learning_rate)
+        optimizer.register_step_pre_hook(add_penalty)
+        return optimizer
+
+    def train_weights(whitening):
+        def build_pipeline():
+            return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer)
+
+        model = create_model(build_pipeline, "regression", whitening=whitening, learning_rate=0.05)
+        return train_chain(model, 600, 0).get_parameters()["0.weight"]
+
+    weights, expected = map(train_weights, (True, False))
+    assert 0 < np.linalg.norm(weights - expected) < 0.05 * np.linalg.norm(expected)
 
 
 def build_perceptron():

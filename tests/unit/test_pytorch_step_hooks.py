@@ -33,7 +33,7 @@ def test_a_scheduler_that_another_advances_matches_pytorch_across_a_resume():
     assert_matches_reference(resumed, initial, **options)
 
 
-def test_a_step_hook_gets_the_gradient_of_the_mean_loss_under_every_rule_without_whitening():
+def test_a_step_hook_gets_the_gradient_of_the_mean_loss_under_every_rule():
     norms = []
 
     def create_optimizer(parameters, learning_rate):
@@ -42,9 +42,7 @@ def test_a_step_hook_gets_the_gradient_of_the_mean_loss_under_every_rule_without
         return optimizer
 
     def measure_norm(rule):
-        Chain(
-            lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer), rule=rule, whitening=False
-        ).train_steps([0])
+        Chain(lambda: Pipeline([SometimesUnused()], create_optimizer=create_optimizer), rule=rule).train_steps([0])
         return norms[-1]
 
     torch.testing.assert_close(measure_norm("synthetic"), measure_norm("backprop"))

@@ -1,7 +1,7 @@
 """AdamW on a flat buffer, and the interface through which another optimizer can replace it."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -13,6 +13,8 @@ from kinetic.learning.schedule import StepRate
 
 EPSILON = 1e-8
 
+GradientTransform = Callable[[Sequence[bool]], None]  # linear and in place, for the selected parameters
+
 
 class Updater(Protocol):
     """An optimizer that owns no weights: it steps a flat buffer in place, from a flat gradient buffer."""
@@ -20,9 +22,12 @@ class Updater(Protocol):
     is_scale_invariant: bool  # whether a constant factor on all gradients leaves the steps unchanged
     has_user_code: bool  # which may constrain the weights, so that a step must stay as it is
 
-    def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
+    def apply_gradient(
+        self, scale: float, has_gradient: Sequence[bool], rate: StepRate, transform: GradientTransform | None = None
+    ) -> None:
         """Descend `scale` times the gradient, and overwrite it with the change of the weights.
 
+        `transform` follows the user's changes of the gradient, such as a penalty, so that their balance is kept.
         Parameters without a gradient stay as they are. If none has one, the gradient buffer is undefined.
         """
 
@@ -59,7 +64,11 @@ class AdamW:
         self._rate_factors = [(rate_factors or {}).get(name, 1.0) for name in layout.shapes]
         self._counts = [0.0] * len(self._views)  # of each parameter's steps
 
-    def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
+    def apply_gradient(
+        self, scale: float, has_gradient: Sequence[bool], rate: StepRate, transform: GradientTransform | None = None
+    ) -> None:
+        if transform:
+            transform(has_gradient)
         learning_rate = self._learning_rate * rate.schedule_factor * rate.rule_factor
         for index, is_used in enumerate(has_gradient):
             if is_used:

@@ -416,10 +416,14 @@ def _step_updater(
     updater: Updater, whitener: Whitener | None, scale: float, has_gradient: list[bool], rate: StepRate
 ) -> None:
     """The step is P(updater(P(G))). It is updater(P(P(G))) if a transform of the result could break a constraint."""
-    if whitener and any(has_gradient):
-        whitener.whiten_gradient(has_gradient, is_squared=updater.has_user_code)
-    updater.apply_gradient(scale, has_gradient, rate)
-    if whitener and not updater.has_user_code:
+    if not (whitener and any(has_gradient)):
+        updater.apply_gradient(scale, has_gradient, rate)
+        return
+    whitener.start_step()
+    updater.apply_gradient(
+        scale, has_gradient, rate, partial(whitener.whiten_gradient, is_squared=updater.has_user_code)
+    )
+    if not updater.has_user_code:
         whitener.whiten_change(has_gradient)
 
 

@@ -103,9 +103,11 @@ class Whitener:
         self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *map(layout.list_vectors, (weights, values))))
         self._step_count = 0
 
+    def start_step(self) -> None:
+        self._step_count += 1
+
     def whiten_gradient(self, has_gradient: Sequence[bool], *, is_squared: bool) -> None:
         """Update the covariances, and replace the gradient G by P(G), or by P(P(G)) if `is_squared`."""
-        self._step_count += 1
         initial_count = min(self._step_count, _INITIAL_STEPS)
         period_count, phase = divmod(self._step_count - initial_count, SAMPLE_PERIOD_STEPS)
         for index, tensor in self._iterate_tensors(has_gradient):

@@ -111,13 +111,18 @@ def has_saved_tensor_hooks(node: Any) -> bool:
     return any(getattr(item, "unpack_hook", None) for item in tree_leaves(saved))
 
 
+def get_step_pre_hooks(optimizer: Optimizer) -> dict[Any, Any]:
+    """See `get_step_post_hooks`."""
+    return getattr(optimizer, "_optimizer_step_pre_hooks", {})
+
+
 def get_step_post_hooks(optimizer: Optimizer) -> dict[Any, Any]:
     """Return the optimizer's own table. A wrapper that does not call the base class's constructor has none."""
     return getattr(optimizer, "_optimizer_step_post_hooks", {})
 
 
 def list_step_hooks(optimizer: Optimizer) -> list[Any]:
-    return [*getattr(optimizer, "_optimizer_step_pre_hooks", {}).values(), *get_step_post_hooks(optimizer).values()]
+    return [*get_step_pre_hooks(optimizer).values(), *get_step_post_hooks(optimizer).values()]
 
 
 def is_compiler_imported() -> bool:

@@ -8,13 +8,21 @@ from functools import partial
 import numpy as np
 import torch
 from torch import nn
+from torch.optim import Optimizer
 
-from kinetic.backends.pytorch.optimizer_factory import OptimizerOptions, build_optimizers, has_user_code
+from kinetic.backends.pytorch.optimizer_factory import (
+    OptimizerOptions,
+    build_optimizers,
+    has_attached_code,
+    has_user_code,
+)
 from kinetic.backends.pytorch.optimizer_state import OptimizerState, count_saved_optimizers
 from kinetic.backends.pytorch.registered_state import SharedObjects, dump_objects, load_objects
 from kinetic.backends.pytorch.seeding import CPU, derive_seed, read_generator_states, seed_generators
+from kinetic.backends.pytorch.torch_internals import get_step_pre_hooks
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
+from kinetic.learning.adamw import GradientTransform
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.schedule import StepRate, has_whitening, select_lookahead_steps
 from kinetic.learning.settings import TrainingSettings
@@ -74,7 +82,9 @@ class TorchUpdater:
             for owner in self._owners:
                 owner.advance_schedulers(step)
 
-    def apply_gradient(self, scale: float, has_gradient: Sequence[bool], rate: StepRate) -> None:
+    def apply_gradient(
+        self, scale: float, has_gradient: Sequence[bool], rate: StepRate, transform: GradientTransform | None = None
+    ) -> None:
         if not any(has_gradient):
             return
         self._gradient *= scale
@@ -82,13 +92,13 @@ class TorchUpdater:
             parameter.grad = view if is_used else None
         previous = self._weights.copy() if self._needs_change else None
         if self.is_random is False:
-            self._step_optimizers(rate)
+            self._step_optimizers(rate, transform)
         else:  # This excludes concurrent passes, which have seeded the same generators.
             self.is_awaiting_generators = True
             with seed_generators(derive_seed(self._seed, rate.step), CPU):
                 self.is_awaiting_generators = False
                 states = read_generator_states()
-                self._step_optimizers(rate)
+                self._step_optimizers(rate, transform)
                 self.is_random = self.is_random or states != read_generator_states()
         for (parameter, _), view in zip(self._gradients, self._views, strict=True):
             if parameter.data_ptr() != view.data_ptr():  # the optimizer assigned to `data`
@@ -97,10 +107,26 @@ class TorchUpdater:
         if previous is not None:
             np.subtract(self._weights, previous, self._gradient)
 
-    def _step_optimizers(self, rate: StepRate) -> None:
+    def _step_optimizers(self, rate: StepRate, transform: GradientTransform | None) -> None:
         with self._shared.acquire_objects():
             for owner in self._owners:
+                hooks = get_step_pre_hooks(owner.optimizer)
+                if transform and has_attached_code(owner.optimizer):
+                    # A subclass calls the hooks again in `super().step()`, so the first call empties the list.
+                    hooks[__name__] = partial(self._transform_gradients, [transform])
+                elif transform:
+                    self._transform_gradients([transform], owner.optimizer)
                 owner.step_optimizer(rate)
+                hooks.pop(__name__, None)
+
+    def _transform_gradients(self, transforms: list[GradientTransform], optimizer: Optimizer, *_: object) -> None:
+        if not transforms:
+            return
+        owned_ids = {id(item) for group in optimizer.param_groups for item in group["params"] if item.grad is not None}
+        for parameter, view in self._gradients:
+            if id(parameter) in owned_ids and parameter.grad is not view and parameter.grad is not None:
+                parameter.grad = view.copy_(parameter.grad.detach())  # a hook has assigned another tensor
+        transforms.pop()([id(parameter) in owned_ids for parameter, _ in self._gradients])
 
     def dump_state(self) -> Tensors:
         tensors = {name: values for state in self._states for name, values in state.dump_state().items()}
