@@ -7,6 +7,8 @@ import pytest
 from kinetic import api
 from tests.cluster.support import THROTTLED, read_manifest, wait_until
 from tests.cluster.test_copies import wait_for_copies
+from tests.etcd import EtcdCluster
+from tests.promises.replacement import run_trial
 
 
 def start_spare(job, name):
@@ -15,12 +17,12 @@ def start_spare(job, name):
     return spare
 
 
-def remove_machines(job, machines):
+def remove_machines(job, machines, *, is_signalled=False):
     """Send SIGTERM to `machines`, which are by name, and delete their disks once they have exited."""
-    for machine in machines.values():
+    for machine in () if is_signalled else machines.values():
         machine.process.terminate()
     for name, machine in machines.items():
-        assert machine.wait_for_exit() == 0 and "could not be moved" not in machine.read_output(), job.describe_state()
+        assert machine.wait_for_exit() == 0 and "keep this data" not in machine.read_output(), job.describe_state()
         shutil.rmtree(job.directory / name)
 
 
@@ -86,3 +88,27 @@ def test_audit_verifies_every_step_after_each_disk_is_lost_in_turn(create_job, c
         job.wait_for_commit_records(lambda records, stage=stage: records[stage].leader.host == f"new{stage}")
         wait_for_copies(job)
     job.assert_audit_passes()
+
+
+def test_holders_that_leave_while_the_store_is_down_wait_for_its_recovery(create_job, tmp_path):
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_job(settings | THROTTLED | {"model.stages": 1, "cluster.replicas": 4, "cluster.durable_copies": 2})
+        machines = {name: job.start_worker(name) for name in "abcd"}
+        commit, workers = job.wait_for_replicas()[0].commit, job.run.read_workers()
+        holders = {(name := workers[worker_id].member.host): machines[name] for worker_id in commit.locations}
+        etcd.pause_member(0)
+        for machine in holders.values():
+            machine.process.terminate()
+        etcd.replace_data(None)
+        remove_machines(job, holders, is_signalled=True)
+        job.wait_for_progress()
+        job.assert_audit_passes()
+
+
+def test_job_trains_through_a_restore_a_deletion_of_the_store_and_the_loss_of_a_third_of_its_machines(tmp_path):
+    settings = {"model.stages": 3, "cluster.replicas": 2, "cluster.durable_copies": 2, "model.width": 16}
+    settings |= THROTTLED | {"data.microbatch_frames": 16, "training.total_frames": 150_000}
+    result = run_trial(tmp_path / "trial", settings, has_faults=True)
+    assert result["is_audit_verified"] and result["violations"] == [] and result["exit_codes"] == [0, 0], result

@@ -22,7 +22,7 @@ from kinetic.protocol.roster import list_location_guards
 
 # Each is a number of failure timeouts.
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
-_STORE_TIMEOUTS = 4  # without an answer of the store, after which no location can be changed
+STORE_TIMEOUTS = 20  # the wait for a store that is silent or being rebuilt; by default, a spot machine's notice
 _ANSWER_TIMEOUTS = 1  # after which a round continues without a disk's answer
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
@@ -74,7 +74,7 @@ class Evacuation:
     def has_timed_out(self, since: float) -> bool:
         """Return whether the store is silent, or nothing has progressed for a long time from `since` on."""
         now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
-        if self._polled_at - self._silent_since > _STORE_TIMEOUTS * timeout_seconds:
+        if self._polled_at - self._silent_since > STORE_TIMEOUTS * timeout_seconds:
             return True
         times = [now if item.is_copying else item.progressed_at for item in self._stages.values()]
         return now - max([since, *times]) > _IDLE_TIMEOUTS * timeout_seconds

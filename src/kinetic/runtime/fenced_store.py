@@ -43,9 +43,9 @@ class FencedStore:
     def has_epoch(self) -> bool:
         return self._state is not None
 
-    def require_epoch(self, epoch: int) -> None:
+    def require_epoch(self, epoch: int | None) -> None:
         """From now on raise `RecoveryStartedError` unless the store is trusted, and has not been recovered again."""
-        self._state, self._guards = RecoveryState(epoch), ()
+        self._state, self._guards = None if epoch is None else RecoveryState(epoch), ()
 
     def get_records(self, keys: Sequence[str]) -> dict[str, Record]:
         return self._send_request(partial(self.unfenced.get_records, keys))

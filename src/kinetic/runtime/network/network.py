@@ -86,9 +86,9 @@ class Network:
         self.address = format_address(advertised_host, self._listener.port)
         return self.address
 
-    def set_epoch(self, epoch: int) -> None:
-        """From now on, open and accept links only with clients and with workers of the same `epoch`."""
-        self._resume_id += f"/{epoch}"
+    def set_epoch(self, epoch: int | None) -> None:
+        """From now on, open and accept links only with clients and with workers of the same `epoch`. None ends that."""
+        self._resume_id = self._resume_id.partition("/")[0] + ("" if epoch is None else f"/{epoch}")
 
     def open_link(self, address: str) -> SocketLink:
         """Return a link that accepts messages at once. If it cannot be established, it closes."""

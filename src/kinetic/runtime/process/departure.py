@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from kinetic.errors import KineticError
+from kinetic.errors import FencedError, KineticError
 from kinetic.protocol.evacuation import Evacuation
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Records
 from kinetic.protocol.plan import Plan
@@ -36,13 +36,21 @@ class Departure:
         self._plan, self._store, self._versions, self._disk, self._activity = plan, store, versions, disk, activity
         versions.is_leaving = True
         self._evacuation = Evacuation(plan, member, self)
+        self._error: FencedError | None = None
         self._tasks = {asyncio.create_task(self._tick_periodically())}
 
     async def wait_for_copies(self, record_repair: RecordRepair) -> None:
-        """Return once disks that stay have this disk's versions and step records, or no further disk can be found."""
+        """Return once disks that stay have this disk's versions and step records, or no further disk can be found.
+
+        Raise `FencedError` if the store has been replaced, or needs a recovery.
+        """
         started_at, is_finished = time.monotonic(), False
         while not self._evacuation.has_timed_out(started_at):
             self._activity.extend_exit()
+            if self._error:
+                for task in self._tasks:
+                    task.cancel()
+                raise self._error
             if self._evacuation.list_unsettled_stages(started_at):
                 is_finished = False
                 await asyncio.sleep(self._plan.tick_seconds)
@@ -121,9 +129,11 @@ class Departure:
     async def _call_store(self, request: Callable[[], T]) -> T | None:
         try:
             return await asyncio.to_thread(request)
+        except FencedError as error:
+            self._error = error
         except KineticError as error:
             logger.warning("%s", error)
-            return None
+        return None
 
     def _start_task(self, awaitable: Awaitable[T], on_result: Callable[[T], None]) -> None:
         async def await_result() -> None:

@@ -24,7 +24,7 @@ _STARTING_SUFFIX = b" starting"  # with the job's resume id, from the machine's 
 _LEAVING_SUFFIX = b" leaving"  # The supervisor has got SIGTERM. The worker may be too busy to say so.
 _RELEASED_SUFFIX = b" released"  # The holder has left. It gets the slot back unless a spare has taken it.
 
-__all__ = ["Slot", "SlotFinder", "is_worker_leaving", "read_holder_ids", "read_holders", "renew_slots"]
+__all__ = ["Slot", "SlotFinder", "is_worker_leaving", "read_holders", "renew_slots"]
 
 T = TypeVar("T")
 
@@ -203,11 +203,6 @@ def is_worker_leaving(store: Store, worker_id: str) -> bool:
     return any(
         record.value == worker_id.encode() + _LEAVING_SUFFIX for record in store.list_records(SLOT_PREFIX).values()
     )
-
-
-def read_holder_ids(store: Store, plan: Plan, stages: range) -> set[str]:
-    keys = [Slot(stage, number).key for stage in stages for number in range(plan.replica_count)]
-    return {_decode_holder(record).worker_id for record in store.get_records(keys).values()}
 
 
 @contextmanager

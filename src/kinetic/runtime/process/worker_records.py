@@ -4,7 +4,7 @@ import msgspec
 
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, WORKER_PREFIX, CommitRecord
-from kinetic.runtime.process.slots import read_holder_ids
+from kinetic.runtime.process.slots import read_holders
 from kinetic.runtime.storage.store import Store
 
 _UNUSED_RECORD_COUNT_MIN = 16
@@ -19,7 +19,7 @@ def prune_worker_records(store: Store, plan: Plan) -> None:
     records = store.list_records(WORKER_PREFIX)
     if len(records) <= retained_count:
         return
-    used_ids = read_holder_ids(store, plan, range(plan.stage_count))
+    used_ids = {holder.worker_id for holder in read_holders(store).values()}
     for record in store.list_records(COMMIT_RECORD_PREFIX).values():
         commit_record = msgspec.msgpack.decode(record.value, type=CommitRecord)
         used_ids.update(member.worker_id for member in commit_record.get_members())
