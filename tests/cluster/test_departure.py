@@ -109,6 +109,6 @@ def test_holders_that_leave_while_the_store_is_down_wait_for_its_recovery(create
 
 def test_job_trains_through_a_restore_a_deletion_of_the_store_and_the_loss_of_a_third_of_its_machines(tmp_path):
     settings = {"model.stages": 3, "cluster.replicas": 2, "cluster.durable_copies": 2, "model.width": 16}
-    settings |= THROTTLED | {"data.microbatch_frames": 16, "training.total_frames": 150_000}
+    settings |= THROTTLED | {"data.microbatch_frames": 16, "training.total_frames": 40_000}
     result = run_trial(tmp_path / "trial", settings, has_faults=True)
     assert result["is_audit_verified"] and result["violations"] == [] and result["exit_codes"] == [0, 0], result

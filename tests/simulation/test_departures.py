@@ -70,3 +70,13 @@ def test_all_machines_exit_without_a_long_wait_if_none_stays(has_store):
         Departure(cluster, machine, lambda machine=machine: ready_machines.append(machine))
     cluster.scheduler.run_for((2 if has_store else 23) * cluster.plan.failure_timeout_seconds)
     assert len(ready_machines) == len(cluster.machines)
+
+
+def test_last_copy_waits_for_a_disk_that_is_restarting():
+    cluster = create_finished_cluster("abcd")
+    holders = list_holders(cluster, 0)
+    (machine,) = set(cluster.machines) - set(holders)
+    cluster.stop_process(machine, is_power_loss=False)
+    cluster.scheduler.call_later(2 * cluster.plan.failure_timeout_seconds, cluster.start_process, machine)
+    remove_machines(cluster, holders)
+    assert set(count_all_copies(cluster).values()) == {1}

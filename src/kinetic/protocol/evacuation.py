@@ -24,6 +24,7 @@ from kinetic.protocol.roster import list_location_guards
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
 STORE_TIMEOUTS = 20  # the wait for a store that is silent or being rebuilt; by default, a spot machine's notice
 _ANSWER_TIMEOUTS = 1  # after which a round continues without a disk's answer
+_RETRY_TIMEOUTS = 4  # for which silent disks, which may be restarting, are asked again while no copy would stay
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
 _AWAITED_COMMITS_MAX = 4  # Later ones are no progress, since a leader that knows no other disk never stops.
@@ -144,6 +145,7 @@ class _StageEvacuation:
         self._member_ids: set[str] = set()  # of the stages' replicas, since only their disks take copies
         self._answers: dict[Member, set[CommitId]] = {}  # the valid files of this disk and of the staying ones
         self._has_new_candidates = False  # the next round would ask other disks
+        self._silent_since: dict[str, float] = {}  # by worker id
         self._awaited_disks: set[Member] = set()
         self._late_disks: set[Member] = set()  # They are not asked again until they answer, and no round awaits them.
 
@@ -173,6 +175,9 @@ class _StageEvacuation:
         self._started_at, self._record, self._member_ids = started_at, record, member_ids
         self._versions = record.list_versions()
         self._answers, self._has_new_candidates, self._has_copied = {}, False, False
+        self._silent_since = {
+            disk.worker_id: self._silent_since[disk.worker_id] for disk in disks if disk.worker_id in self._silent_since
+        }
         if not self._versions:
             self._settle()
             return
@@ -206,6 +211,8 @@ class _StageEvacuation:
         return [disk for disk in disks if disk.worker_id in listed_ids or disk in candidates]
 
     def _handle_check(self, disk: Member, result: CheckResult | None) -> None:
+        if not result and disk is not self._member:
+            self._silent_since.setdefault(disk.worker_id, self._host.now)
         if not (result and result.worker_id == disk.worker_id) or (result.is_leaving and disk is not self._member):
             self._exclude_disk(disk)
         elif disk in self._awaited_disks:
@@ -276,7 +283,11 @@ class _StageEvacuation:
             self._end_round(has_progress=True)
         else:
             self._end_round(has_progress=False)
-            if not any(map(self._expects_target, self._versions)):
+            self.has_last_copy = not all(map(self._list_holders, self._versions))
+            limit = self._host.now - _RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
+            retried_ids = {name for name, since in self._silent_since.items() if since > limit and self.has_last_copy}
+            self._excluded_ids -= retried_ids
+            if not (retried_ids or any(map(self._expects_target, self._versions))):
                 self._settle()
 
     def _expects_target(self, version: Commit) -> bool:
@@ -309,7 +320,7 @@ class _StageEvacuation:
             self._on_progress()
 
     def _settle(self) -> None:
-        commit, self.has_last_copy = self._record.commit, not all(map(self._list_holders, self._versions))
+        commit = self._record.commit
         is_pending = self._newest_id.term == self._record.term and (not commit or self._newest_id > commit.id)
         if (
             commit and self._member.worker_id in commit.locations

@@ -32,6 +32,7 @@ from kinetic.errors import (
     StoreUnavailableError,
 )
 from kinetic.interfaces import Dataset
+from kinetic.protocol.evacuation import STORE_TIMEOUTS
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
 from kinetic.protocol.records import WORKER_PREFIX, Control, Member, WorkerRecord
@@ -137,13 +138,10 @@ class Worker:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.cancel)
             with suppress(asyncio.CancelledError):
                 await stopping
-        departure = None
-        if training.cancelled() and self._has_epoch and not self._access.run_directory:
-            member = Member(disk.worker_id, driver.network.address, disk.host, 0)
-            departure = Departure(self._plan, member, self._store, driver.versions, disk, self._activity)
-        await self._leave_job(driver, disk, releases_slot=departure is not None)
-        if departure:
-            await departure.wait_for_copies(record_repair)
+        if training.cancelled() and not self._access.run_directory:
+            await self._leave_cluster(driver, disk, record_repair)
+        else:
+            await self._leave_job(driver, disk, releases_slot=False)
         await driver.network.close()
         return exit_code
 
@@ -204,8 +202,8 @@ class Worker:
             f"of the other; {remedy}"
         )
 
-    async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
-        """Serve only the disk until the store needs no recovery, and then a slot."""
+    async def _await_epoch(self, driver: Driver) -> int:
+        """Serve only the disk until the store needs no recovery."""
 
         async def register_for_recovery() -> None:
             if await self._call_store(partial(describe_recovery, self._store)):
@@ -215,14 +213,22 @@ class Worker:
                     raise JobEndedError(control)
 
         await self._call_store(partial(save_job_copy, self._store, self._opened_directory))
-        try:
-            address = driver.network.address
-            epoch = await await_epoch(self._job, self._store, driver.versions, address, register_for_recovery)
-        except JobEndedError as error:
-            return _get_exit_code(error.control) or ExitCode.STOPPED
-        self._has_epoch = True
+        epoch = await await_epoch(
+            self._job, self._store, driver.versions, driver.network.address, register_for_recovery
+        )
+        self._set_epoch(driver, epoch)
+        return epoch
+
+    def _set_epoch(self, driver: Driver, epoch: int | None) -> None:
+        self._has_epoch = epoch is not None
         self._store.require_epoch(epoch)
         driver.network.set_epoch(epoch)
+
+    async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
+        try:
+            epoch = await self._await_epoch(driver)
+        except JobEndedError as error:
+            return _get_exit_code(error.control) or ExitCode.STOPPED
         if disk.epoch > epoch:
             message = (
                 f"{self._directory} has taken part in a later recovery than the store knows, so the store may lack "
@@ -416,6 +422,41 @@ class Worker:
         if self._slot:  # These leaders turn to this disk if one of their usual disks has failed.
             stages |= {(self._slot.stage - offset) % plan.stage_count for offset in range(plan.disk_stage_count + 1)}
         return sorted(stages)
+
+    async def _leave_cluster(self, driver: Driver, disk: Disk, record_repair: RecordRepair) -> None:
+        """Handle SIGTERM. The copies move while the steps are saved, or else once the store has been rebuilt."""
+        member = Member(disk.worker_id, driver.network.address, disk.host, 0)
+        start_departure = partial(Departure, self._plan, member, self._store, driver.versions, disk, self._activity)
+        departure = start_departure() if self._has_epoch else None
+        await self._leave_job(driver, disk, releases_slot=self._has_epoch)
+        if self._has_epoch and not (self._slot or disk.get_newest_ids()):  # No other worker should wait for this spare.
+            with suppress(KineticError):
+                await asyncio.to_thread(
+                    self._store.delete_record, WORKER_PREFIX + disk.worker_id, self._registered_revision
+                )
+        try:
+            while departure or disk.get_newest_ids():
+                with suppress(RecoveryStartedError):
+                    if not departure:
+                        await self._await_epoch_in_exit(driver)
+                    await (departure or start_departure()).wait_for_copies(record_repair)
+                    return
+                departure = None
+        except JobEndedError:
+            pass
+        except (KineticError, TimeoutError) as error:
+            reason = str(error) or "the store has not been rebuilt"
+            logger.warning("the saved versions could not be moved (%s); keep this data directory", reason)
+
+    async def _await_epoch_in_exit(self, driver: Driver) -> None:
+        self._set_epoch(driver, None)
+        task = asyncio.create_task(
+            asyncio.wait_for(self._await_epoch(driver), STORE_TIMEOUTS * self._plan.failure_timeout_seconds)
+        )
+        while not task.done():
+            self._activity.extend_exit()
+            await asyncio.wait([task], timeout=self._plan.heartbeat_seconds)
+        task.result()
 
     async def _leave_job(self, driver: Driver, disk: Disk, *, releases_slot: bool) -> None:
         """Save this worker's steps, and keep its disk available while other leaders that are leaving save theirs."""
