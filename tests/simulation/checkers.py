@@ -300,6 +300,7 @@ class AlignmentChecker:
         self._cluster, self._plan = cluster, cluster.plan
         self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
+        self.may_lose_pins = True  # in a recovery of the store
         self.has_lost_pin = False  # no copy of a common cut was reachable for 10 failure timeouts
 
     def check_forward(self, batch, state):
@@ -343,7 +344,7 @@ class AlignmentChecker:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
         cluster = self._cluster
-        has_recovered = any(record.epoch for record in cluster.commit_records.values())
+        has_recovered = self.may_lose_pins and any(record.epoch for record in cluster.commit_records.values())
         is_exact = not (cluster.is_resumed or has_recovered or self.has_lost_pin)
         prefix = (1 << expected[0]) - 1
         for version in versions:
