@@ -1,4 +1,4 @@
-"""The store and all data directories but one return to a backup."""
+"""The store and one stage's versions return to a backup."""
 
 import shutil
 
@@ -10,7 +10,7 @@ from tests.cluster.support import assert_refusal, run_command
 SETTINGS = {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 1, "limits.max_unsaved_steps": 20}
 
 
-def resume_with_one_newer_directory(job, newer_stage):
+def resume_with_one_newer_stage(job, newer_stage):
     """Return the result of `kinetic train`."""
 
     def train_until_step(step):
@@ -24,9 +24,11 @@ def resume_with_one_newer_directory(job, newer_stage):
     backup_step, backup_directory = train_until_step(0), job.directory / "backup"
     shutil.copytree(job.run_directory, backup_directory, symlinks=True)
     train_until_step(backup_step + 100)
-    for name in ("store", f"workers/{1 - newer_stage:04d}-00"):
-        shutil.rmtree(job.run_directory / name)
-        shutil.copytree(backup_directory / name, job.run_directory / name)
+    for pattern in ("store", f"workers/*/versions/{1 - newer_stage:04d}"):  # A leader may borrow the other's disk.
+        for path in job.run_directory.glob(pattern):
+            shutil.rmtree(path)
+        for path in backup_directory.glob(pattern):
+            shutil.copytree(path, job.run_directory / path.relative_to(backup_directory))
     return job.run_training()
 
 
@@ -37,7 +39,7 @@ def resume_with_one_newer_directory(job, newer_stage):
 def test_run_is_refused_until_the_loss_is_accepted_and_then_applies_every_batch(create_job, newer_stage, reason):
     """Also bug 449, in which no resume could continue such a job."""
     job = create_job(SETTINGS)
-    assert_refusal(resume_with_one_newer_directory(job, newer_stage), reason, "--accept-loss")
+    assert_refusal(resume_with_one_newer_stage(job, newer_stage), reason, "--accept-loss")
     result = run_command("recover", job.run_directory)
     assert result.returncode == 1 and reason in result.stdout
     result = run_command("recover", job.run_directory, "--accept-loss")
