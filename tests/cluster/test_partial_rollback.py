@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from kinetic.protocol.ledger import decode_ids
-from tests.cluster.support import assert_refusal, run_command
+from tests.cluster.support import run_command
 
 SETTINGS = {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 1, "limits.max_unsaved_steps": 20}
 
@@ -32,14 +32,17 @@ def resume_with_one_newer_stage(job, newer_stage):
     return job.run_training()
 
 
+@pytest.mark.parametrize("rule", ["synthetic", "backprop"])
 @pytest.mark.parametrize(
     ("newer_stage", "reason"),
     [(0, "lacks batches that the first stage has recorded as complete"), (1, "stage 1 has seen a later one")],
 )
-def test_run_is_refused_until_the_loss_is_accepted_and_then_applies_every_batch(create_job, newer_stage, reason):
+def test_run_is_refused_until_the_loss_is_accepted_and_then_applies_every_batch(create_job, newer_stage, reason, rule):
     """Also bug 449, in which no resume could continue such a job."""
-    job = create_job(SETTINGS)
-    assert_refusal(resume_with_one_newer_stage(job, newer_stage), reason, "--accept-loss")
+    job = create_job(SETTINGS | {"training.rule": rule})
+    result = resume_with_one_newer_stage(job, newer_stage)
+    message = result.stderr.splitlines()[-1]
+    assert result.returncode == 1 and message.startswith("Error: ") and reason in message and "--accept-loss" in message
     result = run_command("recover", job.run_directory)
     assert result.returncode == 1 and reason in result.stdout
     result = run_command("recover", job.run_directory, "--accept-loss")

@@ -177,7 +177,7 @@ def test_accepted_loss_continues_from_the_newest_remaining_versions(create_clust
     job.start_worker("b")
     wait_until(lambda: not wait_for_risks(job).obstacles)
     result = run_command("recover", job.job_file, "--accept-loss")
-    assert result.returncode == 0 and "failure domain b has a disk that has not reported" in result.stdout
+    assert result.returncode == 0 and "Failure domain b has a disk that has not reported" in result.stdout
     assert_job_continues(job, saved_records)
 
 

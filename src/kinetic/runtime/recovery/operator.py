@@ -44,7 +44,7 @@ class RecoveryReport(Struct, frozen=True):
         lines += [f"It waits, since {obstacle}." for obstacle in self.obstacles]
         if self.risks:
             lines += ["Saved steps may have been lost:" if self.is_recovered else "Saved steps may be lost:"]
-            lines += [f"  {risk}" for risk in self.risks]
+            lines += [f"  {risk[0].upper()}{risk[1:]}." for risk in self.risks]
         if self.saved_steps and not self.obstacles:
             steps = ", ".join("none" if step is None else str(step) for step in self.saved_steps)
             lines.append(f"The newest saved step that was found, by stage: {steps}.")
