@@ -260,11 +260,11 @@ class _StageEvacuation:
 
     def _handle_copy(self, version: Commit, target: Member, result: CopyResult) -> None:
         self.is_copying, subject = False, f"saved step {version.state.step} of stage {self._stage}"
+        self._record_progress(version.id)  # The time of a failed copy was not idle either.
         if result.worker_id == target.worker_id:
             self._host.log_event(f"{subject} is copied from this leaving disk to {target.address}")
             self._answers[target].add(version.id)
             self._has_copied = True
-            self._record_progress(version.id)
         else:
             self._host.log_event(f"cannot copy {subject} to {target.address}: {result.error}", "warning")
             self._exclude_disk(target)
