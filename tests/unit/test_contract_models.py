@@ -65,6 +65,7 @@ class Layer(nn.Linear):
         super().__init__(FEATURE_COUNT, FEATURE_COUNT)
         self.transform, self.step, self.temperature, self.cache = transform, 0, 2.0, None
         self.schedule, self.counter = SimpleNamespace(steps={"train": 0}), itertools.count()
+        self.history = []
         self.register_buffer("unsaved_step", torch.tensor(0), persistent=False)
 
     def forward(self, features):
@@ -129,12 +130,15 @@ def count_with_reader(open_file, mode, create_reader, read_line, directory, stac
 
 
 # By name: a function of a directory and an `ExitStack`. It returns a function of the layer that counts its calls.
-COUNTERS = {
+LAYER_COUNTERS = {
     "attribute": lambda *_: count_in_attribute,
+    "unsaved buffer": lambda *_: lambda layer: int(layer.unsaved_step.add_(1)),
+    "list attribute": lambda *_: lambda layer: layer.history.append(0.5) or len(layer.history),
+}
+OTHER_COUNTERS = {
     "nested item": lambda *_: count_in_nested_item,
     "class": lambda *_: count_in_class,
     "global": lambda *_: count_in_global,
-    "unsaved buffer": lambda *_: lambda layer: int(layer.unsaved_step.add_(1)),
     "iterator": lambda *_: lambda layer: next(layer.counter),
     "list": partial(count_in_history, list, list.append),
     "deque": partial(count_in_history, deque, deque.append),
@@ -191,8 +195,8 @@ def decay_periodically(layer, values):
     return values / layer.temperature
 
 
-def reverse_gradient_later(layer, values):
-    sign = -1 if count_in_attribute(layer) > THRESHOLD else 1
+def reverse_gradient_later(count_calls, layer, values):
+    sign = -1 if count_calls(layer) > THRESHOLD else 1
     if values.requires_grad:
         values.register_hook(lambda gradient: sign * gradient)
     return values
@@ -207,7 +211,7 @@ def keep_first_mean(layer, values):
 def gate_hidden_counter(*_):
     """The gate is closed at the initial weights."""
     return Program(
-        lambda layer, values: values + layer.gate * count_in_attribute(layer),
+        lambda layer, values: values + layer.gate * count_in_nested_item(layer),
         initialize=lambda layer: setattr(layer, "gate", nn.Parameter(torch.zeros(()))),
     )
 
@@ -398,7 +402,10 @@ def wrap_transform(transform):
 
 # Each table has, by name, a function of a directory and an `ExitStack` that returns a `Program`.
 EXACT_PROGRAMS = {
-    **{f"unused count in {name}": partial(scale_later, counter, 1) for name, counter in COUNTERS.items()},
+    **{
+        f"unused count in {name}": partial(scale_later, counter, 1)
+        for name, counter in (LAYER_COUNTERS | OTHER_COUNTERS).items()
+    },
     **{f"cleared cache in {name}": partial(cache_kernel, cache, True) for name, cache in CACHES.items()},
     "logged times": log_times,
     "cache of the initial weights": cache_initial_kernel,
@@ -408,23 +415,25 @@ EXACT_PROGRAMS = {
     "file of initial values": load_initial_values,
 }
 REFUSED_PROGRAMS = {
+    **{f"count in {name}": partial(scale_later, counter, 2) for name, counter in LAYER_COUNTERS.items()},
     **{f"permanent cache in {name}": partial(cache_kernel, cache, False) for name, cache in CACHES.items()},
     "annealed temperature": wrap_transform(partial(anneal_temperature, 0.999)),
     "mean of the first batch": wrap_transform(keep_first_mean),
     "counter behind a closed gate": gate_hidden_counter,
+    "late unfreezing": wrap_transform(lambda layer, x: x if count_in_attribute(layer) > THRESHOLD else x.detach()),
+    "late gradient reversal": wrap_transform(partial(reverse_gradient_later, count_in_attribute)),
     "step hook": partial(anneal_in_step_hook, 0),
     "unseeded projection": draw_unseeded_projection,
 }
 STOPPED_PROGRAMS = {
-    **{f"count in {name}": partial(scale_later, counter, 2) for name, counter in COUNTERS.items()},
+    **{f"count in {name}": partial(scale_later, counter, 2) for name, counter in OTHER_COUNTERS.items()},
     "monotonic": partial(scale_by_clock, time.monotonic),
     "perf_counter": partial(scale_by_clock, time.perf_counter),
     "datetime": partial(scale_by_clock, lambda: datetime.datetime.now().timestamp()),
     "file of another process": scale_by_shared_file,
     "slowly annealed temperature": wrap_transform(partial(anneal_temperature, 0.999999)),
     "periodic decay": wrap_transform(decay_periodically),
-    "late unfreezing": wrap_transform(lambda layer, x: x if count_in_attribute(layer) > THRESHOLD else x.detach()),
-    "late gradient reversal": wrap_transform(reverse_gradient_later),
+    "late gradient reversal": wrap_transform(partial(reverse_gradient_later, count_in_nested_item)),
     "annealed loss": anneal_loss,
     "late step hook": partial(anneal_in_step_hook, THRESHOLD),
 }

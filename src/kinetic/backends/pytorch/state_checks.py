@@ -17,6 +17,7 @@ from kinetic.backends.probe_record import ModeRecord, ProbeRecord, StageInputs
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
 from kinetic.backends.pytorch.fingerprint import measure_distance
+from kinetic.backends.pytorch.layer_counters import Counts, advance_counts, list_increments, read_counts
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_named_inputs
@@ -53,7 +54,7 @@ class StateChecker:
         self._baselines: dict[int, _Baseline] = {}
         self._inputs: dict[int, StageInputs] = {}
 
-    def record_baselines(self, pipeline: Pipeline, previous: Mapping[int, ProbeRecord]) -> None:
+    def record_baselines(self, pipeline: Pipeline, previous: Mapping[int, ProbeRecord], pass_count: int) -> None:
         """`previous` has the job's records. Their inputs are kept if they still fit, so that results are comparable."""
         for stage in self._stages:
             targets = self._run.targets if stage == self._stages[0] else None
@@ -63,8 +64,28 @@ class StateChecker:
             evaluate_stage = partial(self._create_probe(pipeline, stage).record_mode, False)
             with PrecisionMeter() as meter:  # Other weights fill each cache, as an earlier evaluation does.
                 _capture_error(partial(evaluate_stage, variant=1))
+            counts = read_counts(pipeline.stages[stage])
             training, checksum = self._probe_gradients(pipeline, stage), _compute_fixed_checksum(pipeline.stages[stage])
             self._baselines[stage] = _Baseline(training, _capture_error(evaluate_stage), meter.is_float32, checksum)
+            self._check_counters(pipeline, stage, counts, pass_count)
+
+    def _check_counters(self, pipeline: Pipeline, stage: int, earlier_counts: Counts, pass_count: int) -> None:
+        """Refuse the counters that change a result once they have advanced by the job's `pass_count` passes."""
+        module, expected = pipeline.stages[stage], self._baselines[stage].training
+        if not (keys := list_increments(earlier_counts, counts := read_counts(module))) or isinstance(
+            expected, Exception
+        ):
+            return
+        self._probe_gradients(pipeline, stage)
+        increments = {key: count for key, count in list_increments(counts, read_counts(module)).items() if key in keys}
+        with advance_counts(module, increments, pass_count):
+            actual = self._probe_gradients(pipeline, stage) if increments else expected
+        # An advanced value may be invalid, as an index is.
+        if not isinstance(actual, Exception) and measure_distance(expected, actual) > select_tolerance(
+            self._devices[stage]
+        ):
+            names = ", ".join(".".join(filter(None, key)) for key in list(increments)[:8])
+            raise ConfigError(f"stage {stage} depends on a count that is not saved ({names}). {STATE_REMEDY}")
 
     def require_same_passes(self, pipeline: Pipeline, cause: str) -> None:
         """Repeat the probes of the first build, after `cause`."""

@@ -90,7 +90,9 @@ class ModelValidator:
         builder.update_chain(recomputed_stages=list_recomputed_stages(pipeline, samples, devices))
         if pipeline.verify_passes:
             self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
-            self._state_checker.record_baselines(pipeline, decode_probes(self._previous or ModelProfile()))
+            self._state_checker.record_baselines(
+                pipeline, decode_probes(self._previous or ModelProfile()), self._dataset.microbatch_count
+            )
         has_hooks = self._check_optimizers(pipeline, head_sizes)
         if self._state_checker:
             self._optimizer_settings = self._describe_optimizers(pipeline)
