@@ -1,7 +1,12 @@
 """A process reads and writes a store only while that holds its own run."""
 
+import itertools
 import secrets
-from contextlib import closing
+import select
+import socket
+import socketserver
+import threading
+from contextlib import closing, contextmanager, suppress
 
 import msgspec
 import pytest
@@ -174,3 +179,33 @@ def test_trust_does_not_pass_to_a_restored_copy_beside_the_running_store(tmp_pat
                 copy.swap_record(key, 0, record.value)
             assert FencedStore(both, job, is_worker=True).check_trust(asks_all=True)
             assert not FencedStore(copy, job, is_worker=True).check_trust()
+
+
+@contextmanager
+def balance_connections(ports):
+    """Yield the port of a TCP proxy that takes `ports` in turn."""
+    targets = itertools.cycle(ports)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with suppress(OSError), socket.create_connection(("127.0.0.1", next(targets))) as member:
+                peers = {self.request: member, member: self.request}
+                while data := (source := select.select(list(peers), [], [])[0][0]).recv(1 << 16):
+                    peers[source].sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server.server_address[1]
+        server.shutdown()
+
+
+def test_members_behind_a_load_balancer_are_trusted_without_a_recovery(tmp_path, job):
+    with EtcdCluster(tmp_path, member_count=3) as etcd, balance_connections(etcd.client_ports) as port:
+        for index in range(4):
+            with closing(EtcdStore(f"etcd://127.0.0.1:{port}/job", timeout_seconds=20)) as store:
+                fenced_store = FencedStore(store, job, is_worker=True) if index else open_training_store(store, job)
+                fenced_store.require_epoch(0)
+                assert fenced_store.swap_record(f"key{index}", 0, b"value")
+                process_count = len(store.list_records("processes/"))
+        assert process_count == 3

@@ -329,6 +329,7 @@ def join_job(
         )
     if stages := list_changed_stages(stored.model_profile, job.model_profile):
         raise ModelChangedError(describe_changed_stage(stages[0]))
-    require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
+    if store.share_process_key(get_trust_prefix(job.run_id), asks_all=False):  # else it may lack the commit records
+        require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
     verify_machine_data(stored, job)
     return replace(job, plan=stored.plan, resume_id=stored.resume_id, resumed_at=stored.resumed_at)

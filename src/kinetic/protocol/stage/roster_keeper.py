@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 from kinetic.protocol.context import Context
+from kinetic.protocol.host import Records
 from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
 from kinetic.protocol.records import Member
 from kinetic.protocol.roster import (
@@ -18,6 +19,7 @@ from kinetic.protocol.roster_editor import RosterEditor
 # In failure timeouts.
 _REMOVAL_TIMEOUTS = 8  # the absence after which a disk leaves the roster; it outlasts a restart
 _CHECK_TIMEOUTS = 4  # the period of the search for absent disks, and of the check of the admitted disks' keys
+_FORMER_MEMBER_TIMEOUTS = 64  # the longest period of the retries while only former members lack a key
 
 
 class RosterKeeper:
@@ -30,7 +32,7 @@ class RosterKeeper:
         self._absent_since: dict[str, float] = {}  # by worker id
         self._procedure: Procedure | None = None
         self._checked_at = self._requested_at = self._removed_at = -math.inf
-        self._retry_seconds = 0.0
+        self._retry_seconds, self._retry_timeouts_max = 0.0, 1
         self._editor = RosterEditor(context.plan, context.host)
 
     @property
@@ -51,31 +53,36 @@ class RosterKeeper:
         lacking_disks = {disk for disk in disks if not self.is_admitted(disk.worker_id, disk.host)}
         has_new_disk = not lacking_disks <= self._lacking_disks
         if has_new_disk or (lacking_disks and now - self._requested_at > self._retry_seconds):
-            retry_seconds = min(2 * self._retry_seconds, self._plan.failure_timeout_seconds)
+            retry_seconds = min(2 * self._retry_seconds, self._retry_timeouts_max * self._plan.failure_timeout_seconds)
             self._retry_seconds = self._plan.tick_seconds / 2 if has_new_disk else retry_seconds
             self._lacking_disks, self._requested_at = lacking_disks, now
             self._start_procedure(self._admit_disks(epoch, list(disks)))
         elif now - self._checked_at > period_seconds:
             self._checked_at = now
-            self._start_procedure(self._admit_disks(epoch, list(disks)))
+            self._start_procedure(self._read_keys(epoch, list(disks)))
         elif self._context.stage == 0 and now - self._removed_at > period_seconds:
             self._removed_at = now
             self._start_procedure(self._remove_absent_disks())
 
-    def _start_procedure(self, steps: Coroutine[Any, Any, None]) -> None:
+    def _start_procedure(self, steps: Coroutine[Any, Any, object]) -> None:
         async def run_steps() -> None:
             with suppress(StepError):
                 await steps
 
         self._procedure = Procedure(run_steps())
 
-    async def _admit_disks(self, epoch: int, disks: Sequence[Member]) -> None:
+    async def _read_keys(self, epoch: int, disks: Sequence[Member]) -> Records:
         records = await read_records(self._host, sorted({DISK_PREFIX + disk.worker_id for disk in disks}))
         self._admitted_hosts = {
             disk.worker_id: disk.host
             for disk in disks
             if records.get(DISK_PREFIX + disk.worker_id, (b"",))[0] == encode_disk_value(epoch, disk.host)
         }
+        return records
+
+    async def _admit_disks(self, epoch: int, disks: Sequence[Member]) -> None:
+        self._retry_timeouts_max = 1
+        records = await self._read_keys(epoch, disks)
         lacking_ids = {disk.worker_id for disk in disks if not self.is_admitted(disk.worker_id, disk.host)}
         if not lacking_ids:
             self._lacking_disks = set()
@@ -88,6 +95,7 @@ class RosterKeeper:
         if not (
             hosts := {item.worker_id: item.host for item in workers if not self.is_admitted(item.worker_id, item.host)}
         ):
+            self._retry_timeouts_max = _FORMER_MEMBER_TIMEOUTS
             return
         await self._editor.read_roster(membership)
         if not await self._editor.add_disks(epoch, hosts, membership):

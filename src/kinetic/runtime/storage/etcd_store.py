@@ -39,6 +39,8 @@ _TOKEN_TIMEOUT_COUNT_MAX = 4
 _TIMEOUT_LATENCIES, _LATENCY_DECAY = 8, 0.95
 _TRANSACTION_OPERATIONS_MAX = 128  # etcd's default --max-txn-ops
 _POOLED_CONNECTIONS_MAX = 4
+# The search for a trusted process at one endpoint ends early if all its connections have reached the same one.
+_DIRECT_CONNECTIONS_MAX, _BALANCED_CONNECTIONS_MAX = 8, 32
 _PROCESS_VALUE = b64encode(b"trusted").decode()
 
 # etcd's error texts. Each of these means that the request had no effect.
@@ -152,29 +154,41 @@ class EtcdStore:
             raise GuardError
 
     def share_process_key(self, prefix: str, *, asks_all: bool) -> bool:
-        request = {"compare": self._encode_guards([Guard(prefix, b"", is_per_process=True)])}
-        request["success"] = [{"request_range": {"key": self._encode_key(prefix)}}]  # This makes it linearizable.
-        answers = {}
+        unlisted_ids: list[str] = []
+        listed_endpoints: list[str] = []
         for endpoint in self._endpoints[self._endpoint_index :] + self._endpoints[: self._endpoint_index]:
-            with suppress(_RequestError):
-                answers[endpoint] = self._call_member(endpoint, "kv/txn", request).get("succeeded")
-            if answers.get(endpoint) and not asks_all:
-                break
-        if not answers:
-            raise StoreUnavailableError(f"The store {self._url} is unavailable.")
-        if not (listed_endpoint := next((endpoint for endpoint, has_key in answers.items() if has_key), None)):
-            return False
-        for endpoint in (endpoint for endpoint, has_key in answers.items() if not has_key):
             with suppress(_RequestError, urllib3.exceptions.HTTPError, ConnectionError):
-                metrics = self._pool.urlopen(
-                    "GET", f"{endpoint}/metrics", timeout=self._create_timeout(), redirect=False
-                )
-                key = self._encode_key(prefix + parse_process_id(endpoint, metrics))
-                request["success"] = [{"request_put": {"key": key, "value": _PROCESS_VALUE}}]
-                self._call_member(listed_endpoint, "kv/txn", request)
-        if not answers.get(self._endpoints[self._endpoint_index]):
-            self._endpoint_index = self._endpoints.index(listed_endpoint)
+                if (asks_all or not listed_endpoints) and self._find_listed_process(endpoint, prefix, unlisted_ids):
+                    listed_endpoints.append(endpoint)
+        if not listed_endpoints:
+            if not unlisted_ids:
+                raise StoreUnavailableError(f"The store {self._url} is unavailable.")
+            return False
+        for process_id in set(unlisted_ids):
+            operation = {"request_put": {"key": self._encode_key(prefix + process_id), "value": _PROCESS_VALUE}}
+            with suppress(_RequestError):
+                self._call_listed_process(listed_endpoints[0], prefix, operation)
+        self._endpoint_index = self._endpoints.index(listed_endpoints[0])
         return True
+
+    def _find_listed_process(self, endpoint: str, prefix: str, unlisted_ids: list[str]) -> bool:
+        """Add the ids of the processes without a key. Behind a load balancer, another connection may reach another."""
+        process_ids: set[str] = set()
+        for index in range(_BALANCED_CONNECTIONS_MAX):
+            if index == _DIRECT_CONNECTIONS_MAX and len(process_ids) == 1:
+                break
+            if self._call_listed_process(endpoint, prefix, {"request_range": {"key": self._encode_key(prefix)}}):
+                return True
+            url, headers = f"{endpoint}/metrics", {"Connection": "close"}
+            metrics = self._pool.urlopen("GET", url, headers=headers, timeout=self._create_timeout(), redirect=False)
+            unlisted_ids.append(parse_process_id(endpoint, metrics))
+            process_ids.add(unlisted_ids[-1])
+        return False
+
+    def _call_listed_process(self, endpoint: str, prefix: str, operation: _Json) -> bool:
+        """Return False if the process at `endpoint` has no key with `prefix`, and so has not executed `operation`."""
+        request = {"compare": self._encode_guards([Guard(prefix, b"", is_per_process=True)]), "success": [operation]}
+        return bool(self._call_member(endpoint, "kv/txn", request).get("succeeded"))
 
     def _change_record(self, key: str, expected_revision: int, operation: _Json, guards: Sequence[Guard]) -> int | None:
         if self._is_compaction_due:
