@@ -159,7 +159,7 @@ def test_each_of_overlapping_requests_completes_with_its_first_cut(create_job):
     manifests = [read_manifest(job.directory / f"checkpoint{index}") for index in range(5)]
     cuts = [manifest["microbatch_count"] // job.run.plan.batch_microbatches for manifest in manifests]
     assert cuts[:2] == list(requested_cuts.values())
-    assert cuts[0] < cuts[1] < min(cuts[2:])
+    assert cuts[0] <= cuts[1] <= min(cuts[2:])  # Behind a backlog they share a cut.
     assert all(cut > applied_count for cut, applied_count in zip(cuts, applied_counts, strict=True))
     job.assert_audit_passes()
 

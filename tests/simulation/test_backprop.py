@@ -124,8 +124,8 @@ def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_s
 
 def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():
     cluster = start_exact_run(replica_count=1)
-    run_until(cluster, lambda: select_start_pin(cluster.plan, cluster.commit_records[1]))
-    faults, pin = Faults(cluster), select_start_pin(cluster.plan, cluster.commit_records[1])
+    run_until(cluster, lambda: select_start_pin(cluster.commit_records[1]))
+    faults, pin = Faults(cluster), select_start_pin(cluster.commit_records[1])
     for machine in cluster.machines:
         faults.restart_machine(machine, 0.01, is_power_loss=False)
         machine.disk.files.pop((1, pin.id), None)

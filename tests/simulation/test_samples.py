@@ -67,13 +67,14 @@ def test_sample_is_of_one_cut_and_is_no_checkpoint(rule, replica_count):
 def test_sample_behind_a_backlog_is_of_one_cut(monkeypatch, is_disk_low):
     cluster = start_backlog(2, 10, max_staleness_steps=100)
     report_low_disks(monkeypatch, lambda _: is_disk_low)
-    take_sample(cluster)
+    assert take_sample(cluster) < take_sample(cluster)
 
 
 @pytest.mark.parametrize("poll_count", range(5))
 @pytest.mark.parametrize("stage", [0, 2])
 def test_sample_survives_a_crash(stage, poll_count):
     cluster = start_training(create_cluster(replica_count=1, **ENDLESS))
+    run_for(cluster, 1.1)
     faults, polls = Faults(cluster), iter(range(1000))
 
     def crash_once():

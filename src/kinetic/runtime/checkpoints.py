@@ -173,7 +173,7 @@ def _describe_stage(
 def _record_manifest(run: Run, commits: Mapping[int, Commit], request: int = 0) -> None:
     """Name the checkpoint's versions in the store, where the audit checks them. A later request reuses the key."""
     state = commits[0].state
-    is_pin = len(decode_ids(state.applied)) == state.pinned_cut < run.plan.batch_count
+    is_pin = len(decode_ids(state.applied)) == state.pinned_cut
     key = CHECKPOINT_PREFIX + (
         f"{(request or state.checkpoint_request) % _RECORD_COUNT_MAX:02d}" if is_pin else "final"
     )

@@ -113,7 +113,7 @@ class Leader:
         } - {commit_record.leader.worker_id}
         self._recomputation: Recomputation | None = None  # while the leader steps from a version before the saved one
         on_loaded: Callable[[Tensors], None] = partial(self._start_optimizer, self._snapshot)
-        if pin := select_start_pin(self._plan, commit_record):
+        if pin := select_start_pin(commit_record):
             first_step = pin.state.pinned_cut // self._plan.batches_per_step
             if not history.has_steps(range(first_step, first_step + self._snapshot.step - pin.state.step)):
                 self._recomputation = Recomputation(
@@ -442,8 +442,6 @@ class Leader:
         return self._host.now - self._started_at > 2 * self._plan.failure_timeout_seconds
 
     def _commit_changes(self, stepper: Stepper) -> None:
-        if self._plan.rule == "backprop" and stepper.is_finished:  # the common cut of a job that is extended
-            stepper.pinned_cut = self._plan.batch_count
         state, records = stepper.take_snapshot(self._snapshot)
         if self._allocator:
             # A commit that waits serves no request with an earlier pin, which might be released before it.

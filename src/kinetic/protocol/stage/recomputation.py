@@ -33,13 +33,10 @@ def find_common_cut(plan: Plan, records: Sequence[CommitRecord]) -> int | None:
     return max((cut for cut in cuts if not complete or cut > complete.max()), default=None)
 
 
-def select_start_pin(plan: Plan, record: CommitRecord) -> Commit | None:
-    """Return the pin from which the saved steps can be recomputed, unless their size has changed since."""
-    if plan.rule != "backprop" or not (record.commit and (pin := record.find_pin(record.common_cut))):
-        return None
-    step_count = record.commit.state.step - pin.state.step
-    end = plan.get_step_end(pin.state.pinned_cut // plan.batches_per_step + step_count - 1)
-    return pin if step_count and end == record.count_saved_batches() else None
+def select_start_pin(record: CommitRecord) -> Commit | None:
+    """Return the pin of the common cut, if the stage has saved later steps."""
+    pin = record.find_pin(record.common_cut)
+    return pin if pin and pin.state.pinned_cut < record.count_saved_batches() else None
 
 
 class Recomputation:
@@ -76,8 +73,7 @@ class Recomputation:
         """`step` is the leader's. The batches before the common cut are no longer replayed, so it skips them."""
         if self._saved_tensors is None:
             return
-        plan, record = self._context.plan, self._get_record()
-        pin = select_start_pin(plan, record)
+        pin = select_start_pin(self._get_record())
         if not pin or step >= self._saved_state.step:
             self._finish()
         elif pin.state.step > max(step, self._pin.state.step):
