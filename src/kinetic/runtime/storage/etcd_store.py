@@ -38,7 +38,7 @@ _TOKEN_TIMEOUT_COUNT_MAX = 4
 # Requests share a machine's queues with its weights, so their timeout grows with their latency, up to 8 times.
 _TIMEOUT_LATENCIES, _LATENCY_DECAY = 8, 0.95
 _TRANSACTION_OPERATIONS_MAX = 128  # etcd's default --max-txn-ops
-_POOLED_CONNECTIONS_MAX = 4
+_POOLED_CONNECTIONS_MAX = 8
 # The search for a trusted process at one endpoint ends early if all its connections have reached the same one.
 _DIRECT_CONNECTIONS_MAX, _BALANCED_CONNECTIONS_MAX = 8, 32
 _PROCESS_VALUE = b64encode(b"trusted").decode()
