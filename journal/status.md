@@ -62,3 +62,21 @@ raise in a sound run, so it fails a run only together with a second sign.
 
 No fingerprint sees every change of held-out data or of a metric function, so a resumed run scores one kept checkpoint
 again, and all of them if that differs. Retention and early stopping wait for it.
+
+## Status on a busy machine (bugs 480 to 485)
+
+Two runs of 0.3.1 on three shared cores were recorded once a second, and replayed through the old and the new rules.
+
+| Run | 0.3.1 | Now |
+|---|---|---|
+| 48 x 1, stage 31 runs for 10 ms of every 410: reads that name another bottleneck | 9 of the first 11 | The first 4, before it has a backlog |
+| 4 x 3, one replica throttled 8 times for 50 reads: reads that call it slow | 45 | 44 |
+| The same: times that another replica is called slow | 143 | 20, of which 7 were guests, which are now left out |
+| The same: time left, in hours | 11 to 21 | 11 to 15 |
+
+- The longest backlog was an old one that a fast stage was working off. The time that a backlog takes finds the slow stage.
+- A median over 10 s alone left 87 false marks, because on shared cores every leader's passes often take 2 to 6 times as long as its followers'.
+  Comparing leaders with leaders removed most. The rest are mostly one leader that measured 4 to 8 times slower than its followers for over 10 s.
+- The 4 x 3 run also reproduces loans without lag: in each of the five reads before the throttle, one or two stages had guests. The wall time of
+  sub-millisecond passes varied tenfold between reads, while the processes' contention stayed below 2. Requiring contention as well would stop those
+  loans, but it took 2 s to reach 3 under the throttle, which is the whole spell of the moving-lag benchmark. Lending was left unchanged.

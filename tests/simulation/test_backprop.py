@@ -70,8 +70,9 @@ def test_backprop_is_exact_with_an_overdue_replica_and_no_fault():
     run_seed(6149)
 
 
-@pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (20 * 2000, 11), (1, 4)])
+@pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (20 * 2000, 13), (1, 5)])
 def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer_bytes, count_max):
+    """The bound is half of the buffer and at least 2 steps, 2 more up to the next cut, and the newest version."""
     cluster = start_exact_run(buffer_bytes=buffer_bytes, microbatch_count=10**6)
     for _ in range(300):
         run_for(cluster, 0.1)

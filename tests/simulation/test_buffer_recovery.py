@@ -60,11 +60,12 @@ def test_large_batch_does_not_shrink_the_buffer_afterwards(monkeypatch, large_ba
 @pytest.mark.usefixtures("check_memory_between_passes")
 def test_large_batch_that_overflows_the_buffer_waits_for_its_space(monkeypatch):
     cluster = start_training(create_cluster_with_a_large_batch(monkeypatch, 40, 90 * BATCH_BYTES))
-    faults = Faults(cluster)
+    faults, batches, get_stash_bytes = Faults(cluster), [], model.get_stash_bytes
+    monkeypatch.setattr(model, "get_stash_bytes", lambda _, batch: batches.append(batch) or get_stash_bytes(_, batch))
     faults.block_links(lambda *_: True, 10)
     cluster.scheduler.run_for(9)
     (report,) = cluster.commit_records[0].replicas
-    assert report.pause == "buffer" and 0 < report.restart_count < 5  # it is not repeated in a loop
+    assert report.pause == "buffer" and 0 < batches.count(40) <= 2  # it is not repeated in a loop
     finish_job(cluster, faults)
 
 

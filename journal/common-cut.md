@@ -1,0 +1,68 @@
+# Exact replays under `backprop`, and cuts that delay no stage
+
+This closes bugs 49, 56 and 265. The `bug-N` files have the earlier attempts.
+
+## Problem
+
+Stages save their steps independently. A stage that repeats step t needs every other stage's weights of step t, and a stage
+that restarts has only its saved step. The fixes so far covered one case each: weights kept in memory, requests to every
+follower, the use of a received gradient before a restart, and a drain at exit. Four `xfail` tests showed the rest.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Save every step's weights in the version file | Measured earlier: files grew from 3 to 81 MiB, and a job took 187 s instead of 118 s. |
+| Commit every step in lockstep | Not built. Each step would wait for a commit, which takes seconds for a large stage. |
+| Keep the weights in unsynced local files | Not built. It covers neither a power loss nor a replaced machine. |
+| Two-phase commit: a version is saved once all stages have it | Not built. It changes what "saved" means, and the recovery, the repair and the audit would each need a prepared state. |
+| Roll every stage back to a common cut | Not built. It discards steps that were confirmed as saved. |
+| **Recompute from a common cut, and then continue from the saved version** | Chosen. It needs no new durable state: pins are already repaired and audited. |
+
+Any solution must be able to produce each stage's weights for all steps since the slowest stage's saved one. Unless they are
+all stored, they must be recomputed from a step that every stage has.
+
+## What went wrong on the way
+
+- **Completion.** On paper, a batch that was complete downstream was never sent again, so a recomputing stage would wait for it for
+  good. Batches are therefore complete only below the common cut, and a replay of such a batch runs no pass.
+- **Stale cuts.** After a recovery of the store, two stages recomputed from a cut whose batches the first stage had recorded as complete
+  (seeds 631 and 1301). The complete prefix now raises the cut.
+- **The last commit.** A new first leader marked the batches below the cut as complete without scheduling a commit, so four seeds (777, 1729, 1781 and 1815)
+  never finished.
+- **The simulator missed one fault.** A real disk refuses to serve a version older than its newest acknowledged commit, and a pin is one.
+  The first real resume waited for the timeout and ended at a held-out accuracy of 0.0962 instead of 0.0961. Loads now say that they are of a pin.
+- **The checker** assumed that a step starts at a multiple of the step size, which a restore with another size breaks.
+
+The simulator required exact gradients only in scripted tests and fault-free runs. It now requires them in every run, except after a recovery of
+the store, a resume of an old format, or the loss of a pin. A recovery from an empty or old store does not look for pins on the disks (bug 520).
+It could take the highest common cut in the stages' newest versions, but must not adopt an unacknowledged file of the same cut.
+
+## Samples
+
+An evaluation needs a cut too. The earlier attempt used checkpoint requests, which announced checkpoints and displaced their pins. A sample
+now has its own id in the control record, and its pin lasts until the monitor clears that. Under `delayed` the pipeline still drains at a cut.
+
+## Snapshots wait, stages do not
+
+A stage that reached a cut during a commit waited for that commit. Samples and the cuts of `backprop` would have made that frequent, and it was why
+slow commits thinned out the advance cuts. The snapshot is now taken at once and queued. Advance cuts keep their average rate, with a burst
+of up to 24. The queue holds at most 10 failure timeouts of commits, and one more, because an exit must complete it.
+
+The second half of bug 265 came from a rule that overlapping exports get distinct cuts. No promise needs that, so the rule was deleted.
+
+## Measurements
+
+Steps of `backprop` in 40 simulated seconds, with 3 stages of one replica and passes of 20 ms:
+
+| Case | 0.3.1 | Now |
+|---|---|---|
+| Defaults | 303 | 303 |
+| `fsync` of 0.5 s | 305 | 306 |
+| 12 stages | 75 | 75 |
+| A buffer of 20 versions | 305 | 284 |
+| A buffer of one batch, and so 2 versions | 182 | 109 |
+
+A small buffer is the cost: the first stage waits until a cut is common. The default buffer holds at least 16 versions, and 2 more for each stage.
+The rate of real processes was not compared, because the machine was too busy. A dense job that was killed three times, and a PyTorch job that
+was killed in a backward pass, ended with the bits of an uninterrupted one. Back-to-back samples with an `fsync` of 1 s cost under 1% of the simulated steps.
