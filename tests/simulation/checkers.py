@@ -420,7 +420,7 @@ class PushbackChecker:
         is_stale = staleness_steps >= self._compute_staleness_limit(open_step)
         needs_feedback = self._awaits_feedback(stage, open_step)
         if not self._scenario.trust:
-            lead_limit = select_lead_limit(history.newest)
+            lead_limit = select_lead_limit(self._scenario, history.newest)
             needs_feedback |= is_stale or (staleness_steps > lead_limit.steps and not lead_limit.covers_outage)
         is_full = any(map(self._is_buffer_full, self._cluster.get_hosts(stage)))
         limits = {"buffer": is_full, "staleness": is_stale, "feedback": needs_feedback}

@@ -233,9 +233,9 @@ class FakeReducer:
         return Blob(tuple(gradient for blob in sums for gradient in blob.value), len(sums[0]))
 
 
-def select_lead_limit(state):
+def select_lead_limit(scenario, state):
     """The limit of a stage without trust rises and falls, and only that of an odd stage covers an outage."""
-    return LeadLimit(1 + state.step // 3 % 4, covers_outage=bool(state.stage % 2))
+    return LeadLimit(1 + state.step // 3 % scenario.lead_steps_max, covers_outage=bool(state.stage % 2))
 
 
 class FakeOptimizer:
@@ -279,7 +279,7 @@ class FakeOptimizer:
         return {"trust": self._cluster.scenario.trust}
 
     def get_lead_limit(self):
-        return LeadLimit() if self.get_metrics()["trust"] else select_lead_limit(self._state)
+        return LeadLimit() if self.get_metrics()["trust"] else select_lead_limit(self._cluster.scenario, self._state)
 
     def is_awaiting_pass(self):
         return False

@@ -248,10 +248,10 @@ def run_with_slow_stage(baseline, cluster, stage, *, is_slow_from_start=True):
 
 
 def run_untrusted_with_slow_stage(cluster, stage):
-    """P4 without trust: the earlier stages wait only for true gradients, and never on the window."""
+    """P4 without trust: once the lag is detected, the earlier stages wait only for true gradients."""
     for machine in cluster.get_machines(stage):
         machine.slowdown = 5
-    cluster.checkers.window.forbid_window(stage)
+    cluster.checkers.window.start_slowdown(stage)
     finish_job(cluster)
 
 

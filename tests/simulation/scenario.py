@@ -50,6 +50,7 @@ class Scenario:
     spill_threshold_bytes: int | None = None
     has_uneven_batches: bool = False
     trust: float = 1.0  # of every predictor
+    lead_steps_max: int = 4  # of a stage without trust
     passes_hold_lock: bool = False  # no other thread runs during a pass, although the links stay open
 
     @property

@@ -5,7 +5,8 @@ import pytest
 from kinetic.interfaces import LeadLimit
 from tests.simulation import runs
 from tests.simulation.faults import Faults
-from tests.simulation.model import FakeOptimizer
+from tests.simulation.legacy import install_commit_record
+from tests.simulation.model import FakeOptimizer, State
 from tests.simulation.runs import finish_job, run_seed, start_training
 from tests.simulation.scenario import change_scenario, create_cluster, draw_scenario
 
@@ -78,6 +79,14 @@ def test_lead_leaves_steps_for_the_late_gradients_and_none_arrives_after_the_las
     assert record.step - record.feedback_step == pytest.approx((200 - record.step) / 4, abs=1)
     finish_job(cluster, faults)
     assert states[-1].had_feedback == states[-1].applied == (1 << 400) - 1
+
+
+def test_stage_of_release_0_2_0_resumes_beyond_its_own_limit_with_its_next_step_fed_back():
+    cluster = create_cluster(stage_count=2, microbatch_count=80, trust=0.0, lead_steps_max=1)
+    state = State(0, None, 9, 1, 5, applied=0b1111_0011_1111, fed_back=0b1111_1111)
+    install_commit_record(cluster, state, complete=0b11_1111)
+    install_commit_record(cluster, State(1, None, 3, 1, 0, applied=0b1111_1111), complete=0)
+    finish_job(cluster)
 
 
 @pytest.mark.parametrize("allows_old_weights", [False, True])

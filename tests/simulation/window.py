@@ -32,9 +32,6 @@ class WindowChecker:
         """Return the seconds that detection may take."""
         return self._start_lag(stage, self._estimate_measurement_seconds())
 
-    def forbid_window(self, stage):
-        self._lagging_stage, self._opens_at, self._closes_at = stage, self._scheduler.now, math.inf
-
     def end_lag(self):
         """The replicas may have to load, elect a leader and join it first. A stage that awaits commits lags anyway."""
         plan, scenario = self._plan, self._cluster.scenario

@@ -297,7 +297,9 @@ class Stepper:
                 self._longest_step_seconds = max(self._longest_step_seconds or 0.0, seconds)
             needs_feedback = not self.is_finished and (self.is_stale or self._needs_all_feedback())
             has_overlap = allows_overlap and is_trusted
-            weights = Weights(weights_term, step, open_step, step_limit, has_overlap, is_trusted, needs_feedback, data)
+            # The staleness limit may just have fallen.
+            limit = max(step_limit, self.step_limit) if self.is_stale and self.step == step else step_limit
+            weights = Weights(weights_term, step, open_step, limit, has_overlap, is_trusted, needs_feedback, data)
             if plan.replica_count > 1:
                 weights.ledgers = [encode_ids(ids) for ids in (self.applied, *self.accepted[1:])]
             self._publish(weights)
