@@ -80,6 +80,16 @@ def test_without_trust_a_late_gradient_has_the_full_rate_up_to_the_tolerated_del
     assert gradient.tolist() == [1, 1, 1]
 
 
+@pytest.mark.parametrize(("tolerated_steps", "expected"), [(2, [1, 1, 1, 0]), (1, [2, 1, 0, 0]), (0, [3, 0, 0, 0])])
+def test_without_trust_a_burst_of_gradients_is_spread_within_the_tolerated_delay(tolerated_steps, expected):
+    rule, sums = create_rule(), []
+    rule.add_feedback(np.full(3, 3, np.float32), Statistics(3.0), Arrival(3, 0, 0), 1.0)
+    for step in range(4):
+        rule.mix_gradient(gradient := SYNTHETIC.copy(), Statistics(1.0), step, 0.0, step, tolerated_steps)
+        sums.append(gradient[0])
+    assert sums == pytest.approx(expected)
+
+
 def test_no_step_is_made_without_trust_or_feedback():
     assert run_rule([1, 0, 0], 100, step_count=50)[2] == 0
 

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from kinetic.learning.layout import Layout
-from kinetic.learning.whitening import Whitener, estimate_whitening_bytes
+from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
 from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
@@ -34,11 +34,10 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
     whitener.whiten_change([True])
     result = values.reshape(change.shape)
     np.testing.assert_allclose(weights, values, atol=1e-5)
-    expected_factor = np.sqrt(2 / (1 + row_count / 2))
-    assert np.linalg.norm(direction @ result) / np.linalg.norm(direction @ change) == pytest.approx(
-        expected_factor, 0.2
-    )
-    assert np.linalg.norm(result[:, 1:]) / np.linalg.norm(change[:, 1:]) == pytest.approx(np.sqrt(2 / 1.5), 0.15)
+    direction_factor = np.linalg.norm(direction @ result) / np.linalg.norm(direction @ change)
+    total_factor = np.linalg.norm(result) / np.linalg.norm(change)
+    assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + row_count / 2)), 0.25)
+    assert total_factor == pytest.approx(STEP_NORM_RATIO_MIN, 0.01)
 
 
 @pytest.mark.parametrize("is_squared", [False, True])

@@ -206,18 +206,17 @@ class FlatOptimizer:
                 self._step_head(flags[parameter_count:], step, progress)
             self._advance_release(step, progress)
             trust = self._get_trust(rule)
-            if statistics.has_vector or not trust:  # a stage that sheds spreads arrivals over several steps
-                self._late_flags = [False] * parameter_count
-            rule_factor = rule.mix_gradient(
-                self._gradient, statistics, step, trust, averages.delay_steps, self._lead.limit_steps
-            )
-            lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS if trust else min(LOOKAHEAD_STEPS, averages.delay_steps - 1)
             self._lead.update_limit(step, progress)
+            lead_steps = averages.delay_steps - 1  # before this step
+            rule_factor = rule.mix_gradient(self._gradient, statistics, step, trust, lead_steps, self._lead.limit_steps)
+            if (trust and statistics.has_vector) or not (trust or rule.has_waiting_gradients):
+                self._late_flags = [False] * parameter_count  # Otherwise the arrivals are spread over further steps.
+            lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS if trust else min(LOOKAHEAD_STEPS, lead_steps)
         scale = 0.0
         if rule_factor:
             averages.weight_step_count += 1
-            # A fine-tuning recipe divides each gradient by its own row count, which is known unless it is late.
-            is_current = averages.delay_steps <= 1 if rule else self._training.rule == "synthetic"
+            # Without trust, a step takes about its own rows' worth of gradients, and a recipe divides by that count.
+            is_current = not self._get_trust(rule) if rule else self._training.rule == "synthetic"
             row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
             scale, averages.gradient_norm = self._scale_gradient(
                 self._gradient, row_count, averages.gradient_norm, averages.weight_step_count

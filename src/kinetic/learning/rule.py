@@ -108,6 +108,10 @@ class SyntheticRule:
         return self.first_agreement.trust if self._true_weight and self._size else 1.0
 
     @property
+    def has_waiting_gradients(self) -> bool:
+        return self._arrivals.row_count > 0
+
+    @property
     def interim_trust(self) -> float:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
         return self.true_agreement.trust if self._true_weight else 1.0
@@ -154,7 +158,8 @@ class SyntheticRule:
     ) -> float:
         """Overwrite a step's summed S with u, and return m. The result is 0 if there is nothing to descend.
 
-        `trust` is a. Without any, late gradients have the full rate up to a delay of `tolerated_steps`.
+        `trust` is a. Without any, late gradients have the full rate up to a delay of `tolerated_steps`, and a burst
+        of them is spread over steps within that delay, because an adaptive optimizer would make one step of it.
         """
         agreement, arrivals, first, second = self.first_agreement, self._arrivals, self._first, self._second
         synthetic_share = 1 - statistics.shed_rows / statistics.row_count
@@ -180,8 +185,7 @@ class SyntheticRule:
         first.estimate_rows += statistics.row_count
         arrivals.shed_share = shed_rows / first.estimate_rows
         correction_weight = arrivals.row_count and (1 - arrivals.shed_share) * first.weighted_rows / arrivals.row_count
-        # Smoothing would further delay the only gradients of a stage without trust.
-        arrival_share = _ARRIVAL_SHARE if trust else 1.0
+        arrival_share = _ARRIVAL_SHARE if trust else self._select_share(statistics, tolerated_steps - lead_steps)
         arrivals.row_count *= 1 - arrival_share
         arrivals.weighted_rows *= 1 - arrival_share
         estimate_share, subtracted_share, release_share = first.advance_step(arrival_share, synthetic_share)
@@ -222,6 +226,12 @@ class SyntheticRule:
         first.count_correction(memory_steps * step_rows, delay_steps)
         first.estimate_rows = delay_steps * step_rows
         np.multiply(bias, -first.estimate_rows, first.estimates)  # near convergence, S cancels the bias
+
+    def _select_share(self, statistics: Statistics, spare_steps: float) -> float:
+        """Return the share of the waiting gradients that is one step's worth, and leaves at most `spare_steps`."""
+        waiting_steps = self._arrivals.row_count / statistics.row_count
+        left_steps = min(waiting_steps - 1, spare_steps)
+        return 1 - left_steps / waiting_steps if left_steps > _NEGLIGIBLE_SHARE else 1.0
 
     def _add_first(
         self, items: Array, statistics: Statistics, row_count: float, weight: float, delay_steps: float

@@ -4,7 +4,8 @@ A late gradient makes the weights oscillate along the directions of high curvatu
 gradient variance. Each tensor is viewed as a matrix G. For each of its two axes, the transform P multiplies the leading
 eigenvectors of the gradient's covariance, and their complement, by sqrt(2 / (1 + v)). Here v is the variance in
 that direction over the mean of all directions. An element that is zero stays zero, which keeps unused rows and masks.
-The covariance is about the recent mean, because a gradient that persists is no oscillation and needs the full rate.
+A gradient that persists is no oscillation, and needs the full rate. So the covariance is about the recent mean, and the
+part of v above 1 is multiplied by the *strength*: the square of the deviations' share of the gradient's energy.
 
 Array names end in their dimensions: N is the size of an axis, M that of the other axis, and R the rank.
 """
@@ -22,7 +23,9 @@ RANK_MAX = 16
 # After the first `_INITIAL_STEPS`, in each of which both happen, the covariances get a sample and the bases are renewed
 # with these periods.
 SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
-AVERAGE_SAMPLES, MEAN_SAMPLES = 16, 4  # the lengths of the moving covariances and of the moving mean
+AVERAGE_SAMPLES, SHARE_SAMPLES, MEAN_SAMPLES = 16, 8, 4  # the lengths of the moving covariances, share and mean
+# A step that lies mostly in the attenuated directions would shrink, which a short job cannot make up for.
+STEP_NORM_RATIO_MIN = 1.3
 _EXPLICIT_SIZE_MAX = 128  # along a shorter axis, one product with an N x N matrix is faster than two of rank R
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 _SQUARE_SUM_MIN, _PRODUCT_MIN = 1e-30, 1e-12
@@ -32,8 +35,9 @@ class _Axis:
     """Tracks the leading eigenvectors of a covariance of trace 1 by orthogonal iteration. It starts as the identity."""
 
     def __init__(self, size: int, rank: int) -> None:
-        self.state = np.empty((2 * size + 1, rank), np.float32)
-        self._basis_NR, self._products_NR, (self._variances_R,) = np.split(self.state, [size, 2 * size])
+        self.state = np.zeros((2 * size + 1) * rank + 1, np.float32)
+        self._basis_NR, self._products_NR = self.state[: 2 * size * rank].reshape(2, size, rank)
+        self._variances_R, self._strength = self.state[-1 - rank : -1], self.state[-1:]
         self._basis_NR[:] = np.linalg.qr(np.random.default_rng(0).standard_normal((size, rank), np.float32)).Q
         self._products_NR[:], self._variances_R[:] = self._basis_NR / size, 1 / size
         self.update_transform()
@@ -42,7 +46,8 @@ class _Axis:
         self._products_NR *= 1 - rate
         self._products_NR += deviation_NM @ (deviation_NM.T @ (self._basis_NR * (rate / square_sum)))
 
-    def renew_basis(self) -> None:
+    def renew_basis(self, strength: float) -> None:
+        self._strength[0] = strength
         self._basis_NR[:], triangle_RR = np.linalg.qr(self._products_NR)
         np.abs(triangle_RR.diagonal(), self._variances_R)
         for values in (self._basis_NR, self._variances_R):
@@ -53,8 +58,10 @@ class _Axis:
     def update_transform(self) -> None:
         size, rank = self._basis_NR.shape
         complement_variance = max(0.0, 1 - float(self._variances_R.sum())) / max(1, size - rank)
+        variances_R = size * self._variances_R
+        variances_R -= (1 - self._strength) * np.maximum(variances_R - 1, 0)
         self._complement_factor = math.sqrt(2 / (1 + size * complement_variance))
-        self._scaled_NR = self._basis_NR * (np.sqrt(2 / (1 + size * self._variances_R)) - self._complement_factor)
+        self._scaled_NR = self._basis_NR * (np.sqrt(2 / (1 + variances_R)) - self._complement_factor)
         self._matrix_NN = None
         if size <= _EXPLICIT_SIZE_MAX:
             self._matrix_NN = self._scaled_NR @ self._basis_NR.T
@@ -76,6 +83,7 @@ class _WhitenedTensor:
         self.weights, self.values, self.matrix = weights, values, values.reshape(_get_matrix_shape(shape))
         self.axes = {axis: _Axis(self.matrix.shape[axis], rank) for axis, rank in _select_ranks(shape).items()}
         self.mean = np.zeros(self.matrix.shape if self.axes else 0, np.float32)
+        self.deviation_share = np.ones(1, np.float32)
 
     def observe_gradient(self, sample_count: int, *, renews_bases: bool) -> None:
         deviation = self.matrix - self.mean
@@ -83,11 +91,14 @@ class _WhitenedTensor:
         if (square_sum := native.sum_squares(deviation.ravel())) < _SQUARE_SUM_MIN:
             self.mean[:] = self.matrix  # before the deviations decay to subnormals
             return
+        # The moving mean adds its own noise to the deviations.
+        share = square_sum * (1 - 0.5 / MEAN_SAMPLES) / max(native.sum_squares(self.values), _SQUARE_SUM_MIN)
+        self.deviation_share += (min(1.0, share) - self.deviation_share) / min(sample_count, SHARE_SAMPLES)
+        rate = 1 / min(sample_count, AVERAGE_SAMPLES)
         for index, axis in self.axes.items():
-            rate = 1 / min(sample_count, AVERAGE_SAMPLES)
             axis.observe_deviation(deviation.T if index else deviation, square_sum, rate)
             if renews_bases:
-                axis.renew_basis()
+                axis.renew_basis(self.deviation_share.item() ** 2)
 
     def transform_matrix(self, matrix: Array) -> Array:
         for index, axis in self.axes.items():
@@ -118,9 +129,13 @@ class Whitener:
             native.replace_nonzero(tensor.values, (tensor.transform_matrix(result) if is_squared else result).ravel())
 
     def whiten_change(self, has_gradient: Sequence[bool]) -> None:
-        """Replace the change D, which the weights already have, by P(D)."""
+        """Replace the change D, which the weights already have, by P(D), scaled up to `STEP_NORM_RATIO_MIN` |D|."""
         for _, tensor in self._iterate_tensors(has_gradient):
-            native.replace_change(tensor.weights, tensor.values, tensor.transform_matrix(tensor.matrix).ravel())
+            result = tensor.transform_matrix(tensor.matrix).ravel()
+            square_ratio = native.sum_squares(tensor.values) / max(native.sum_squares(result), _SQUARE_SUM_MIN)
+            if (factor := STEP_NORM_RATIO_MIN * math.sqrt(square_ratio)) > 1:
+                result *= factor
+            native.replace_change(tensor.weights, tensor.values, result)
 
     def dump_state(self) -> Tensors:
         return self._get_arrays() | {f"{self._prefix}step_count": np.array([self._step_count])}
@@ -141,14 +156,15 @@ class Whitener:
     def _get_arrays(self) -> Tensors:
         arrays = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
-            arrays[f"{self._prefix}{name}/mean"] = tensor.mean
-            arrays |= {f"{self._prefix}{name}/{index}": axis.state for index, axis in tensor.axes.items()}
+            parts = {"mean": tensor.mean, "share": tensor.deviation_share}
+            parts |= {str(index): axis.state for index, axis in tensor.axes.items()}
+            arrays |= {f"{self._prefix}{name}/{key}": values for key, values in parts.items()}
         return arrays
 
 
 def estimate_whitening_bytes(layout: Layout) -> int:
     """Return an upper bound of the arrays of `Whitener.dump_state`."""
-    return 4 * layout.size + sum(
+    return 4 * (layout.size + 3 * len(layout.shapes)) + sum(
         4 * (2 * _get_matrix_shape(shape)[axis] + 1) * rank
         for shape in layout.shapes.values()
         for axis, rank in _select_ranks(shape).items()
