@@ -154,7 +154,7 @@ class Whitener:
         return ((index, item) for index, item in enumerate(self._tensors) if has_gradient[index] and item.axes)
 
     def _get_arrays(self) -> Tensors:
-        arrays = {}
+        arrays: Tensors = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
             parts = {"mean": tensor.mean, "share": tensor.deviation_share}
             parts |= {str(index): axis.state for index, axis in tensor.axes.items()}
