@@ -41,3 +41,10 @@ class StoreFaults(Faults):
         if self._random.random() < 0.3:
             self.inject_crash(2 * seconds)
         self._call_at_end(0, int)
+
+    def _reserve_damage(self, keys):
+        """Until a version is saved, the loss of all disks that know an epoch would make this a new job."""
+        cluster = self._cluster
+        has_commit = any(record.commit for record in cluster.commit_records.values())
+        has_epoch = any(disk.state.epoch for disk in cluster.disks.values())
+        return (has_commit or not has_epoch) and super()._reserve_damage(keys)

@@ -60,7 +60,7 @@ def test_job_keeps_every_saved_step(replica_count, snapshot_age, restarts_worker
     assert cluster.statistics["recoveries"] == 1
 
 
-def restore_without_the_newest_holders():
+def restore_without_the_newest_holders(*, keeps_process=False):
     """Return a cluster in which only stopped machines have the newest version, and those machines."""
     cluster = start_training(create_cluster(stage_count=1, replica_count=4, microbatch_count=10**4))
     run_for(cluster, 1)
@@ -69,7 +69,9 @@ def restore_without_the_newest_holders():
     snapshot = dict(cluster.store.records)
     run_for(cluster, 3)
     stop_machines(cluster, late_machines := list_holders(cluster, 0))
+    roster = cluster.store.server.roster
     cluster.store.replace_server(snapshot)
+    cluster.store.server.is_trusted, cluster.store.server.roster = keeps_process, roster
     cluster.start_process(early_machines[0])
     return cluster, late_machines
 
