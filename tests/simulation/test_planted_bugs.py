@@ -100,8 +100,8 @@ def acknowledge_before_fsync(monkeypatch):
 
 
 def ignore_fencing(monkeypatch):
-    def handle_read(original, writer, records):
-        original(writer, records)
+    def handle_read(original, writer, *arguments):
+        original(writer, *arguments)
         writer.is_fenced = False
 
     wrap_method(monkeypatch, CommitRecordWriter, "_handle_read", handle_read)

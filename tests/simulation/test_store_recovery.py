@@ -120,6 +120,15 @@ def test_leader_of_a_replaced_store_saves_nothing_after_the_recovery(monkeypatch
             run_for(cluster, 5)
 
 
+def test_leader_fails_the_job_if_a_trusted_store_goes_back_in_time():
+    cluster = start_training(create_cluster(microbatch_count=10**4))
+    snapshot = dict(cluster.store.records)
+    await_commits(cluster)
+    cluster.store.server.records = snapshot
+    with pytest.raises(KineticError, match="kinetic recover --force"):
+        cluster.scheduler.run_for(1)
+
+
 def test_coordinator_that_dies_at_any_moment_is_replaced():
     for index in range(25):
         cluster = start_training(create_cluster(index, stage_count=2, microbatch_count=200))

@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from kinetic.errors import KineticError
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.locations import adopt_locations
@@ -82,8 +83,13 @@ class CommitRecordWriter:
             return
         value, self._revision = records.get(self._key, (None, 0))
         stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
-        is_own = stored is not None and (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
-        if not (stored and is_own and self.confirmed.commit_id <= stored.commit_id <= self.proposed.commit_id):
+        if not stored or stored.term < self.confirmed.term or stored.commit_id < self.confirmed.commit_id:
+            raise KineticError(
+                "the store has lost an acknowledged commit record without a restart, as after a memory snapshot. "
+                "On a cluster, run `kinetic recover --force` before you resume."
+            )
+        is_own = (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
+        if not is_own or stored.commit_id > self.proposed.commit_id:
             self.is_fenced = True
             return
         self.is_fenced = self.has_removed_disk = not all(
