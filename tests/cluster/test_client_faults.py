@@ -7,7 +7,9 @@ import shlex
 import signal
 import subprocess
 import sys
+import time
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -80,18 +82,13 @@ def test_interrupt_during_a_long_held_out_batch_exits_130(create_job, is_repeate
     pytest.importorskip("torch")
     job = create_job(SETTINGS | {"model.factory": "recipe:build_model"})
     source = """
-import os, pathlib, signal, threading, torch
+import pathlib, torch, traceback
 from kinetic.pytorch import Pipeline
 
 def compute_metric(outputs, labels):
-    if threading.current_thread() is not threading.main_thread():
+    while "evaluate_parameters" in str(traceback.extract_stack()):
         pathlib.Path(__file__).with_name("is_evaluating").touch()
-        matrix, remaining_count = torch.ones(256, 256), 3000
-        while remaining_count:
-            matrix @ matrix
-            remaining_count -= not threading.main_thread().is_alive()
-            if remaining_count == 2900 and pathlib.Path(__file__).with_name("is_repeated").exists():
-                os.kill(os.getpid(), signal.SIGINT)
+        torch.ones(256, 256) @ torch.ones(256, 256)
     return 0.0
 
 def build_model(feature_count, class_count):
@@ -99,13 +96,15 @@ def build_model(feature_count, class_count):
     return Pipeline(stages, metrics={"error_rate": compute_metric})
 """
     write_recipe(job, source)
-    if is_repeated:
-        (job.directory / "is_repeated").touch()
     training = job.start_training()
     wait_until((job.directory / "is_evaluating").exists, training.read_output)
     job.wait_for_progress()
-    training.process.send_signal(signal.SIGINT)
+    children = psutil.Process(training.process.pid).children()
+    for _ in range(1 + 4 * is_repeated):
+        training.process.send_signal(signal.SIGINT)
+        time.sleep(0.05)
     assert training.wait_for_exit() == 130, training.read_output()
+    wait_until(lambda: not any(child.is_running() and child.status() != "zombie" for child in children))
 
 
 def test_script_without_a_main_guard_is_refused(tmp_path):

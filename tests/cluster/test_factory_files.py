@@ -116,7 +116,7 @@ def test_evaluations_ignore_edits_of_the_source_and_the_configuration(create_job
 
 
 def test_evaluate_refuses_only_a_configuration_that_changes_the_model(create_job):
-    job = create_job(SETTINGS, 40)
+    job = create_job(SETTINGS | {"training.learning_rate": 0.05, "training.warmup_steps": 0}, 200)
     write_model(job.directory)
     path = api.train_model(job.job_file, job.run_directory)
     write_model(job.directory, weight="1")

@@ -306,10 +306,10 @@ def test_retention_continues_while_resumes_evaluate_again(create_job):
     job = create_job(SETTINGS | {"data.factory": "recipe:build_data", "monitor.checkpoint_seconds": 0.2})
     marker, directory = job.directory / "is_slow", job.final_directory.parent
     condition = (
-        f"self.delay_seconds and 'evaluations' in threading.current_thread().name and os.path.exists('{marker}')"
+        f"self.delay_seconds and 'evaluate_parameters' in str(traceback.extract_stack()) and os.path.exists('{marker}')"
     )
     source = DATA_SOURCE.replace("sleep(self.delay_seconds)", f"sleep(1000 if {condition} else 0)")
-    (job.directory / "recipe.py").write_text("import os, threading" + source)
+    (job.directory / "recipe.py").write_text("import os, traceback" + source)
     for number in (3, 9, 15, 21):
         training = job.start_training()
         wait_until(lambda number=number: any(int(path.name[-6:]) >= number for path in directory.glob("periodic-*")))

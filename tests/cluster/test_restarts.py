@@ -13,6 +13,8 @@ from pathlib import Path
 import torch
 from torch import nn
 
+from kinetic.pytorch import Pipeline
+
 LOG_PATH = Path(__file__).with_name("faults.txt")
 
 
@@ -44,7 +46,7 @@ class Layer(nn.Linear):
 def build_model(feature_count, class_count, faults, faulty_call):
     layer = Layer(8, class_count)
     layer.faults, layer.faulty_call = faults, faulty_call
-    return [nn.Linear(feature_count, 8), layer]
+    return Pipeline([nn.Linear(feature_count, 8), layer], verify_passes=False)  # so that each call is a real pass
 """
 SLOW_OPTIMIZER_SOURCE = """
 import sys

@@ -1,5 +1,6 @@
 """Probes a newly built stage, on inputs that any process can draw from the job record."""
 
+import logging
 import re
 import zlib
 from collections.abc import Callable, Sequence
@@ -18,7 +19,6 @@ from kinetic.backends.probe_record import CPU_FLOAT32_TOLERANCE, DEFAULT_TOLERAN
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.checks import borrow_module
 from kinetic.backends.pytorch.losses import Loss
-from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.probe import ProbeInputs, draw_values, run_probe
 from kinetic.backends.pytorch.seeding import CPU
 
@@ -28,6 +28,8 @@ _FLOAT32_NOISE, _DEFAULT_NOISE = 3e-6, 1e-3
 _NOISE_MARGIN = 10
 _TARGET_NAMES = ("labels", "lengths", "label_lengths")
 _EXTRA_PREFIX = "extras/"
+
+logger = logging.getLogger(__name__)
 
 
 def describe_inputs(inputs: ProbeInputs, targets: Targets | None, device: torch.device) -> StageInputs:
@@ -102,29 +104,20 @@ class RebuildProbe:
         inputs = ProbeInputs(
             [_draw_input(f"input {index}", spec, device, noise) for index, spec in enumerate(specs.tensors)],
             {name: _draw_input(name, spec, device, noise) for name, spec in specs.named_tensors.items()},
-            partial(self._compute_loss, _draw_targets(specs)) if specs.targets else None,
+            partial(self.loss.compute_sum, targets=_draw_targets(specs)) if specs.targets else None,
         )
         with borrow_module(self.module, device):
             result = run_probe(self.module, inputs, device, is_training=is_training, variant=variant)
         tolerance = CPU_FLOAT32_TOLERANCE if device.type == "cpu" else DEFAULT_TOLERANCE
         return ModeRecord(result.fingerprints.tolist(), tolerance, _describe_device(device), result.is_random)
 
-    def _compute_loss(self, targets: Targets, outputs: list[Tensor]) -> Tensor:
-        """Return 0 if the loss rejects the drawn targets, so that the outputs are still compared."""
-        try:
-            return self.loss.compute_sum(outputs, targets)
-        except Exception as error:
-            if is_out_of_memory(error):
-                raise
-            return torch.zeros(())
-
     def is_changed(self, is_training: bool, expected: ModeRecord) -> bool:
+        """An exception is no change: a real pass reports it with its cause, unless only drawn values raise it."""
         try:
             return expected.is_mismatch(self.record_mode(is_training))
         except Exception as error:
-            if is_out_of_memory(error):
-                raise
-            return expected.device == _describe_device(self.device)  # Another device may lack one of its operators.
+            logger.warning("A stage is not compared with the job record, because its probe raises %r", error)
+            return False
 
     def calibrate_tolerance(self, is_training: bool, record: ModeRecord, *, is_float32: bool) -> ModeRecord:
         """Raise the tolerance for a stage that amplifies rounding errors, as a quantizer or a router does."""

@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from kinetic.backends.probe_record import ModeRecord, ProbeRecord, StageInputs
@@ -61,13 +62,19 @@ class StateChecker:
             inputs = describe_inputs(self._create_inputs(pipeline, stage), targets, self._devices[stage])
             is_kept = stage in previous and _list_shapes(previous[stage].inputs) == _list_shapes(inputs)
             self._inputs[stage] = previous[stage].inputs if is_kept else inputs
-            evaluate_stage = partial(self._create_probe(pipeline, stage).record_mode, False)
             with PrecisionMeter() as meter:  # Other weights fill each cache, as an earlier evaluation does.
-                _capture_error(partial(evaluate_stage, variant=1))
+                if isinstance(self._evaluate_stage(pipeline, stage, 1), Exception) and targets:
+                    self._inputs[stage] = replace(self._inputs[stage], targets={})  # The loss may reject drawn ones.
+                    self._evaluate_stage(pipeline, stage, 1)
             counts = read_counts(pipeline.stages[stage])
             training, checksum = self._probe_gradients(pipeline, stage), _compute_fixed_checksum(pipeline.stages[stage])
-            self._baselines[stage] = _Baseline(training, _capture_error(evaluate_stage), meter.is_float32, checksum)
+            self._baselines[stage] = _Baseline(
+                training, self._evaluate_stage(pipeline, stage, 0), meter.is_float32, checksum
+            )
             self._check_counters(pipeline, stage, counts, pass_count)
+
+    def _evaluate_stage(self, pipeline: Pipeline, stage: int, variant: int) -> ModeRecord | Exception:
+        return _capture_error(partial(self._create_probe(pipeline, stage).record_mode, False, variant=variant))
 
     def _check_counters(self, pipeline: Pipeline, stage: int, earlier_counts: Counts, pass_count: int) -> None:
         """Refuse the counters that change a result once they have advanced by the job's `pass_count` passes."""
