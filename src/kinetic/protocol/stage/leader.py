@@ -49,6 +49,7 @@ CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
 ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
 
 _COMMITS_PER_HORIZON = 4
+_STALL_TIMEOUTS = 4  # the failure timeouts without a tick from which a stall of this process can look like a hung step
 _SYNC_SECONDS_PER_FOLLOWER = 0.005
 _SCANNED_STAGE_COUNT = 16  # further commit records that each poll reads while a repair needs a disk
 _DISK_TEST_PERIODS = 20  # between an idle stage's test commits, since a nearly full disk accepts some writes
@@ -100,9 +101,9 @@ class Leader:
         self._commit_records: dict[int, CommitRecord] = {}
         self._first_record: CommitRecord | None = None
         self._upstream_id = self._base.upstream_id
-        self._started_at = self._synced_at = self._host.now
+        self._started_at = self._synced_at = self._ticked_at = self._host.now
         self._sync_due_at = self._upstream_contention = math.inf
-        self._polled_at = float("-inf")
+        self._polled_at = self._stalled_at = float("-inf")
         self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
         self._successor: Follower | None = None
@@ -192,7 +193,7 @@ class Leader:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
             return True
-        if self._stepper and self._stepper.is_hung and self._has_candidate():
+        if self._stepper and self._stepper.is_hung and self._has_candidate() and not self._has_recent_stall():
             return True
         is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self.followers.list_others())
         commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
@@ -223,6 +224,7 @@ class Leader:
 
     def handle_tick(self) -> None:
         now = self._host.now
+        self._ticked_at, self._stalled_at = now, self._get_last_stall_end()
         if self._loader:
             self._loader.handle_tick()
         if self._recomputation:
@@ -287,6 +289,14 @@ class Leader:
     def check_invariants(self) -> None:
         if self._stepper:
             self._stepper.check_invariants()
+
+    def _get_last_stall_end(self) -> float:
+        is_stall = self._host.now - self._ticked_at > _STALL_TIMEOUTS * self._plan.failure_timeout_seconds
+        return self._host.now if is_stall else self._stalled_at
+
+    def _has_recent_stall(self) -> bool:
+        """A step that has held the interpreter lock is about to return, and resigning would discard unsaved steps."""
+        return self._host.now - self._get_last_stall_end() < self._plan.failure_timeout_seconds
 
     def _has_candidate(self) -> bool:
         """Return whether a follower would claim the term. One that is exiting too no longer sends reports."""

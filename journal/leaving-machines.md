@@ -1,0 +1,67 @@
+# Leaving machines, step record repair and slots
+
+All figures are from four cores of a shared machine with a load average of 50 to 130.
+
+## Problems
+
+- SIGTERM to the three holders of a stage's version sent the last commit to those same disks. All exited 0, and the stage had no copy
+  although seven disks remained. The `churn` check found it.
+- Step records were written once. After each disk had been replaced in turn, the audit exited 3.
+- A new machine could fill a live stage while another had no worker, and a worker moved only if it remembered the stages that had been silent at its start.
+- With one replica, a planned SIGTERM stalled the chain for 17 to 20 s beside idle spares.
+
+## Who moves the copies
+
+| Option | Verdict |
+|---|---|
+| The leader's repairer treats a leaving disk as lost | Not built. The leader may be leaving too, another stage's leader takes over only after 10 F, and a repair needs two rounds within one term, which warm standbys will not allow. |
+| A commit refuses leaving disks | Not built. When the whole job exits, every disk is leaving, and each refusal would cost a round or a transfer. Leaving disks only rank last. |
+| **The leaving disk copies, and swaps the locations itself** | Chosen. It needs no leader, and knows by itself when it is done. A leader merges the locations when its own swap fails. |
+
+A round makes one copy and then asks again, so that holders that leave together see each other's copies and do not each make all three.
+
+## What the simulator found
+
+Its checker requires a valid file on a listed, existing disk for every version in a commit record, every 20 ms, while each disk is destroyed as soon as
+its process exits. Nine scripted cases passed at once. The random groups then broke the first design six times:
+
+| Fault | Fix |
+|---|---|
+| X copied to T, T began to leave, saw itself unlisted and exited, and X then listed only T. | A disk also moves the versions that it holds without being listed, and a round that copies drops no location. |
+| A commit landed on the disk while it was leaving the roster. | The check is repeated after that step. |
+| The timeout of 40 F ran during the leader's own slow save, and during a long copy that failed. | It counts from the end of the save, and from the end of any copy. |
+| A copy of 24 s looked like 24 s of silence of the store, since no poll had been sent. | Only unanswered polls count. |
+| With fewer than a quorum of the roster left, no replacement could join. | A leaving disk removes itself from the roster. The operator is still needed if fewer than `durable_copies` domains stay. |
+
+Real processes found one more. After a recovery every worker restarts, and refused one link. The leaving disk excluded those workers for good and
+gave up with the only copy. Silent disks are now asked again for 4 F while no copy would stay.
+
+## Step records
+
+| Option | Verdict |
+|---|---|
+| Locations of each block, or a list of record holders, in the commit record | Not built. It grows, and a recovery would have to rebuild it. |
+| The leader collects inventories from all disks after a loss | Not built: 48 leaders x 1,000 disks for each lost machine. |
+| A repair copy of a version also pulls the records | Not built. Up to 256 MiB of records would delay the copy that matters, within a notice of 30 s. |
+| **Each disk offers its blocks to the holders of the newest version** | Chosen. It has no stored state, and follows repairs, evacuations and recoveries alike. |
+
+The cost is that a disk which has once held a stage's version keeps that stage's whole history, within `limits.record_bytes`. A full log would ask again for
+each block that it had displaced, so it refuses ids below the newest displaced one. `status` does not show whether the records have arrived.
+
+## Slots
+
+One ranking replaced the rules for silent stages: a holder is present while there is recent evidence of it, and a spare goes to the stage with the fewest. A
+worker cannot afford to watch all stages (960 workers x 340 kB a poll), and watching only while idle would miss a dead last stage during the whole lead. So each
+worker watches at random intervals of up to N x F for N workers, which is about two watches in each F at any size. That is reasoned, and not measured above 12 workers.
+
+A leaving worker releases its slot only after its last commit, since a spare would depose a leader that makes no step for 4 F. Deleting the record would lose
+the worker's slot across a restart of the whole job, so it is only marked. With 4 x 1 and two spares, three removals stopped the saved steps for 1.9, 3.4 and 2.7 s.
+
+## SIGTERM during a step that holds the interpreter lock
+
+Waiting for every busy leader was the simplest fix, but one machine could then not leave during another's long pass. The supervisor now marks its workers' slots
+as leaving. That was half of the bug: after the stall, the leader took its own 30 s step for a hang and resigned with the unsaved steps.
+
+## The supervisor
+
+It scanned the process table on each SIGCHLD, which SIGSTOP and SIGCONT raise too: 55,000 reads for 40 stops. It now scans only after it has reaped a child.
