@@ -9,7 +9,7 @@ from benchmarks.quality.tasks import open_task
 from kinetic.errors import DivergenceError
 from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
-from kinetic.learning.rule import UNIT_GAIN_STAGE_COUNT, SyntheticRule
+from kinetic.learning.rule import SyntheticRule
 from kinetic.learning.sums import Statistics, encode_sums
 from tests.learning_support import build_model, copy_state, decode_sums, evaluate_chain, train_chain
 
@@ -22,7 +22,7 @@ def describe_gradient(gradient, trust=1.0):
 
 
 def create_rule(**options):
-    return SyntheticRule(3, **{"stage_count": UNIT_GAIN_STAGE_COUNT, "true_weight": 1.0, "is_trusted": False} | options)
+    return SyntheticRule(3, **{"true_weight": 1.0, "is_trusted": False} | options)
 
 
 def run_rule(true, delay_steps, *, step_count=6000, interim=None, trust=1.0, true_weight=1.0, **options):
@@ -61,12 +61,16 @@ def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_step
     assert rule.is_head_useful == expected
 
 
-@pytest.mark.parametrize(
-    ("stage_count", "delay_steps", "expected"), [(3, 2, 2 / 3), (48, 2, 1 / 6), (3, 96, 4 / 3 / 385**0.5)]
-)
-def test_the_late_gain_follows_the_stage_count_and_fades_with_the_delay(stage_count, delay_steps, expected):
+def test_late_gradients_have_a_higher_rate_beside_a_weak_head():
+    rule, _, rate_factor = run_rule([0.1, 0.05, 0.8], 6, step_count=300)  # a cosine of 0.14
+    assert 0.25 < rule.trust < 0.8
+    assert rate_factor == pytest.approx(np.hypot(rule.trust, (3 - 2 * rule.trust) / 5))
+
+
+@pytest.mark.parametrize(("delay_steps", "expected"), [(2, 1 / 3), (96, 385**-0.5)])
+def test_the_weight_of_a_late_gradient_falls_with_its_delay(delay_steps, expected):
     true = np.array([1, 0, 0.5], np.float32)
-    rule, gradient = run_rule(true, delay_steps, step_count=300, stage_count=stage_count)[0], SYNTHETIC.copy()
+    rule, gradient = run_rule(true, delay_steps, step_count=300)[0], SYNTHETIC.copy()
     rule.add_feedback(true, describe_gradient(true), Arrival(1, delay_steps, delay_steps), 1.0)
     rule.mix_gradient(gradient, Statistics(1.0), 0, rule.trust)  # step 0 has no bias
     assert gradient[2] / gradient[1] == pytest.approx(expected, rel=1e-3)

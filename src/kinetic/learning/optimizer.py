@@ -16,7 +16,7 @@ from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
 from kinetic.learning.lookahead import Lookahead
-from kinetic.learning.rule import SHORT_DELAY_STEPS, USEFUL_TRUST, SyntheticRule, get_delay_steps
+from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
     LOOKAHEAD_STEPS,
@@ -39,6 +39,7 @@ STATE_VERSION = 6
 _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
 _AVERAGES_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/late_flags"
 _AVERAGE_RATE = 0.02
+_OUTAGE_MARGIN_STEPS = 32  # only an outage takes a stage this far beyond its measured lead
 _NORM_MIN = 1e-20  # keeps a normalizing factor within float32
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -135,7 +136,6 @@ class FlatOptimizer:
         if head_layout.size:
             self._rule = SyntheticRule(
                 layout.size,
-                stage_count=stage.stage_count,
                 true_weight=settings.bias_weight,
                 is_trusted=stage.has_random_weights,
                 is_held=stage.is_held,
@@ -319,7 +319,7 @@ class FlatOptimizer:
         """In an outage, a stage from random weights follows even a weak head, as soon as that has had its warm-up."""
         if self._is_head_followed(rule):
             return rule.trust * self._get_phase_factor()
-        is_outage = self._averages.delay_steps > self._lead.limit_steps + SHORT_DELAY_STEPS
+        is_outage = self._averages.delay_steps > self._lead.limit_steps + _OUTAGE_MARGIN_STEPS
         return USEFUL_TRUST if is_outage and self._stage.has_random_weights and self._averages.release_factor else 0.0
 
     def _scale_gradient(

@@ -6,9 +6,8 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
     cosine = <F, S> / (|F| |S|)                      each product averaged over max(20, d) steps
     a      = clamp(5 * cosine, 0, 1)                 the trust in the head
     r      = min(1, step / max(200, 10 d)) * clamp(cosine / 0.2, 0, 1)^2
-    c      = 1 / sqrt(1 + 4 d)
-    w      = c * (1 + g * a * s / max(1, d / 32))     g = sqrt(12 / the stage count) - 1
-    u      = (a * (S + r * bias) * |F| / |S| + w * F) / sqrt((a s)^2 + w^2)
+    c      = min(1, (3 - 2 a) / sqrt(1 + 4 d))
+    u      = (a * (S + r * bias) * |F| / |S| + c * F) / sqrt((a s)^2 + c^2)
     m      = sqrt((a s)^2 / (1 + lead / 300) + c^2)
 
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
@@ -35,9 +34,7 @@ BIAS_RAMP_DELAYS = 10.0  # early corrections are outdated when they arrive
 BIAS_RAMP_STEPS, HELD_BIAS_RAMP_STEPS = 200.0, 1500.0
 LEAD_STEPS = 300.0  # the lead that halves the square of the synthetic gradient's rate
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
-# All stages correct the same error of the model's output, so late gradients weigh less in a longer chain.
-UNIT_GAIN_STAGE_COUNT = 12
-SHORT_DELAY_STEPS = 32.0  # beyond this delay, the extra weight of late gradients beside a trusted head fades
+WEAK_HEAD_GAIN = 2.0  # late gradients make up for part of the rate that a weak head lacks
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
 _NEGLIGIBLE_SHARE, _ROUNDING_SHARE = 1e-3, 1e-9
 _ARRIVALS_NAME, _SCALARS_NAME = "predictor/rule/arrivals", "predictor/rule/scalars"
@@ -80,8 +77,8 @@ class Agreement:
 @dataclass(slots=True)
 class _Arrivals:
     row_count: float = 0.0  # of the first gradients that wait for a step
-    weighted_rows: float = 0.0  # each row times its c
-    late_weight: float = 0.0  # the c of the newest step that had arrivals
+    weighted_rows: float = 0.0  # each row times its `compute_late_weight`
+    late_weight: float = 0.0  # the mean of that, in the newest step that had arrivals
     shed_share: float = 0.0  # of the rows that await their first gradient
 
 
@@ -92,11 +89,8 @@ class SyntheticRule:
     `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
     """
 
-    def __init__(
-        self, size: int, *, stage_count: int, true_weight: float, is_trusted: bool, is_held: bool = False
-    ) -> None:
+    def __init__(self, size: int, *, true_weight: float, is_trusted: bool, is_held: bool = False) -> None:
         self._size, self._true_weight = size, true_weight
-        self._late_gain = math.sqrt(UNIT_GAIN_STAGE_COUNT / stage_count) - 1
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
@@ -168,12 +162,12 @@ class SyntheticRule:
             arrivals.late_weight = arrivals.weighted_rows / arrivals.row_count
         step_trust = trust * synthetic_share
         delay_steps = arrivals.late_weight and (arrivals.late_weight**-2 - 1) / 4
-        late_gain = self._late_gain * step_trust / max(1.0, delay_steps / SHORT_DELAY_STEPS)
         late_rate = arrivals.late_weight
-        if has_arrivals and not trust:
+        if trust:
+            late_rate = min(1.0, late_rate * (1 + WEAK_HEAD_GAIN * (1 - self.trust)))
+        elif has_arrivals:
             late_rate = max(late_rate, tolerated_steps / max(tolerated_steps, delay_steps, 1.0))
-        late_weight = late_rate * (1 + late_gain)
-        total_weight = math.hypot(step_trust, late_weight)
+        total_weight = math.hypot(step_trust, late_rate)
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
         synthetic_factor = step_trust and trust * norm_ratio / total_weight
@@ -192,7 +186,7 @@ class SyntheticRule:
         native.mix_gradient(
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
             *(estimate_share, subtracted_share, arrival_share, correction_weight, release_share),
-            *(synthetic_factor, bias_factor, total_weight and late_weight / total_weight),
+            *(synthetic_factor, bias_factor, total_weight and late_rate / total_weight),
         )
         if second.is_used:
             shares = (*second.advance_step(1.0), synthetic_share * bias_factor)
@@ -244,7 +238,7 @@ class SyntheticRule:
 
 
 def compute_late_weight(delay_steps: float) -> float:
-    """Return c."""
+    """Return c for a fully trusted head."""
     return 1 / math.sqrt(1 + 4 * delay_steps)
 
 
