@@ -1,0 +1,65 @@
+# One recovery procedure for the store
+
+## Problem
+
+Release 0.3.1 inferred a restored store from contradictions and timeouts: leaders wrote their records back, workers waited 10
+failure timeouts for silent disks, and 64 terms of history found the forks that still happened. Each fix left a narrower case, and eight
+were open (293, 322, 427, 449, 462, 463, 464, 469). A restored store need not contradict anything that a running worker knows, so no such rule can be complete.
+
+The starting design came from a one-stage model: trust only the etcd processes that have served the job without a gap; otherwise fence a
+quorum of a roster of disks, and take each stage's highest valid file. This entry lists where the product departs from it.
+
+## Departures from the design
+
+| Design | Built | Why |
+|---|---|---|
+| A list of trusted process ids, checked on each new connection | One key for each process. The connection completes that key in every request's guard. | No extra round trip, and no cached verdict. Adding a peer's key through a trusted process is safe without any check, since a separate copy never sees it. |
+| Term = epoch << 20 | The epoch is a term, 10,000 to 20,000 above all that were seen. A leader commits after 5,000 terms without a commit, and none is claimed after 10,000. | At 10 terms a second, 20 bits last 29 hours, and only 4,096 recoveries fit. Now there is no rollover, about 200,000 recoveries fit, and a request needs no epoch field. |
+| A commit's swap compares the roster's revision | A swap that lists a further disk is conditional on that disk's key. | A change of the roster fails no commit, and leaders never read the 21 kB record of 960 disks for a commit or an election. |
+| Fence, then wait | Survey without a fence until the recovery can succeed; then fence and survey again. | A recovery that waits for hours uses no terms and changes no disk. |
+| Sync the new roster on D domains | On all but Q - 1. | By reasoning, D is too few. With D = 2, roster {a, b, c, d} and a pending removal to {a, b} only on a, a recovery without a may write only c and d. The next one hears a and b, takes {a, b} for complete, and loses the first one's commits. The model's 20,000 runs had not hit this. |
+| Write each version again | A hard link under the id (epoch, 0). A reduced `complete` goes only into the commit record. | The bytes and the SHA-256 stay the same, so a local restart copies nothing. The reduction is repeated from the files, with the same result. |
+| A disk waits for running writes at the fence | A write checks the epoch again after it has published its file. | No lock: a file is in the report, or its write is not acknowledged. |
+| Drop all pins | Keep them if the stored record is at most one commit behind. | Every local start is a recovery, and exact `backprop` needs its pins. After a real loss of the store they are still dropped (bug 520). |
+| Every worker is in the roster | Only replicas. | A spare that has left cannot delay a recovery (322). |
+| Q from all domains of the roster | From those that were running at its last change. On one machine Q is D. | See below. A launcher has no rival, so it needs no intersecting quorums. |
+| A new resume id | An epoch beside the resume id | A launcher and its supervisor outlast a recovery. Only workers restart. |
+
+The upstream history became one commit id in the saved state, which is enough to notice a stage that was rolled back alone.
+
+## Wrong guesses
+
+- **Dead disks raised the quorum.** They stay in the roster while a commit lists them. Replacing three machines one after another, as the
+  manual says, made 5 domains of which 2 ran, so no further disk could join; six scripted simulations failed. Removing absent disks before each addition fixed three of them, but not
+  a job whose dead disks stay listed for lack of domains. Counting only members as running failed too, because a dead stage's record still names its members.
+  Asking the disks of a small roster works: 0 of 60 runs of those scripts fail.
+- **SIGTERM to 3 of 5 machines** left no quorum either. A leaving worker now removes itself while the others that leave can still vote.
+- **A stage without any version** at first blocked a recovery even with `--accept-loss`. 10 of 1,400 seeds failed, and the six that were examined had lost disks before a stage's first commit. It is
+  now a risk that the operator can accept, and an obstacle only if something proves that the stage had saved.
+- **The repairer copied to whichever worker answered** at a dead disk's address. That one was not in the leader's view of the roster, so the location was dropped in every round.
+- **An adopted version may never have been acknowledged.** A later term can then have continued from its parent, and other stages' tags name those steps. The audit now allows
+  that for the terms between the version and the recovery, and takes no recovery's parent as proof of an acknowledgement.
+- **Pruning ran while a worker waited.** With disks that are older than the store, it would have deleted the files that `--accept-loss` needs. Found by reading; it now starts with the epoch.
+- **One address, several members.** Behind a TCP load balancer, a worker that reached another member than the job's creator would have started a recovery before any roster existed. The search now tries up to 32 connections.
+
+Two of 3,000 seeds with many store faults lost every disk that knew an epoch, and the store, before any commit. The accepted recovery then reused terms. That is a new job with
+nothing to confuse, so the simulator no longer injects it.
+
+## Options that were not built
+
+- **Electing leaders on the disks** would make the store irrelevant, but each election would need all but D - 1 of the job's disks.
+- **Leases or revisions as proof of continuity:** a snapshot restores both.
+- **A sidecar file with the checksum** avoids a pass over the tensors, but doubles the files of a commit, and a copied version could not be checked alone.
+  The embedded CRC-32 takes 0.08 to 0.09 s for 256 MiB, beside 0.18 to 0.20 s for writing it to memory (three runs on a busy machine).
+- **Noticing a data directory from a backup** by its epoch would catch only backups from before the last recovery. Within an epoch it equals a disk that got no further commits (bug 501).
+
+## Measurements
+
+| What | Result |
+|---|---|
+| Simulator, 48 x 20, empty store, one run | Recovered after 3.4 simulated seconds, with 2,939 reads and 77 swaps; every stage led 0.9 s later. The roster took 6 changes at the start. |
+| Processor time of a seed, 40 seeds, two runs each, busy machine | 0.93 and 0.94 s; release 0.3.1, with other random draws, 0.90 and 0.94 s |
+| Cluster jobs of 0.3.1 on etcd 3.4.23, 2 x 2: stopped; killed; stopped with one machine replaced | Each continued from its saved steps or later ones, finished, and passed the audit |
+| Process identity on etcd 3.4.23 | Works plainly, with TLS and a login without the root role, and behind a TCP proxy |
+
+Not measured: etcd 3.5 and 3.6, and a recovery of many real machines, in which each report carries the roster.
