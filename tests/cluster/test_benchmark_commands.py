@@ -46,6 +46,9 @@ CASES = [
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
     create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
     create_case("quality.large_stage", ["--width=16"], r"saved state [\d.]+ copies"),
+    create_case(
+        "quality.suite", ["task=dense_regression length=0.02 lag=3,none"], r"dense_regression \| lag=none .*\| [\d.]+ "
+    ),
     create_case("real_models", TINY_CONFORMER, r'"steps": 10, .*"frames_per_second"'),
     create_case("real_models.roofline", TINY_CONFORMER, r'"all_passes_ms": [\d.]+'),
     create_case("roofline", [f"system=synthetic {TINY_TRIAL} total_frames=300000"], r'"gemm_fraction":[\d.]+'),

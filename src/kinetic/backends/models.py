@@ -19,7 +19,6 @@ def create_model(
     is_validated: bool = False,
     is_trained: bool = False,
     replica_count: int = 1,
-    has_explicit_staleness_limit: bool = False,
     saved_parameters: Tensors | None = None,
 ) -> Model:
     """Raises `ConfigError` for a model that cannot be trained on `dataset`.
@@ -50,7 +49,6 @@ def create_model(
         is_validated=is_validated,
         is_trained=is_trained,
         replica_count=replica_count,
-        has_explicit_staleness_limit=has_explicit_staleness_limit,
         saved_parameters=saved_parameters,
     )
     return result

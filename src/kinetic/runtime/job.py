@@ -163,7 +163,6 @@ def create_job_model(
         is_validated=is_validated,
         is_trained=is_trained,
         replica_count=config.cluster.replicas,
-        has_explicit_staleness_limit=config.limits.max_staleness_steps is not None,
         saved_parameters=saved_parameters,
     )
 

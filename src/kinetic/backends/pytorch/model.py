@@ -49,13 +49,11 @@ class PytorchModel:
         is_validated: bool = False,
         is_trained: bool = False,
         replica_count: int = 1,
-        has_explicit_staleness_limit: bool = False,
         saved_parameters: Tensors | None = None,
     ) -> None:
         if model.device != "cpu" and torch.cuda.is_available():  # so that its generators are seeded for the factory
             torch.cuda.init()  # type: ignore[no-untyped-call]
         self._training, self._predictor, self._dataset = training, predictor, dataset
-        self._has_explicit_staleness_limit = has_explicit_staleness_limit
         builder = self._builder = PipelineBuilder(
             *(model, training, predictor, dataset, profile or ModelProfile()),
             signatures=decode_signatures(profile.signatures if profile else None),
