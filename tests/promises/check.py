@@ -117,7 +117,12 @@ class Checker:
                 counters |= {f"stages[{index}].{name}": stage[name] or 0 for name in ("term", "saved_step")}
             return counters
 
-        samples = self._select_events(events.StatusSample)
+        # Until a restored store is rebuilt, `status` shows that store's old counters and says so.
+        samples = [
+            item
+            for item in self._select_events(events.StatusSample)
+            if "must be rebuilt" not in (item.status.get("reason") or "")
+        ]
         self.figures["status_count"] = len(samples)
         if not samples:
             self.unchecked.append("status: the record has no sample")

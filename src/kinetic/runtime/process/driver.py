@@ -2,29 +2,26 @@
 
 import asyncio
 import gc
-import logging
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from typing import Any, Literal, TypeVar
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
-from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Link, Records
+from kinetic.protocol.host import Link
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
+from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
 from kinetic.runtime.access import Access
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
+from kinetic.runtime.process.service_host import ServiceHost
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.pruning import prune_periodically
@@ -35,17 +32,15 @@ from kinetic.runtime.storage.versions import VersionService
 _RECOVERY_SHARE = 0.02
 
 T = TypeVar("T")
-logger = logging.getLogger(__name__)
 
 
-class Driver:
+class Driver(ServiceHost):
     """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
 
     def __init__(self, access: Access, job: Job, store: FencedStore, disk: Disk, activity: Activity) -> None:
-        self._plan, self._store, self._activity = job.plan, store, activity
-        self._loop = asyncio.get_running_loop()
-        self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._stop_node)
-        self.versions = VersionService(self.network, disk)
+        self._activity = activity
+        self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._handle_error)
+        super().__init__(job.plan, store, VersionService(self.network, disk))
         self.open_link: Callable[[str], Link] = self.network.open_link
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
@@ -53,10 +48,9 @@ class Driver:
         self._meter = LoadMeter()
         self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
-        self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._call_node, self._stop_node)
-        self._store_threads = ThreadPoolExecutor(3, "store")
+        self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._deliver_event, self._handle_error)
         pruning = prune_periodically(disk, store, job.plan.failure_timeout_seconds)
-        self._tasks = {self._loop.create_task(pruning)}
+        self._tasks.add(self._loop.create_task(pruning))
         self._space = disk.space
         self._tasks.add(self._loop.create_task(disk.space.measure_periodically(job.plan.heartbeat_seconds)))
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.
@@ -71,14 +65,10 @@ class Driver:
     def start_nodes(self, group: NodeGroup, *, is_brief: bool) -> None:
         if not is_brief:
             self._submit_pass = self.pass_thread.submit_job
-            step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._call_node, self._stop_node)
+            step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._deliver_event, self._handle_error)
             self._submit_step = step_thread.submit_job
         self.group, self._is_brief = group, is_brief
         self._handle_tick()
-
-    @property
-    def now(self) -> float:
-        return time.monotonic()
 
     @property
     def load(self) -> ProcessLoad:
@@ -87,9 +77,6 @@ class Driver:
     @property
     def overhead_seconds(self) -> float:
         return self._meter.measure_overhead() if self._is_brief else 0.0
-
-    def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
-        logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
 
     def wake_after(self, seconds: float) -> None:
         # uvloop counts whole milliseconds from the start of its iteration, so its timers may fire early.
@@ -103,20 +90,6 @@ class Driver:
 
     def run_step(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
         self._submit_step((function, on_result))
-
-    def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
-        self._store_threads.submit(self._call_store, partial(self._store.get_records, keys), on_result)
-
-    def swap_record(
-        self,
-        key: str,
-        revision: int,
-        value: bytes,
-        on_result: Callable[[int | None], None],
-        guards: Sequence[Guard] = (),
-    ) -> None:
-        request = partial(self._store.swap_record, key, revision, value, *guards)
-        self._store_threads.submit(self._call_store, request, on_result)
 
     def create_snapshot(
         self,
@@ -134,21 +107,6 @@ class Driver:
     def release_snapshot(self, snapshot: Snapshot) -> None:
         self.versions.release_snapshot(snapshot)
 
-    def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
-        self._start_task(self.versions.copy_version(address, request), on_result)
-
-    def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
-        self._start_task(self.versions.write_roster(address, roster), on_result)
-
-    def check_versions(
-        self,
-        address: str,
-        stage: int,
-        checksums: list[tuple[CommitId, str]],
-        on_result: Callable[[CheckResult | None], None],
-    ) -> None:
-        self._start_task(self.versions.check_versions(address, stage, checksums), on_result)
-
     def load_version(
         self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
     ) -> None:
@@ -159,38 +117,16 @@ class Driver:
         assert self.group
         return self.group.leading_node.context.stage
 
-    def _start_task(self, awaitable: Awaitable[T], on_result: Callable[[T], None]) -> None:
-        async def await_result() -> None:
-            try:
-                self._call_node(on_result, await awaitable)
-            except Exception as error:
-                self._stop_node(error)
-
-        task = self._loop.create_task(await_result())
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-
-    def _call_store(self, request: Callable[[], object], on_result: Callable[[Any], None]) -> None:
-        result = None
-        try:
-            result = request()
-        except StoreUnavailableError as error:
-            logger.warning("%s", error)
-            time.sleep(self._plan.heartbeat_seconds / 2)
-        except Exception as error:
-            self._loop.call_soon_threadsafe(self._stop_node, error)
-        self._loop.call_soon_threadsafe(self._call_node, on_result, result)
-
-    def _call_node(self, function: Callable[..., object], *arguments: object) -> None:
+    def _deliver_event(self, function: Callable[..., object], *arguments: object) -> None:
         """Deliver one event to the node, and schedule the work that it may enable."""
         if self.group:
             try:
                 function(*arguments)
             except Exception as error:
-                self._stop_node(error)
+                self._handle_error(error)
             self._schedule_turn()
 
-    def _stop_node(self, error: Exception) -> None:
+    def _handle_error(self, error: Exception) -> None:
         self.group = None
         if not self.error.done():
             self.error.set_result(error)
@@ -217,7 +153,7 @@ class Driver:
             if self._activity.has_guest and not group.has_guest:
                 self._activity.has_guest = False
                 gc.collect()  # a node has reference cycles, and full collections are otherwise rare
-            self._call_node(group.handle_tick)
+            self._deliver_event(group.handle_tick)
 
     def _delay_passes_after_stall(self) -> None:
         previous_time, self._ticked_at = self._ticked_at, time.monotonic()
@@ -241,7 +177,7 @@ class Driver:
                     self._run_brief_jobs(group)
                 self.network.flush()
             except Exception as error:
-                self._stop_node(error)
+                self._handle_error(error)
 
     def _run_brief_jobs(self, group: NodeGroup) -> None:
         """Run the steps, and at most one pass, so that no neighbour waits for a message or for credit."""
