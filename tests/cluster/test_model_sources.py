@@ -56,8 +56,10 @@ def create_cluster_job(create_job, tmp_path):
 def test_restarted_worker_ignores_an_edit(create_job):
     job = create_job(SETTINGS)
     write_model(job.directory, "ReLU")
-    job.start_training()
+    training = job.start_training()
     term = job.wait_for_progress()[0].term
+    wait_until(lambda: "binds" in training.read_output(), training.read_output)
+    assert not (job.directory / f"ReLU-{training.process.pid}").exists()  # The command itself calls no factory.
     write_model(job.directory, "Sigmoid")
     os.kill(job.get_pids(0)[0], signal.SIGKILL)
     job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.id.term > term)

@@ -13,10 +13,12 @@ class Footprint(NamedTuple):
     weights_bytes: int
 
 
-def measure_footprints(job: Job, import_paths: list[str], *, is_backlogged: bool = True) -> list[Footprint]:
+def measure_footprints(
+    job: Job, import_paths: list[str], *, is_backlogged: bool = True, is_validated: bool = False
+) -> list[Footprint]:
     """Return each stage's footprint for the job's first batch. A buffer that is over half full is backlogged."""
     plan, footprints, payload = job.plan, [], b""
-    model = create_check_model(job, import_paths, is_validated=False)
+    model = create_check_model(job, import_paths, is_validated=is_validated)
     with threadpool_limits(1):
         for stage in range(plan.stage_count):
             stage_model, weights = (

@@ -17,6 +17,7 @@ from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.protocol.plan import Plan
 from kinetic.runtime.run import Run
+from kinetic.runtime.user_process import call_user_code
 
 _PLAIN_LINE_SECONDS = 5.0
 
@@ -90,7 +91,8 @@ class ProgressDisplay:
             f"{config.training.microbatches_per_step} a step"
         )
         with suppress(Exception):  # a worker reports an error in the user's model or data, with its stage
-            self._print_line(describe_binding_limit(plan, measure_footprints(run.job, run.import_paths)))
+            footprints = call_user_code(measure_footprints, run.job, run.import_paths, is_validated=True)
+            self._print_line(describe_binding_limit(plan, footprints))
 
     def show_update(self, status: RunStatus, entries: list[Entry]) -> None:
         now = time.monotonic()
