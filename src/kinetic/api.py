@@ -12,12 +12,14 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, DataError
+from kinetic.monitor import trace
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import AuditReport
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
+from kinetic.monitor.trace import TraceReport
 from kinetic.paths import guard_paths
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
@@ -53,6 +55,7 @@ __all__ = [
     "JobConfig",
     "RecoveryReport",
     "RunStatus",
+    "TraceReport",
     "audit_run",
     "create_credentials",
     "evaluate_checkpoint",
@@ -65,6 +68,7 @@ __all__ = [
     "run_workers",
     "serve_dashboard",
     "stop_run",
+    "trace_run",
     "train_model",
 ]
 
@@ -254,6 +258,13 @@ def audit_run(location: Path | str, records_file: Path | str | None = None) -> A
         _require_named_factories(run)
         with use_user_process(run.import_paths if list_factories(run.config) else None):
             return auditor.audit_run(run, Path(records_file) if records_file else None)
+
+
+@guard_paths
+def trace_run(location: Path | str, output_file: Path | str, *, seconds: float = 3.0) -> TraceReport:
+    """Write the next `seconds` of all workers' passes, steps, waits, commits and transfers as JSON for Perfetto."""
+    with Run(location) as run:
+        return trace.trace_run(run, Path(output_file), seconds)
 
 
 @guard_paths

@@ -32,6 +32,7 @@ app = typer.Typer(
 app.command("train")(training.train_command)
 app.command("status")(monitoring.status_command)
 app.command("audit")(monitoring.audit_command)
+app.command("trace")(monitoring.trace_command)
 app.command("dashboard")(monitoring.dashboard_command)
 app.command("checkpoint")(training.checkpoint_command)
 app.command("evaluate")(training.evaluate_command)

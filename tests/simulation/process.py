@@ -30,7 +30,7 @@ class JobQueue:
         self._hang_count = self._job_count = 0
         self._hung_results = self.running_job = None
 
-    def add_job(self, function, on_result):
+    def add_job(self, function, on_result, _label=None):
         self._jobs.append((function, on_result))
         if len(self._jobs) == 1:
             self._scheduler.call_later(_JOB_OVERHEAD_SECONDS, self._start_job)

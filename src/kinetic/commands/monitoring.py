@@ -1,4 +1,4 @@
-"""`kinetic status`, `audit`, `monitor` and `dashboard`."""
+"""`kinetic status`, `audit`, `trace`, `monitor` and `dashboard`."""
 
 import time
 from contextlib import suppress
@@ -56,6 +56,23 @@ def audit_command(
         typer.echo(describe_audit(report))
     if not report.is_verified:
         raise typer.Exit(_VIOLATION_EXIT_CODE if report.violation_count else _UNVERIFIED_EXIT_CODE)
+
+
+def trace_command(
+    run: RunArgument,
+    output_file: Annotated[Path, Option("--output", "-o", help="The file to write or replace.")] = Path("trace.json"),
+    seconds: Annotated[float, Option(help="The length of the recording, up to 60.")] = 3.0,
+) -> None:
+    """Record all workers' passes, steps, waits, commits and transfers for Perfetto."""
+    from kinetic import api
+
+    report = api.trace_run(run, output_file, seconds=seconds)
+    for name, reason in report.incomplete_workers.items():
+        typer.echo(f"Incomplete: {name}: {reason}", err=True)
+    typer.echo(
+        f"Wrote {report.event_count:,} events of {report.worker_count} workers to {output_file}, with clocks within "
+        f"{1000 * report.clock_error_seconds:.2f} ms. Open it at https://ui.perfetto.dev."
+    )
 
 
 def monitor_command(

@@ -13,6 +13,7 @@ from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
 
 Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
+JobLabel = tuple[str, int, int]  # for traces only: the name of a job, its stage, and its batch or step
 T = TypeVar("T")
 
 
@@ -115,13 +116,17 @@ class Host(StoreHost, Protocol):
     def open_link(self, address: str) -> Link:
         """Dial another process, whose `Node.accept_link` gets its end with the first message."""
 
-    def run_pass(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
+    def run_pass(
+        self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
+    ) -> None:
         """Queue a call of the stage model. Calls run one at a time, in order. An exception stops the node."""
 
     def run_setup(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
         """Queue the construction of a model. It is like `run_pass`, but may take as long as a worker's start."""
 
-    def run_step(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
+    def run_step(
+        self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
+    ) -> None:
         """Queue a call of the optimizer or the reducer. It is like `run_pass`, with a separate queue."""
 
     def create_snapshot(

@@ -88,6 +88,15 @@ class Node:
         has_unsaved_completion = isinstance(replica.inbox, SourceInbox) and replica.inbox.complete
         return not (is_routed or has_unsaved_completion or sync.parent == address or self._relay)
 
+    def get_states(self) -> dict[str, str | None]:
+        """Return what a trace shows of this node, by track."""
+        leader, role = self.leader, "leader" if self.leader else "relay" if self._relay else "follower"
+        return {
+            "role": f"{role} in term {self.replica.term}{', lagging' if leader and leader.is_lagging else ''}",
+            "waits": self.replica.get_wait_reason(),
+            "commits": f"commit after step {leader.saved_step}" if leader and leader.is_saving else None,
+        }
+
     def set_time_share(self, time_share: float) -> None:
         if time_share != self.replica.time_share:
             self.replica.time_share = time_share

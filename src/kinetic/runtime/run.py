@@ -119,7 +119,7 @@ class Run:
         if self.access.run_directory:
             results = [self._read_version(stage, commit, holders[stage]) for stage, commit in commits.items()]
         else:
-            results = self._run_requests(
+            results = self.run_requests(
                 partial(fetch_version, stage=stage, commit=commit, addresses=[w.member.address for w in holders[stage]])
                 for stage, commit in commits.items()
             )
@@ -165,7 +165,7 @@ class Run:
             if self.access.run_directory:
                 segments = [self._open_disk(worker).read_segment(after) for worker, after in cursors]
             else:
-                segments = self._run_requests(
+                segments = self.run_requests(
                     partial(fetcher.fetch_segment, address=worker.member.address, after=after)
                     for worker, after in cursors
                 )
@@ -183,12 +183,14 @@ class Run:
                     return decode_version(data)[1]
         return None
 
-    def _run_requests(self, requests: Iterable[Callable[[Network], Awaitable[T]]]) -> list[T]:
+    def run_requests(
+        self, requests: Iterable[Callable[[Network], Awaitable[T]]], concurrency: int = _CONCURRENT_REQUESTS_MAX
+    ) -> list[T]:
         require_same_credentials(self.job, JobConfig(cluster=self.access.cluster))
 
         async def run_all() -> list[T]:
             network = self.access.create_network(self.job, ignore_event, ignore_event, ignore_event)
-            limit = asyncio.Semaphore(_CONCURRENT_REQUESTS_MAX)
+            limit = asyncio.Semaphore(concurrency)
 
             async def run_request(request: Callable[[Network], Awaitable[T]]) -> T:
                 async with limit:

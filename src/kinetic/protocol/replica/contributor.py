@@ -237,7 +237,8 @@ class Contributor:
             self._is_taking, message.data = False, data
             self._send_pending_sums()
 
-        self._host.run_pass(partial(self._take_sums[kind], is_remote=self._is_remote()), send_contribution)
+        label = "take sum", self._context.stage, min(batches)
+        self._host.run_pass(partial(self._take_sums[kind], is_remote=self._is_remote()), send_contribution, label)
 
     def _send_pending_sums(self) -> None:
         if not (subscription := self._subscription):

@@ -17,7 +17,7 @@ ForwardResult = tuple[bytes, bytes, Any, bytes]  # the payload as it is held, th
 class Passes:
     def __init__(self, context: Context, model: StageModel, buffer: Buffer) -> None:
         self._plan, self._host, self._model, self._buffer = context.plan, context.host, model, buffer
-        self._is_last = context.stage == context.plan.stage_count - 1
+        self._stage, self._is_last = context.stage, context.stage == context.plan.stage_count - 1
         self._unspilled: list[Attempt] = []  # not empty while a job that spills their gradients is queued
 
     def run_forward(
@@ -56,7 +56,7 @@ class Passes:
                 stash.spill_values(place_bytes)
             return held_payload, place_bytes(output), stash, stash.take_interim() if needs_interim else b""
 
-        self._host.run_pass(run_pass, on_result)
+        self._host.run_pass(run_pass, on_result, ("forward", self._stage, batch))
 
     def run_backward(
         self, attempt: Attempt, gradient: bytes, accumulate: bool, is_interim: bool, on_result: Callable[[bytes], None]
@@ -69,7 +69,7 @@ class Passes:
             except NonFiniteError as error:
                 raise self._plan.locate_error(error, [batch]) from None
 
-        self._host.run_pass(run_pass, on_result)
+        self._host.run_pass(run_pass, on_result, ("interim backward" if is_interim else "backward", self._stage, batch))
 
     def spill_gradient(self, attempt: Attempt) -> None:
         self._unspilled.append(attempt)

@@ -224,6 +224,17 @@ class Replica:
             is_full=self.is_full,
         )
 
+    def get_wait_reason(self) -> str | None:
+        """Return why no pass runs. With "ready", one could, but the process is handling other events."""
+        version, oldest = self._contributor.version, self.inbox.get_oldest()
+        if self.is_busy:
+            return None
+        if self._returnable.find_next() or self._interim.find_next():
+            return "ready"
+        if oldest and version and self._can_forward(oldest, version):
+            return "credit" if self._contributor.is_update_full else "ready"
+        return self._get_pause(version) or ("credit" if self._returnable else "weights" if oldest else "input")
+
     def check_invariants(self) -> None:
         self._buffer.check_invariants()
         require_empty("dropped batches", [attempt.batch for attempt in self._attempts if attempt.is_dropped])

@@ -14,6 +14,7 @@ class Relay:
 
     def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: SumReducer) -> None:
         self._plan, self._host, self.sync, self._reducer = context.plan, context.host, sync, reducer
+        self._stage = context.stage
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._parent = Subscription(
             context.open_link(leader_address),
@@ -94,4 +95,5 @@ class Relay:
             self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
 
         sums = [message.data for message in messages]
-        self._host.run_step(partial(self._reducer.merge_sums, sums, is_feedback=kind != Kind.UPDATE), send_sum)
+        label = "merge sums", self._stage, min(batches, default=0)
+        self._host.run_step(partial(self._reducer.merge_sums, sums, is_feedback=kind != Kind.UPDATE), send_sum, label)

@@ -50,7 +50,7 @@ class Stepper:
         optimizer: StageOptimizer,
         publish: Callable[[Weights], None],
     ) -> None:
-        self._plan, self._host, self._term = context.plan, context.host, term
+        self._plan, self._host, self._stage, self._term = context.plan, context.host, context.stage, term
         self._has_predictor = context.plan.has_predictor(context.stage)
         is_delayed = context.plan.rule == "delayed" and context.stage < context.plan.stage_count - 1
         self._lead_steps = context.plan.max_staleness_steps if is_delayed else 1  # of forward passes over the steps
@@ -161,7 +161,8 @@ class Stepper:
             add_late_sums = optimizer.add_feedback if kind == Kind.FEEDBACK else optimizer.add_interim
             add_sums = partial(add_late_sums, message.data, self._count_arrival(message, batches))
         self._buffer_bytes = max(self._buffer_bytes, message.buffer_bytes)
-        self._host.run_step(partial(self._call_optimizer, add_sums, message.batches), on_added)
+        label = "add sum", self._stage, min(message.batches, default=0)
+        self._host.run_step(partial(self._call_optimizer, add_sums, message.batches), on_added, label)
         return True
 
     def close_due_step(self, *, can_pin: bool) -> bool:
@@ -305,7 +306,7 @@ class Stepper:
             self._publish(weights)
 
         self._queued_at.append(self._host.now)
-        self._host.run_step(create_weights, publish_weights)
+        self._host.run_step(create_weights, publish_weights, ("optimizer step", self._stage, step))
 
     def _call_optimizer(self, function: Callable[[], None], batches: list[int]) -> None:
         try:

@@ -43,6 +43,7 @@ class SocketLink(asyncio.BufferedProtocol):
         self.is_closed = False
         self.close_reason = ""
         self.probe_address = ""  # the peer's listener, once it is connected and known
+        self.stage: int | None = None  # for traces: the stage that an accepted link's first message names
         self._is_dialer = dialed_address is not None
         self._peer_name = dialed_address or "an unknown dialer"
         self.setup_task: asyncio.Task[None] | None = None  # connects, and runs the TLS handshake
@@ -64,6 +65,8 @@ class SocketLink(asyncio.BufferedProtocol):
         if not frames:
             network.unflushed_links.append(self)
         network.messages_sent += 1
+        if network.on_traced_message:
+            network.on_traced_message("sent", self, message)
         field = network.payload_fields.get(type(message))
         if field and len(payload := getattr(message, field)) >= _RAW_PAYLOAD_BYTES_MIN:
             view = memoryview(payload).cast("B")
@@ -249,6 +252,8 @@ class SocketLink(asyncio.BufferedProtocol):
                 except Exception as error:  # Besides DecodeError: RecursionError, MemoryError and KeyError.
                     raise PeerError(f"malformed message: {error!r}") from error
                 has_delivered = True
+                if network.on_traced_message:
+                    network.on_traced_message("received", self, message)
                 try:
                     self.on_message(message)
                 except Exception as error:

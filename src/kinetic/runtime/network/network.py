@@ -61,6 +61,7 @@ class Network:
         self.tick_seconds = failure_timeout_seconds / TICKS_PER_TIMEOUT
         self._on_link, self.on_event, self.on_error = on_link, on_event, on_error
         self.services: dict[type, LinkHandler] = {}
+        self.on_traced_message: Callable[[str, SocketLink, Any], None] | None = None
         self.loop = asyncio.get_running_loop()
         self.read_buffer = memoryview(bytearray(_READ_BUFFER_BYTES))
         self.unflushed_links: list[SocketLink] = []
@@ -218,7 +219,7 @@ class Network:
             self._drained.set()
 
     def route_link(self, link: SocketLink, message: Any) -> None:
-        link.on_message = ignore_event
+        link.on_message, link.stage = ignore_event, getattr(message, "stage", None)
         self.services.get(type(message), self._on_link)(link, message)
 
     def run_callback(self, callback: Callable[..., None], *arguments: object) -> None:

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.host import Link
+from kinetic.protocol.host import JobLabel, Link
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
@@ -41,6 +41,7 @@ class Driver(ServiceHost):
         self._activity = activity
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._handle_error)
         super().__init__(job.plan, store, VersionService(self.network, disk))
+        self._tracer.serve_requests(self.network, self._schedule_turn)
         self.open_link: Callable[[str], Link] = self.network.open_link
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
@@ -82,13 +83,22 @@ class Driver(ServiceHost):
         # uvloop counts whole milliseconds from the start of its iteration, so its timers may fire early.
         self._loop.call_later(math.ceil(1000 * seconds) / 1000, self._wake_at, time.monotonic() + seconds)
 
-    def run_pass(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
+    def run_pass(
+        self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
+    ) -> None:
+        if self._tracer.is_active:
+            function = self._tracer.wrap_job("passes", label, function)
+            self._record_states()
         self._submit_pass((function, on_result))
 
     def run_setup(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
         self._start_task(self.pass_thread.run_setup(function), on_result)
 
-    def run_step(self, function: Callable[[], T], on_result: Callable[[T], None]) -> None:
+    def run_step(
+        self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
+    ) -> None:
+        if self._tracer.is_active:
+            function = self._tracer.wrap_job("steps", label, function)
         self._submit_step((function, on_result))
 
     def create_snapshot(
@@ -99,7 +109,8 @@ class Driver(ServiceHost):
         on_result: Callable[[Snapshot], None],
     ) -> None:
         stage = self._get_leading_stage()
-        self.run_step(lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()), on_result)
+        label = "snapshot", stage, state.step
+        self.run_step(lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()), on_result, label)
 
     def serve_snapshot(self, snapshot: Snapshot, on_result: Callable[[str], None]) -> None:
         self._start_task(self.versions.publish_snapshot(snapshot), on_result)
@@ -111,7 +122,12 @@ class Driver(ServiceHost):
         self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
     ) -> None:
         stage = self._get_leading_stage()
+        on_result = self._tracer.wrap_callback("load version", None, on_result)
         self._start_task(self.versions.load_version(stage, commit, addresses, is_pin=is_pin), on_result)
+
+    def _record_states(self) -> None:
+        if self._tracer.is_active and self.group:
+            self._tracer.record_states(self.group.nodes)
 
     def _get_leading_stage(self) -> int:
         assert self.group
@@ -176,6 +192,7 @@ class Driver(ServiceHost):
                 if self._passes or self._steps:
                     self._run_brief_jobs(group)
                 self.network.flush()
+                self._record_states()
             except Exception as error:
                 self._handle_error(error)
 

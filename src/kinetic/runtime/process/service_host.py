@@ -14,6 +14,7 @@ from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, R
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitId, Roster
 from kinetic.runtime.fenced_store import FencedStore
+from kinetic.runtime.process.tracer import Tracer
 from kinetic.runtime.storage.versions import VersionService
 
 T = TypeVar("T")
@@ -26,6 +27,7 @@ class ServiceHost(ABC):
         self._loop = asyncio.get_running_loop()
         self._store_threads = ThreadPoolExecutor(3, "store")
         self._tasks: set[asyncio.Task[None]] = set()
+        self._tracer = Tracer()
 
     @property
     def now(self) -> float:
@@ -33,6 +35,7 @@ class ServiceHost(ABC):
 
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
         logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
+        self._tracer.begin_event("log", text).ended_at = time.monotonic()
 
     def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
         self._store_threads.submit(self._call_store, partial(self._store.get_records, keys), on_result)
@@ -45,10 +48,12 @@ class ServiceHost(ABC):
         on_result: Callable[[int | None], None],
         guards: Sequence[Guard] = (),
     ) -> None:
+        on_result = self._tracer.wrap_callback("swap record", key, on_result)
         request = partial(self._store.swap_record, key, revision, value, *guards)
         self._store_threads.submit(self._call_store, request, on_result)
 
     def copy_version(self, address: str, request: CopyRequest, on_result: Callable[[CopyResult], None]) -> None:
+        on_result = self._tracer.wrap_callback("copy version", address, on_result)
         self._start_task(self.versions.copy_version(address, request), on_result)
 
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:

@@ -137,6 +137,41 @@ class IdentityRead(_Message):
     is_leaving: bool = False  # it exits once they are saved
 
 
+class StartTrace(_Message):
+    """The reply is `ClockRead`. Without `seconds`, nothing is recorded."""
+
+    trace_id: str = ""
+    start_at: float = 0.0  # on the receiver's monotonic clock
+    seconds: float = 0.0
+    event_count_max: int = 0
+
+
+class ClockRead(_Message):
+    now: float
+
+
+class FetchTrace(_Message):
+    trace_id: str
+
+
+class TraceEvent(Struct, array_like=True, gc=False):
+    track: str
+    name: str
+    stage: int | None
+    index: int | None  # a batch, a step, or a gradient's ticket
+    started_at: float
+    ended_at: float = 0.0  # 0 while it lasts
+    processor_seconds: float = 0.0
+    peer: str | None = None
+    byte_count: int | None = None
+
+
+class TraceFetched(_Message):
+    events: list[TraceEvent]
+    stopped_at: float
+    is_truncated: bool
+
+
 class TransferFailed(_Message):
     """Ends the exchange. Its receiver closes the link."""
 
@@ -165,6 +200,10 @@ TransferMessage = (
     | BlocksMissing
     | ReadIdentity
     | IdentityRead
+    | StartTrace
+    | ClockRead
+    | FetchTrace
+    | TraceFetched
     | TransferFailed
 )
 
