@@ -127,9 +127,9 @@ class Operator:
 
     def _lacks_quorum(self, record):
         """Return whether too few disks remain for the pending roster to become active."""
-        hosts, copy_count = record.active.hosts or record.pending.hosts, self._cluster.plan.durable_copies
-        live_hosts = {machine.disk.host for machine in self._cluster.machines if machine.disk.worker_id in hosts}
-        return len(live_hosts) < (count_quorum(record.active, copy_count) if record.active.hosts else copy_count)
+        roster = record.active if record.active.hosts else record.pending
+        live_hosts = {machine.disk.host for machine in self._cluster.machines if machine.disk.worker_id in roster.hosts}
+        return len(live_hosts) < count_quorum(roster, self._cluster.plan.durable_copies)
 
     def _has_lost_quorum(self):
         disks = {machine.disk.worker_id: machine.disk for machine in self._cluster.machines}

@@ -134,8 +134,8 @@ class RosterEditor:
         if not (pending := self.record.pending):
             self.problem = None
             return
-        # The first roster has no predecessor, so it goes to as many of its own domains as a version does.
-        roster, quorum = (active, compute_quorum(active, copy_count)) if active.hosts else (pending, copy_count)
+        roster = active if active.hosts else pending  # The first has no predecessor, so its own disks keep it.
+        quorum = compute_quorum(roster, copy_count)
         worker_ids, written_ids = _order_disks(roster, membership), list[str]()
 
         def has_quorum(results: dict[str, str | None]) -> bool:

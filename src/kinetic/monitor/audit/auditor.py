@@ -19,9 +19,11 @@ from kinetic.monitor.audit.tags import SavedVersions, report_invalid_tags
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, RecordBlock
+from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_state
 from kinetic.protocol.version_format import unpack_block
 from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.job import EarlierLimit
+from kinetic.runtime.recovery.operator import describe_recovery
 from kinetic.runtime.run import Run
 from kinetic.runtime.user_process import call_user_code
 
@@ -31,6 +33,21 @@ _PROCESS_BYTES_MIN = 16 << 20  # replaying this many compressed bytes takes long
 
 
 def audit_run(run: Run, records_file: Path | None = None) -> AuditReport:
+    state = _read_recovery_state(run)
+    report = _audit_store(run, records_file)
+    if _read_recovery_state(run) != state:
+        raise KineticError("the store was rebuilt during the audit; run it again")
+    return report
+
+
+def _read_recovery_state(run: Run) -> RecoveryState:
+    """Raise while a cluster's store is being rebuilt, since it then lacks records, and its workers are restarting."""
+    if not run.access.run_directory and (reason := describe_recovery(run.store)):
+        raise KineticError(f"nothing was audited, since {reason}")
+    return decode_state(run.store.get_records([STATE_KEY]))[0]
+
+
+def _audit_store(run: Run, records_file: Path | None) -> AuditReport:
     # Each read names only what was saved before the next one: checkpoints, commit records from the first stage on,
     # records.
     checkpoints = {

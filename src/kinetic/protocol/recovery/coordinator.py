@@ -280,8 +280,10 @@ class Coordinator:
 
 
 def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> Roster:
-    """Before its first roster, as before format version 5, a job has the disks that its commit records name."""
+    """Only a job from before format version 5 has commits without a roster. Its disks are those that they name."""
     if (roster := msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord).active).hosts:
+        return roster
+    if not any(record.commit for record in stored.values()):
         return roster
     hosts = {member.worker_id: member.host for member in members}
     worker_ids = [member.worker_id for item in stored.values() if not item.is_vacant for member in item.get_members()]
