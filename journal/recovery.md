@@ -40,6 +40,8 @@ The upstream history became one commit id in the saved state, which is enough to
 - **An adopted version may never have been acknowledged.** A later term can then have continued from its parent, and other stages' tags name those steps. The audit now allows
   that for the terms between the version and the recovery, and takes no recovery's parent as proof of an acknowledgement.
 - **Pruning ran while a worker waited.** With disks that are older than the store, it would have deleted the files that `--accept-loss` needs. Found by reading; it now starts with the epoch.
+- **Before the first roster, the store's commit records named the disks.** That seemed too rare to matter, but one seed in 4,000 restored such a
+  snapshot and lost a commit. Only a store with commits and no roster, which is of an earlier format, now does so. Four more seeds had a first roster that waited for D domains, of which one was unreachable.
 - **One address, several members.** Behind a TCP load balancer, a worker that reached another member than the job's creator would have started a recovery before any roster existed. The search now tries up to 32 connections.
 
 Two of 3,000 seeds with many store faults lost every disk that knew an epoch, and the store, before any commit. The accepted recovery then reused terms. That is a new job with

@@ -193,6 +193,29 @@ def test_roster_without_a_quorum_admits_no_disk_and_names_the_remedy():
     assert "kinetic recover --force" in cluster.commit_records[0].pause_reason
 
 
+def test_store_from_before_the_first_roster_does_not_name_the_disks():
+    cluster = create_cluster(stage_count=2, replica_count=1, durable_copies=1)
+    while not cluster.commit_records:
+        cluster.scheduler.run_for(0.001)
+    snapshot, (first_stage,) = dict(cluster.store.records), cluster.commit_records
+    stop_machines(cluster, first_machines := cluster.get_machines(first_stage))
+    cluster.scheduler.run_for(3)
+    stop_machines(cluster, cluster.machines)
+    cluster.store.replace_server(snapshot)
+    first_machines[0].disk.state = DiskState()  # It was unreachable for the other stage's leader.
+    cluster.start_process(first_machines[0])
+    cluster.scheduler.run_for(5)
+    assert "no disk that has reported knows the job's other disks" in read_risks(cluster)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_job_starts_although_its_first_leaders_cannot_reach_each_other(seed):
+    cluster = create_cluster(seed, stage_count=2)
+    cluster.network.add_partition(lambda sender, receiver: sender[1] != receiver[1])
+    cluster.scheduler.run_for(5)
+    assert all(record.commit for record in cluster.commit_records.values())
+
+
 def limit_uncommitted_terms(monkeypatch, count):
     for module in (records, coordinator, election, leader):
         monkeypatch.setattr(module, "UNCOMMITTED_TERMS_MAX", count)

@@ -26,6 +26,7 @@ from kinetic.protocol.stage.followers import Follower
 from kinetic.protocol.stage.stepper import Stepper
 
 _GROWTH_CUT_RATIO = 3  # the cuts that a backlog gets while it grows, over those that it has once it is steady
+_HELD_CUT_TIMEOUTS = 4  # in failure timeouts; see `release_overdue_cut`
 
 
 class Allocator:
@@ -40,6 +41,7 @@ class Allocator:
         self._cut = 0  # placed for `_cut_request`
         self._request = self._rejected_cut = 0  # the newest in the control record
         self._advance_cut_at = self._periodic_cut_at = -math.inf
+        self._held_cut, self._held_since = 0, math.inf  # under `delayed`, applied here and not complete
         self._announced_cuts = pinned_cuts  # later stages may not have reached them, so replays announce them again
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
@@ -60,6 +62,17 @@ class Allocator:
         if can_save and self._request > self._served_request and not self._stepper.cuts:
             self._cut, self._cut_request = self.announce_cut(followers, pinned_cuts), self._request
         return False
+
+    def release_overdue_cut(self, now: float) -> None:
+        """Under `delayed`, stop waiting for a cut that does not complete, and let the exporter request another.
+
+        A stage that an earlier leader has taken past the cut's step applies its late batches only with the next step.
+        """
+        cut = next((cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut)), 0)
+        if cut != self._held_cut or not contains_prefix(self._stepper.applied, cut):
+            self._held_cut, self._held_since = cut, now
+        elif cut and now - self._held_since > _HELD_CUT_TIMEOUTS * self._plan.failure_timeout_seconds:
+            self._announced_cuts = [other for other in self._announced_cuts if other != cut]
 
     def place_advance_cut(
         self, followers: list[Follower], pinned_cuts: list[int], now: float, period_seconds: float

@@ -239,6 +239,8 @@ class Leader:
         if not self._is_leaving:
             self._repairer.handle_tick()
         self._poll_store()
+        if self._allocator and self._plan.rule == "delayed" and self.term > 1:
+            self._allocator.release_overdue_cut(now)
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
         if (
