@@ -33,6 +33,10 @@ class StoreFaults(Faults):
             previous.is_running, store.old_servers = True, dict.fromkeys(addresses, previous)
             self._call_at_end(2 * seconds, store.stop_server, previous)
 
+    def count_disruptions(self):
+        """The workers exit one after another, so a batch can move to another replica before the restart repeats it."""
+        return super().count_disruptions() + sum(self.counts[name] for name in set(STORE_FAULT_NAMES))
+
     def replace_store(self, records, seconds):
         """Half of the time the store is also down for `seconds`, and sometimes machines restart meanwhile."""
         self._cluster.store.replace_server(records)
