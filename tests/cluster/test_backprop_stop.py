@@ -1,5 +1,6 @@
 """Under `backprop`, a resume is exact although the stages have saved different steps."""
 
+import signal
 import time
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from kinetic import api
-from tests.cluster.support import wait_until
+from tests.cluster.support import TIMEOUT_SECONDS, wait_until
 
 MODEL_SOURCE = """
 import ctypes
@@ -88,6 +89,49 @@ def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action,
     training.wait_for_exit()
     job.allow_completion()
     assert_equal_weights(job, reference_job)
+
+
+@pytest.mark.parametrize(
+    ("action", "replica_count", "delayed_stage", "early_signal"),
+    [("signal", 2, 0, None), ("stop", 2, 0, None), ("stop", 1, 1, signal.SIGTERM), ("stop", 1, 1, signal.SIGKILL)],
+)
+def test_resumed_cluster_has_the_weights_of_an_uninterrupted_job(
+    create_job, cluster_settings, action, replica_count, delayed_stage, early_signal
+):
+    """`early_signal` ends the second machine before the others."""
+
+    def start_machines():
+        options = [("--processes", 3)] * 2 if replica_count == 2 else [("--stage", stage) for stage in range(3)]
+        return [job.start_worker(f"machine{index}", *arguments) for index, arguments in enumerate(options)]
+
+    settings = {"training.microbatches_per_step": 1, "model.arguments.delayed_stage": delayed_stage}
+    settings["training.wire_dtype"] = "float32"  # Otherwise only a follower's sums are rounded.
+    job, reference_job = (
+        create_delayed_job(create_job, settings | changes, microbatch_count=200)
+        for changes in (cluster_settings | {"cluster.replicas": replica_count}, {})
+    )
+    job.block_completion()
+    machines = start_machines()
+    start_delay(job)
+    if early_signal:
+        machines[1].process.send_signal(early_signal)
+        machines[1].wait_for_exit()
+    if action == "stop":
+        api.stop_run(job.location)
+    else:
+        for machine in machines:
+            machine.process.terminate()
+    for machine in machines:
+        machine.wait_for_exit()
+    job.allow_completion()
+    if action == "stop":
+        api.resume_run(job.job_file)
+    start_machines()
+    assert (result := reference_job.run_training()).returncode == 0, result.stderr
+    api.export_checkpoint(job.job_file, job.final_directory, is_final=True, timeout_seconds=TIMEOUT_SECONDS)
+    weights, expected = (load_file(item.final_directory / "model.safetensors") for item in (job, reference_job))
+    np.testing.assert_equal(weights, expected)
+    job.assert_audit_passes()
 
 
 def test_job_that_is_killed_repeatedly_has_the_weights_of_an_uninterrupted_job(create_job):

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from kinetic import api
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import run_command
 
@@ -52,3 +53,5 @@ def test_run_is_refused_until_the_loss_is_accepted_and_then_applies_every_batch(
     complete = decode_ids(records[0].commit.state.complete)
     assert complete <= decode_ids(job.run.read_commit_records()[1].commit.state.applied)
     assert not job.run.read_control().failure
+    violations = api.audit_run(job.location).violations
+    assert any(item.stage == 1 - newer_stage and "was acknowledged" in item.message for item in violations), violations

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 import pytest
 
@@ -213,3 +214,21 @@ def test_rolling_restart_needs_no_recovery_unless_one_is_forced(create_cluster_j
     assert not any(record.epoch for record in saved_records.values())
     assert api.recover_run(job.job_file, force=True).is_recovered
     assert_job_continues(job, saved_records)
+
+
+def test_follower_that_is_paused_periodically_replaces_a_dead_leader(create_job, cluster_settings):
+    job = create_job(THROTTLED | cluster_settings | {"model.stages": 1, "cluster.replicas": 2})
+    machines = start_machines(job, "ab")
+    job.wait_for_replicas()
+    record = job.wait_for_commit_records(lambda records: len(records[0].commit.locations) == 2)[0]
+    follower = job.run.read_workers()[min(set(record.commit.locations) - {record.leader.worker_id})]
+    timeout_seconds = job.run.plan.failure_timeout_seconds
+
+    def has_claimed_term_after_pause():
+        with stop_processes([follower.pid]):
+            kill_machines(machines, machines.keys() & {record.leader.host})
+            time.sleep(3 * timeout_seconds)  # the duration of the fault
+        time.sleep(5 * timeout_seconds)  # the time between faults
+        return job.run.read_commit_records()[0].term > record.term
+
+    assert any(has_claimed_term_after_pause() for _ in range(4)), job.describe_state()

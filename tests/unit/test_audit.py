@@ -231,6 +231,35 @@ def test_tag_may_name_only_the_unsaved_steps_that_follow_its_terms_saved_ones(hi
         assert_violation(history, "P2", 0, f"names term {term}, step {step} of stage 2")
 
 
+@pytest.mark.parametrize(
+    ("term", "step", "is_valid"),
+    [(2, 3, True), (2, 4, True), (9, 3, True), (2, 2, False), (2, 5, False), (10, 3, False), (10, 5, False)],
+)
+def test_tag_of_a_term_before_a_recovery_names_only_steps_near_the_adopted_version(history, term, step, is_valid):
+    """The recovery of epoch 10 adopts step 3 of the last stage, whose parent has step 2."""
+    blocks, terms = history.blocks[2], {1: 1, 2: 11}
+    for block in blocks[4:]:
+        block.id, block.parent = CommitId(11, block.id.number), CommitId(11, block.id.number - 1)
+        block.before = replace(block.before, weights_term=terms[block.before.weights_term])
+    blocks.append(replace(blocks[4], id=CommitId(10, 0), parent=blocks[3].id, records=[]))
+    blocks[4].parent = blocks[-1].id
+    commit = history.commit_records[2].commit
+    commit = replace(commit, id=blocks[7].id, state=replace(commit.state, weights_term=11))
+    history.commit_records[2] = replace(history.commit_records[2], term=11, commit=commit)
+    for stage in range(2):
+        for index in (6, 7):
+            history.get_record(stage, index).tags[:] = [
+                TAG.pack(2, index - 2) * (2 - stage) + TAG.pack(11, index - 2)
+            ] * 2
+    for block in history.blocks[0]:
+        block.max_unsaved_steps = 1
+    history.get_record(0, 6).tags[0] = TAG.pack(2, 4) * 2 + TAG.pack(term, step)
+    if is_valid:
+        assert history.run_audit().is_verified
+    else:
+        assert_violation(history, "P2", 0, f"names term {term}, step {step} of stage 2")
+
+
 def test_tag_names_rolled_back_weights_of_its_own_stage(history):
     for block in history.blocks[0]:
         block.max_unsaved_steps = 1

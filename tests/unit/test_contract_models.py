@@ -561,3 +561,16 @@ def test_evaluator_outlasts_the_factorys_file(program, tmp_path):
     (tmp_path / "gain.npz").unlink()
     for steps in (range(3), range(3, 6)):
         assert_equal_to_pytorch(chain, model, steps)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 535: builds are then not compared")
+@parametrize_programs({"torch": CHANGED_PROGRAMS["torch"]})
+def test_new_build_is_refused_after_a_change_although_the_initial_weights_are_gone(program, tmp_path):
+    save_file(nn.Sequential(*program.build_pipeline().stages).state_dict(), path := tmp_path / "initial.safetensors")
+    chain = Chain(program.build_pipeline, rule="backprop", model={"initial_weights": str(path)})
+    parameters = chain.get_parameters()
+    path.unlink()
+    program.trigger()
+    with pytest.raises(ModelChangedError):
+        model = reopen_model(chain.model, chain.model.profile, is_validated=True, saved_parameters=parameters)
+        model.evaluate(parameters, chain.dataset.iterate_validation())

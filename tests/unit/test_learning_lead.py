@@ -5,7 +5,7 @@ from torch import nn
 
 from benchmarks.quality.harness import Chain
 from kinetic.learning.lead import LeadController
-from tests.learning_support import SmoothRegression, build_model, evaluate_chain, train_chain
+from tests.learning_support import SmoothRegression, build_model, evaluate_chain, measure_loss, train_chain
 from tests.unit.test_fine_tuning_steps import create_chain
 
 
@@ -58,3 +58,16 @@ def test_stage_from_random_weights_learns_from_its_head_in_an_outage_at_any_step
         head_losses.append(chain.optimizers[0].get_metrics()["loss"])
     assert abs(chain.get_parameters()["0.0.weight"] - weights).mean() > 0.005
     assert head_losses[-1] < head_losses[outage_step] and evaluate_chain(chain, dataset)["loss"] < 0.05
+
+
+def build_deep_perceptron():
+    return [nn.Sequential(nn.Linear(16, 96), nn.GELU(), nn.Linear(96, 96), nn.GELU()), nn.Linear(96, 8)]
+
+
+def test_high_learning_rate_suits_the_rule_as_it_suits_backpropagation():
+    dataset, settings = SmoothRegression(10 / 3), {"factory": f"{__name__}:build_deep_perceptron"}
+    models = (
+        build_model(2, dataset, model=settings, rule=rule, learning_rate=0.01) for rule in ("backprop", "synthetic")
+    )
+    reference_loss, loss = (measure_loss(model, dataset, 3000, lambda _: 2) for model in models)
+    assert loss <= 1.2 * reference_loss

@@ -120,7 +120,8 @@ def test_a_shedding_stage_skips_its_head_and_sends_the_same_output():
     assert results[0] == results[1]
 
 
-def test_frozen_stages_at_the_start_of_the_chain_run_no_backward_pass():
+@pytest.mark.parametrize(("whitening", "change_min"), [(False, 1e-3), (True, 0)])
+def test_frozen_stages_at_the_start_of_the_chain_run_no_backward_pass(whitening, change_min):
     flags = []
 
     def record_flag(layers, values):
@@ -131,12 +132,12 @@ def test_frozen_stages_at_the_start_of_the_chain_run_no_backward_pass():
         layers = [nn.Linear(FEATURE_COUNT, FEATURE_COUNT).requires_grad_(index == 2) for index in range(4)]
         return [Function(record_flag, layer) for layer in [*layers, nn.Linear(FEATURE_COUNT, CLASS_COUNT)]]
 
-    chain = Chain(build_stages, whitening=False)
+    chain = Chain(build_stages, whitening=whitening)
     initial = chain.get_parameters()["2.layers.0.weight"]
     flags.clear()
     chain.train_steps(range(1))
     assert flags == [False, False, False, True, True]
-    assert np.abs(chain.get_parameters()["2.layers.0.weight"] - initial).min() > 1e-3
+    assert np.abs(chain.get_parameters()["2.layers.0.weight"] - initial).min() > change_min
 
 
 def test_a_version_5_state_with_another_head_size_keeps_the_stage_and_gets_an_untrusted_head():

@@ -252,13 +252,12 @@ def test_a_scheduler_continues_at_the_same_fraction_of_the_job_with_another_step
     assert restored.leaders[0]._updater.optimizers[0].param_groups[0]["lr"] == pytest.approx(0.005)
 
 
-def test_sgd_at_the_last_stage_takes_the_steps_of_pytorch_without_whitening():
-    def build_pipeline():
-        return Pipeline(
-            [nn.Linear(6, 4)], create_optimizer=lambda parameters, _: torch.optim.SGD(parameters.values(), 0.2)
-        )
+def build_sgd_pipeline():
+    return Pipeline([nn.Linear(6, 4)], create_optimizer=lambda parameters, _: torch.optim.SGD(parameters.values(), 0.2))
 
-    chain, model = Chain(build_pipeline, "regression", whitening=False), nn.Sequential(*build_pipeline().stages)
+
+def test_sgd_at_the_last_stage_takes_the_steps_of_pytorch_without_whitening():
+    chain, model = Chain(build_sgd_pipeline, "regression", whitening=False), nn.Sequential(*build_sgd_pipeline().stages)
     model.load_state_dict(convert_to_tensors(chain.get_parameters()))
     optimizer = torch.optim.SGD(model.parameters(), 0.2)
     for step in range(20):
@@ -269,6 +268,15 @@ def test_sgd_at_the_last_stage_takes_the_steps_of_pytorch_without_whitening():
     np.testing.assert_allclose(
         chain.train_steps(range(20)).get_parameters()["0.weight"], model[0].weight.detach(), atol=1e-5
     )
+
+
+@pytest.mark.parametrize("step_count", [20, 200])
+def test_sgd_is_stable_under_the_default_rule_at_a_rate_that_suits_pytorch(step_count):
+    loss, reference_loss = (
+        Chain(build_sgd_pipeline, "regression", rule=rule).train_steps(range(step_count)).evaluate_model()["loss"]
+        for rule in ("synthetic", "backprop")
+    )
+    assert loss <= reference_loss
 
 
 def test_capturable_optimizer_trains_like_the_plain_one():
