@@ -33,3 +33,28 @@ cluster test for each stopped stage.
 | `get_max_forward_ratio` is 1 with uneven batches | Shows the cost of bug 26's fix, which repeats a batch that overflows: seeds 1931 and 2280 made 185 passes for 183 batches and 40 for 39. The factor of 2 is far wider than that. |
 | A link queues two steps' batches | Wrong, since the documented credit is three steps' share. With 16 batches a step and a slow link, it fails without a fault. The bounds are equal up to 10 batches a step. |
 | `check_arrival` has no exemption for a checkpoint's step | It held in every run, but was not restored: `_advance_open_step` keeps a cut's step open past its quorum by design, which the checker's own count cannot see. |
+
+## After recovery, the contract and the single rule
+
+Every test line that was removed or changed since 0.3.1 was compared with its replacement.
+
+| Restored | Result |
+|---|---|
+| A `backprop` cluster on etcd is stopped, also after one machine has left | It resumes to the bits of an uninterrupted job. Two replicas need `wire_dtype = "float32"` for that comparison; with the default, a bias differed by 5e-5. |
+| Exact `backprop` in the simulator | A log message of the product had turned the check off in any run. It no longer does in failure-free and scripted runs. |
+| Weights history with a 1-byte buffer | A follower keeps 2 versions, as before. |
+| A periodically paused follower replaces a dead leader; an overflowing batch restarts | Both pass. |
+| The audit reports the loss after a partial rollback | It does, after `--accept-loss`. |
+| SGD, frozen stages and a high learning rate under the default rule | They pass with whitening. |
+| An edit of a 5 MiB file, or of one that an import reads | Both are refused. |
+| `evaluate` refuses a changed activation after 40 microbatches | It fails, and is the `xfail` test of bug 560: the two models' losses agree to the tolerance of 1e-4. |
+
+| Knowingly weaker | Reason |
+|---|---|
+| A `backprop` leader keeps 5 versions with a 1-byte buffer, not 2 | Exact replays (bug 56) need every step since the common cut. |
+| Overlapping exports may have equal cuts | A killed exporter looks like a live one until its lease ends (bug 265). Each cut must still lie beyond the last stage's saved batches. |
+| Without trust, the window may bind until a slow stage is detected | Such a stage now leads. The old check failed in 4 seeds at a lead of 1 step, and in 1 of 61 even without overlap. |
+| The audit passes a store that lacks only a stage's last commit | The leader's copy of the commit record is gone. The next start recovers that commit. |
+| The audit accepts tags of the terms before a recovery from one commit earlier | The adopted version may not have been acknowledged. `test_audit.py` tests both bounds. |
+| An untrusted stage need not equal plain backpropagation | It is whitened, so the reference is whitened too. |
+| Data edits outside the sample, unregistered hook variables, and counters that act late | These are breaks of the [contract](../docs/contract.md), which lists each. |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 
 import pytest
@@ -115,16 +116,51 @@ def test_evaluations_ignore_edits_of_the_source_and_the_configuration(create_job
     assert not list(job.directory.glob("Sigmoid-*"))
 
 
-def test_evaluate_refuses_only_a_configuration_that_changes_the_model(create_job):
-    job = create_job(SETTINGS | {"training.learning_rate": 0.05, "training.warmup_steps": 0}, 200)
-    write_model(job.directory)
+HIGH_RATE = {"training.learning_rate": 0.05, "training.warmup_steps": 0}
+EQUAL_LOSS = pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="bug 560: a nearly equal loss hides a changed model"
+)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "settings", "microbatch_count"),
+    [
+        ("settings.json", HIGH_RATE, 200),
+        ("settings.bin", HIGH_RATE, 200),
+        pytest.param("settings.json", {}, 40, marks=EQUAL_LOSS),
+    ],
+)
+def test_evaluate_refuses_only_a_configuration_that_changes_the_model(
+    create_job, file_name, settings, microbatch_count
+):
+    def write_settings(*arguments, **options):
+        write_model(job.directory, *arguments, **options)
+        padding = b" " * (5 << 20) * file_name.endswith(".bin")
+        (job.directory / file_name).write_bytes((job.directory / "settings.json").read_bytes() + padding)
+
+    job = create_job(SETTINGS | settings, microbatch_count)
+    (job.directory / "model.py").write_text(SOURCE.replace("settings.json", file_name))
+    write_settings()
     path = api.train_model(job.job_file, job.run_directory)
-    write_model(job.directory, weight="1")
-    assert api.evaluate_checkpoint(path)["loss"] == pytest.approx(read_metrics(path)["loss"])
-    write_model(job.directory, "Sigmoid")
+    write_settings(weight="1")
+    for directory in (path, shutil.copytree(path, job.directory / "copy-without-score")):
+        assert api.evaluate_checkpoint(directory)["loss"] == pytest.approx(read_metrics(path)["loss"])
+    write_settings("Sigmoid")
     with pytest.raises(ConfigError, match="has changed the model's outputs"):
         api.evaluate_checkpoint(path)
     assert api.evaluate_checkpoint(path, job=job.job_file)["loss"] != pytest.approx(read_metrics(path)["loss"])
+
+
+def test_restarted_worker_refuses_an_edit_of_a_file_that_an_import_reads(create_job):
+    job, statement = create_job(SETTINGS), SOURCE.splitlines()[9]
+    assert "settings.json" in statement
+    (job.directory / "model.py").write_text(SOURCE.replace(statement, "") + statement.strip())
+    write_model(job.directory)
+    command = job.start_training()
+    job.wait_for_progress()
+    write_model(job.directory, "Sigmoid")
+    os.kill(job.get_pids(0)[0], signal.SIGKILL)
+    assert command.wait_for_exit() == 1 and "stage 0 that computes other outputs" in command.read_output()
 
 
 @pytest.mark.parametrize("average_decay", [None, 0.999])

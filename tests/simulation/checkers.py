@@ -300,7 +300,7 @@ class AlignmentChecker:
         self._cluster, self._plan = cluster, cluster.plan
         self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
-        self.may_lose_pins = True  # in a recovery of the store
+        self.may_lose_pins = True  # in a recovery of the store, or with their disks
         self.has_lost_pin = False  # no copy of a common cut was reachable for 10 failure timeouts
 
     def check_forward(self, batch, state):
@@ -344,8 +344,9 @@ class AlignmentChecker:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
         cluster = self._cluster
-        has_recovered = self.may_lose_pins and any(record.epoch for record in cluster.commit_records.values())
-        is_exact = not (cluster.is_resumed or has_recovered or self.has_lost_pin)
+        has_recovered = any(record.epoch for record in cluster.commit_records.values())
+        may_lack_pins = self.may_lose_pins and (cluster.is_resumed or has_recovered or self.has_lost_pin)
+        is_exact = self.is_failure_free or not may_lack_pins
         prefix = (1 << expected[0]) - 1
         for version in versions:
             if prefix & ~version.applied or (is_exact and version.applied != state.parent.applied):

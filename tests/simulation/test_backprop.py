@@ -14,7 +14,9 @@ from tests.simulation.scenario import create_cluster
 
 
 def start_exact_run(seed=0, **changes):
-    return start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
+    cluster = start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
+    cluster.checkers.alignment.may_lose_pins = False
+    return cluster
 
 
 def inject_faults(cluster, stage, fault_name):
@@ -80,6 +82,14 @@ def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer
     assert cluster.commit_records[0].step > 2 * count_max
 
 
+def test_follower_with_a_small_buffer_keeps_the_weights_of_two_steps():
+    cluster = start_exact_run(buffer_bytes=1, microbatch_count=10**6)
+    for _ in range(100):
+        run_for(cluster, 0.1)
+        histories = [host.node.replica.history for host in cluster.get_hosts()]
+        assert max(len(history) for history in histories if not history.is_leading()) <= 2
+
+
 @pytest.mark.parametrize("replica_count", [1, 2])
 @pytest.mark.parametrize("seed", range(3))
 def test_backprop_is_exact_after_a_crash_of_every_worker(seed, replica_count):
@@ -113,7 +123,7 @@ PINS_ARE_LOST = pytest.mark.xfail(strict=True, raises=Violation, reason="bug 520
 @pytest.mark.parametrize("is_empty", [False, pytest.param(True, marks=PINS_ARE_LOST)])
 def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_store(is_empty):
     cluster = start_exact_run(replica_count=1, commit_seconds=1.0)
-    cluster.checkers.alignment.may_lose_pins, faults = False, Faults(cluster)
+    faults = Faults(cluster)
     run_for(cluster, 3)
     run_until(cluster, lambda: len({record.commit.state.step for record in cluster.commit_records.values()}) > 1)
     for machine in cluster.machines:
@@ -125,6 +135,7 @@ def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_s
 
 def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():
     cluster = start_exact_run(replica_count=1)
+    cluster.checkers.alignment.may_lose_pins = True
     run_until(cluster, lambda: select_start_pin(cluster.commit_records[1]))
     faults, pin = Faults(cluster), select_start_pin(cluster.commit_records[1])
     for machine in cluster.machines:

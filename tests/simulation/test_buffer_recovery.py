@@ -65,7 +65,8 @@ def test_large_batch_that_overflows_the_buffer_waits_for_its_space(monkeypatch):
     faults.block_links(lambda *_: True, 10)
     cluster.scheduler.run_for(9)
     (report,) = cluster.commit_records[0].replicas
-    assert report.pause == "buffer" and 0 < batches.count(40) <= 2  # it is not repeated in a loop
+    assert report.pause == "buffer" and report.restart_count > 0
+    assert 0 < batches.count(40) <= 2  # it is not repeated in a loop
     finish_job(cluster, faults)
 
 
