@@ -32,10 +32,10 @@ def test_spare_that_has_exited_is_not_listed(create_job, tmp_path, signal_number
 
         spare, _ = job.start_worker("exited"), job.start_worker("running")
         wait_until(lambda: list_spare_hosts() == ["exited", "running"], job.describe_state)
+        (address,) = (item.member.address for item in job.run.read_workers().values() if item.member.host == "exited")
         spare.process.send_signal(signal_number)
         spare.wait_for_exit()
         wait_until(lambda: list_spare_hosts() == ["running"], job.describe_state)
-        (address,) = (item.member.address for item in job.run.read_workers().values() if item.member.host == "exited")
         job.start_worker("successor", "--port", address.rpartition(":")[2])
         wait_until(lambda: "successor" in list_spare_hosts(), job.describe_state)
         assert "exited" not in list_spare_hosts()
