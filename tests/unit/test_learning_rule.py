@@ -214,13 +214,17 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
 
 @pytest.mark.parametrize("get_delay", [lambda stage, step: 200, lambda stage, step: 5 if step < 2000 else 10**6])
 def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay):
-    dataset, losses = open_task("generator", None, 0, 128, 3500), []
-    chain = Chain(build_model(4, dataset, learning_rate=0.01, decay_fraction=0), 3500, get_delay)
-    while chain.step < 3500:
-        chain.run_step()
-        if chain.step > 2000 and chain.step % 25 == 0:
-            losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
-    assert np.mean(losses[-20:]) < np.mean(losses[:20]) - 0.015
+    def measure_decrease(seed):
+        dataset, losses = open_task("generator", None, 0, 128, 3500), []
+        chain = Chain(build_model(4, dataset, learning_rate=0.01, decay_fraction=0, seed=seed), 3500, get_delay)
+        while chain.step < 3500:
+            chain.run_step()
+            if chain.step > 2000 and chain.step % 25 == 0:
+                losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
+        return np.mean(losses[:20]) - np.mean(losses[-20:])
+
+    decreases = list(map(measure_decrease, range(3)))
+    assert np.mean(decreases) > 0.015 and min(decreases) > 0
 
 
 def test_pretrained_weights_ignore_the_untrained_head_and_then_improve(tmp_path):
