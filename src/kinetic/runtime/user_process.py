@@ -48,7 +48,8 @@ def count_threads() -> int:
 class _Reply(NamedTuple):
     value: Any
     error: KineticError | None
-    sources: dict[str, bytes]  # of the modules that the call has imported
+    sources: dict[str, bytes]  # of the user's modules that the call has imported
+    module_names: set[str]  # of all those modules
 
 
 class _CancelledError(BaseException):
@@ -60,6 +61,7 @@ class UserProcess:
 
     def __init__(self, import_paths: list[str]) -> None:
         self.sources: dict[str, bytes] = {}  # by file, the user's modules as they were first imported
+        self.module_names: set[str] = set()  # of all modules that the calls have imported
         self._import_paths, self._working_directory = import_paths, Path.cwd()
         self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
         self._lock = threading.Lock()  # held during a call
@@ -85,6 +87,7 @@ class UserProcess:
                     raise KineticError(f"the process that runs the job's factories has ended: {cause}") from None
                 raise
         self.sources |= reply.sources
+        self.module_names |= reply.module_names
         if failure := cancellation or reply.error:
             raise failure
         value: T = reply.value
@@ -224,11 +227,11 @@ def serve_calls() -> None:
         activate_import_paths(import_paths)
         while True:
             if request := connection.recv():  # None is a cancellation.
-                known_files, value, failure = set(sources), None, None
+                known_files, known_names, value, failure = set(sources), set(sys.modules), None, None
                 try:
                     value = request[0](on_wait=raise_if_cancelled) if request[1] else request[0]()
                 except BaseException as error:
                     failure = _convert_error(error)
                 new_sources = {file: source for file, source in sources.items() if file not in known_files}
-                forwarder.send_message(_Reply(value, failure, new_sources))
+                forwarder.send_message(_Reply(value, failure, new_sources, set(sys.modules) - known_names))
                 del request, value, failure

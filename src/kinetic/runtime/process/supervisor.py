@@ -50,6 +50,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _ERROR_BYTES_MAX = 1024
 _STATE_COPY_COUNT = 2  # of a node that leads: the optimizer's, and about as much in weights, gradients and messages
+_SLOW_TORCH_MODULES = ("torch.fx.experimental.symbolic_shapes", "torch._dynamo")  # each takes over a second
 # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
 _ALLOCATOR_SETTINGS = {
     "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
@@ -67,6 +68,7 @@ class Assignment(Struct, frozen=True):
     workers: list[WorkerSpec]
     launcher_pid: int
     sources: dict[str, bytes]  # by file, the user's modules with which the launcher has checked the job
+    shared_modules: list[str]  # imported once, before the workers are forked
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +88,9 @@ class _Child:
 def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
     sources = user_process.sources if (user_process := get_user_process()) else {}
+    shared_modules = ["torch"] if job.config.model.factory else []
+    if shared_modules and job.config.model.device == "cpu" and user_process:  # An import might initialize CUDA.
+        shared_modules += [name for name in _SLOW_TORCH_MODULES if name in user_process.module_names]
     threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
     job = replace(job, spill_threshold_bytes=threshold_bytes)
     # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
@@ -104,7 +109,9 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
     try:
         if process.stdin:
             with process.stdin:
-                process.stdin.write(msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources)))
+                process.stdin.write(
+                    msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources, shared_modules))
+                )
         yield process
     finally:
         try:
@@ -281,8 +288,8 @@ def main() -> ExitCode:
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     freeze_sources(assignment.sources)  # A worker that restarts must not import an edit.
-    if assignment.job.config.model.factory:
-        importlib.import_module("torch")
+    for name in assignment.shared_modules:
+        importlib.import_module(name)
     load_kernels()  # once, so that no worker loads LLVM
     # A full collection would touch every shared page, and later every buffered batch.
     gc.freeze()
