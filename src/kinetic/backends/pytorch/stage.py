@@ -137,7 +137,7 @@ class PytorchStage:
         self._side_sums = SideSums()
         self._active_weights: Weights | None = None
         self._head_weights: Weights | None = None
-        self._named_clip_count = 0
+        self._named_clip_count = self._load_count = 0
         self._scaler = LossScaler(is_enabled=loss.profile.uses_float16, microbatch_count=self._step_microbatches)
         self._retains_graphs = not self._is_last and self._index not in loss.profile.recomputed_stages
         # A head must not train the weights behind an output that the newest true gradient did not reach.
@@ -173,7 +173,7 @@ class PytorchStage:
         is_shedding: bool = False,
     ) -> tuple[bytes, PytorchStash]:
         self._activate_weights(weights)
-        if self._probe:
+        if self._probe and self._load_count > 1:  # The first step does not wait for a probe.
             self._probe.check_stage()
         saved: list[Tensor] | None = [] if self._retains_graphs and not is_backlogged else None
         hook_count = RemovableHandle.next_id
@@ -254,7 +254,7 @@ class PytorchStage:
             if self._active_weights is None:
                 self._buffers.run_load_hooks(self._module)
             self._write_checker.record_checksums()
-            self._active_weights = weights
+            self._active_weights, self._load_count = weights, self._load_count + 1
 
     def _run_module(self, ids: range, payload: bytes, saved: list[Tensor] | None) -> ForwardPass:
         """Run the forward pass. If `saved` is given, append each tensor that its graph holds."""
