@@ -117,9 +117,6 @@ def test_evaluations_ignore_edits_of_the_source_and_the_configuration(create_job
 
 
 HIGH_RATE = {"training.learning_rate": 0.05, "training.warmup_steps": 0}
-EQUAL_LOSS = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="bug 560: a nearly equal loss hides a changed model"
-)
 
 
 @pytest.mark.parametrize(
@@ -127,7 +124,7 @@ EQUAL_LOSS = pytest.mark.xfail(
     [
         ("settings.json", HIGH_RATE, 200),
         ("settings.bin", HIGH_RATE, 200),
-        pytest.param("settings.json", {}, 40, marks=EQUAL_LOSS),
+        ("settings.json", {}, 40),  # nearly untrained, so that the edit hardly changes the loss
     ],
 )
 def test_evaluate_refuses_only_a_configuration_that_changes_the_model(

@@ -20,19 +20,20 @@ logger = logging.getLogger(__name__)
 def score_checkpoint(
     job: Job, checkpoint: Checkpoint, data_directory: Path | None, *, accepts_edits: bool
 ) -> dict[str, float]:
-    """A model's module also holds metrics and data code, so the recorded loss decides whether an edit matters."""
+    """The probes can miss a small change, so after an edit of the source the recorded loss must match too."""
     names, cause = list_changed_modules(job.source_digests, job.import_paths), None
-    if names:
-        cause = f"the source of the model's module {', '.join(names)} was edited"
-    elif is_model_changed(job, checkpoint.parameters, data_directory):
-        cause = "a file, an environment variable or a library that model.factory uses has changed the model's outputs"
-    if cause and not _has_recorded_loss(job, checkpoint):
-        if not (accepts_edits or (names and _has_other_held_out_examples(job))):
+    edit = f"the source of the model's module {', '.join(names)} was edited"
+    if is_changed := is_model_changed(job, checkpoint.parameters, data_directory):
+        origin = f"{edit}, which" if names else "a file, an environment variable or a library that model.factory uses"
+        cause = f"{origin} has changed the model's outputs after training"
+    elif names and not _has_recorded_loss(job, checkpoint):
+        cause = f"{edit} after training, and the model does not reproduce a recorded loss of this checkpoint"
+    if cause:
+        if not accepts_edits and (is_changed or not _has_other_held_out_examples(job)):
             raise ConfigError(
-                f"{cause} after training, and the model does not reproduce a recorded loss of this checkpoint. "
-                "Restore it, or to score the edited model, pass `--job JOB.toml` (in Python, `job=`)."
+                f"{cause}. Restore it, or to score the edited model, pass `--job JOB.toml` (in Python, `job=`)."
             )
-        logger.warning("The checkpoint is scored with the edited source or files: %s after training.", cause)
+        logger.warning("The checkpoint is scored with the edited source or files: %s.", cause)
     return evaluate_model(job, checkpoint.parameters, data_directory)
 
 
