@@ -224,7 +224,8 @@ def _check_buffers(
         findings.unverified_checks.append(Finding("P4", None, message))
         return
     for excess in excesses:
-        batch_bytes, weights_bytes = footprints[excess.stage]
+        batch_bytes, weights_bytes, gradient_bytes = footprints[excess.stage]
+        batch_bytes += gradient_bytes if excess.format_version < 5 else 0
         batch_count = plan.batches_per_step if excess.format_version == 1 and plan.rule == "backprop" else 1
         awaited_count = plan.batches_per_step if excess.has_awaited_batches else 0
         allowance = _BATCH_SIZE_TOLERANCE * (batch_count + awaited_count) * batch_bytes

@@ -11,6 +11,7 @@ from kinetic.runtime.job import Job, create_check_model
 class Footprint(NamedTuple):
     batch_bytes: int
     weights_bytes: int
+    gradient_bytes: int = 0  # what formats 1 to 4 also reserved for a batch's gradients
 
 
 def measure_footprints(
@@ -29,9 +30,8 @@ def measure_footprints(
             if job.config.model.factory:  # a stash keeps the module's buffers that earlier passes have changed
                 stage_model.forward(*arguments, accumulate=True, is_backlogged=True, is_shedding=True)
             output, stash = stage_model.forward(*arguments, accumulate=False, is_backlogged=is_backlogged)
-            # Only releases up to 0.3.1 record an excess, and they reserved space for each gradient.
             gradient_bytes = (1 if plan.interim_backlog_steps is None else 2) * len(output)
-            batch_bytes = count_attempt_bytes(payload, output, stash.nbytes) + gradient_bytes
-            footprints.append(Footprint(batch_bytes, len(weights)))
+            batch_bytes = count_attempt_bytes(payload, output, stash.nbytes)
+            footprints.append(Footprint(batch_bytes, len(weights), gradient_bytes))
             payload = output
     return footprints
