@@ -292,9 +292,9 @@ class _StageEvacuation:
 
     def _expects_target(self, version: Commit) -> bool:
         """Return whether a spare that is about to take a slot, or a late disk, could take a copy of `version`."""
-        return bool(self._list_targets(version)) or any(
-            disk.worker_id not in version.locations for disk in self._late_disks
-        )
+        is_needed = len(self._list_holders(version)) < self._plan.durable_copies
+        has_late_target = is_needed and any(disk.worker_id not in version.locations for disk in self._late_disks)
+        return has_late_target or bool(self._list_targets(version))
 
     def _swap_locations(self, records: Records | None) -> None:
         key = get_commit_record_key(self._stage)
