@@ -182,6 +182,26 @@ def test_stage_that_has_saved_never_starts_again_from_its_initial_weights(run):
     assert run.read_record(0).commit == commit
 
 
+def test_interrupted_commits_of_an_earlier_format_are_no_damage(run):
+    saved = [
+        run.write_version(stage, (1, 1), 10, names, has_checksum=False) for stage, names in enumerate(["ab", "cd"])
+    ]
+    for stage, worker_id in enumerate("ac"):
+        run.write_record(stage, saved[stage])
+        run.write_version(stage, (1, 2), 20, worker_id, has_checksum=False)
+    run.assert_recovers(0, saved[0])
+
+
+def test_damaged_file_whose_other_copy_may_be_on_a_missing_disk_needs_the_flag(run):
+    run.write_version(0, (1, 1), 10, "ac")
+    corrupt_file(run.get_version_path("a", 0, run.write_version(0, (1, 2), 20, "ab")))
+    shutil.rmtree(run.get_directory("b"))
+    assert run.recover().risks[:2] == (
+        "failure domain 0000-00 has a damaged file",
+        "failure domain 0000-01 has a disk that has not reported",
+    )
+
+
 def test_files_without_a_checksum_are_confirmed_by_a_second_copy(run):
     run.assert_recovers(0, commit := run.write_version(0, (1, 1), 10, "ab", has_checksum=False))
     corrupt_file(run.get_version_path("a", 0, commit))

@@ -148,6 +148,8 @@ class Coordinator:
         if is_trusted and not state.coordinator:
             if not revision:
                 await swap_record(self._host, STATE_KEY, 0, msgspec.json.encode(state), [TRUSTED_PROCESS])
+            elif decode_state(await read_records(self._host, [STATE_KEY]))[0] != state:
+                return None  # The trust is that of a recovery which has begun since the first read.
             return state.epoch
         is_own = self._state is not None and self._state.coordinator == state.coordinator
         if is_own and is_trusted:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitRecord, Roster
+from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.roster import compute_quorum
 
@@ -43,8 +43,7 @@ def select_versions(
     roster = max(rosters, key=lambda roster: roster.id, default=stored_roster)
     versions = _find_newest_versions(plan, reports, stored)
     quorum = plan.durable_copies if is_exclusive else compute_quorum(roster, plan.durable_copies)
-    missing_domains = _describe_missing_domains(roster, reports, versions)
-    risks = list(missing_domains.values()) if len(missing_domains) >= quorum else []
+    risks = _describe_missing_domains(roster, reports, versions, quorum, plan.durable_copies)
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
     empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
@@ -87,18 +86,26 @@ def _find_newest_versions(
 
 
 def _describe_missing_domains(
-    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit]
-) -> dict[str, str]:
-    """Return a reason for each failure domain that may hold a later version or roster than the reports show."""
+    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], quorum: int, durable_copies: int
+) -> list[str]:
+    """Name the failure domains that together may hold a later roster or acknowledged version than the reports show."""
     reports_by_id, reasons = {report.worker_id: report for report in reports}, dict[str, str]()
+    holders: defaultdict[tuple[int, CommitId], set[str]] = defaultdict(set)  # of the unusable files above `versions`
     for worker_id, host in sorted(roster.hosts.items()):
         if not (report := reports_by_id.get(worker_id)):
-            reasons[host] = f"failure domain {host} has a disk that has not reported"
-        elif report.is_damaged or any(
-            file_id > (versions[stage].id if stage in versions else NO_COMMIT_ID) for stage, file_id in report.file_ids
-        ):
-            reasons.setdefault(host, f"failure domain {host} has a damaged file")
-    return dict(sorted(reasons.items()))
+            reasons[host] = "has a disk that has not reported"
+            continue
+        if report.is_damaged:
+            reasons.setdefault(host, "has a damaged file")
+        for stage, file_id in report.file_ids:
+            if file_id > (versions[stage].id if stage in versions else NO_COMMIT_ID):
+                holders[stage, file_id].add(host)
+    # A file that cannot have reached `durable_copies` domains was never acknowledged.
+    damaged = {host for hosts in holders.values() if len(hosts | reasons.keys()) >= durable_copies for host in hosts}
+    if not damaged and len(reasons) < quorum:
+        return []
+    reasons = dict.fromkeys(damaged, "has a damaged file") | reasons
+    return [f"failure domain {host} {reason}" for host, reason in sorted(reasons.items())]
 
 
 def _find_lost_commits(

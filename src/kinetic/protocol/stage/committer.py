@@ -186,6 +186,9 @@ class Committer:
             if disk.host not in hosts:
                 hosts.add(disk.host)
                 replication.pending.append(disk)
+                if self._plan.durable_copies == 1 and disk != self._context.member:  # No other copy sets the pace.
+                    seconds = self._plan.failure_timeout_seconds + max(self._durations, default=0)
+                    replication.late_at = min(replication.late_at, now + seconds)
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
         if len(hosts) < self._plan.durable_copies:
             self.stall.add_failure(now)
