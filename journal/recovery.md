@@ -33,7 +33,9 @@ The upstream history became one commit id in the saved state, which is enough to
   manual says, made 5 domains of which 2 ran, so no further disk could join; six scripted simulations failed. Removing absent disks before each addition fixed three of them, but not
   a job whose dead disks stay listed for lack of domains. Counting only members as running failed too, because a dead stage's record still names its members.
   Asking the disks of a small roster works: 0 of 60 runs of those scripts fail.
-- **SIGTERM to 3 of 5 machines** left no quorum either. A leaving worker now removes itself while the others that leave can still vote.
+- **SIGTERM to 3 of 5 machines** left no quorum either. A leaving worker now removes itself while the others that leave can still vote. That
+  still left 22 of 100 small clusters in need of the operator, since listed disks cannot be removed. So it also lowers the quorum to that of the domains that stay, and the first
+  stage's leader raises it when domains return.
 - **A stage without any version** at first blocked a recovery even with `--accept-loss`. 10 of 1,400 seeds failed, and the six that were examined had lost disks before a stage's first commit. It is
   now a risk that the operator can accept, and an obstacle only if something proves that the stage had saved.
 - **The repairer copied to whichever worker answered** at a dead disk's address. That one was not in the leader's view of the roster, so the location was dropped in every round.

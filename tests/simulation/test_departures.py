@@ -3,6 +3,7 @@
 import pytest
 
 from kinetic.protocol.evacuation import Evacuation
+from tests.simulation.copies import await_copies
 from tests.simulation.departures import Departure, list_holders, remove_machines, start_replacements
 from tests.simulation.model import Violation
 from tests.simulation.runs import check_audit, finish_job, start_training
@@ -80,3 +81,16 @@ def test_last_copy_waits_for_a_disk_that_is_restarting():
     cluster.scheduler.call_later(2 * cluster.plan.failure_timeout_seconds, cluster.start_process, machine)
     remove_machines(cluster, holders)
     assert set(count_all_copies(cluster).values()) == {1}
+
+
+@pytest.mark.parametrize("spread_seconds", [0, 2])
+@pytest.mark.parametrize(
+    ("stage_count", "replica_count", "leaving_count"), [(5, 1, 3), (5, 1, 4), (2, 2, 3), (3, 10, 28)]
+)
+def test_replacements_join_without_the_operator(stage_count, replica_count, leaving_count, spread_seconds):
+    shape = {"stage_count": stage_count, "replica_count": replica_count}
+    cluster = start_training(create_cluster(durable_copies=3, microbatch_count=200, **shape))
+    remove_machines(cluster, machines := cluster.machines[:leaving_count], spread_seconds=spread_seconds)
+    start_replacements(cluster, machines)
+    finish_job(cluster)
+    await_copies(cluster)

@@ -1,5 +1,7 @@
 """The store is restored or lost. The checkers still know every commit that was acknowledged."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,9 +9,10 @@ from kinetic.errors import KineticError
 from kinetic.protocol import records
 from kinetic.protocol.recovery import coordinator, selection
 from kinetic.protocol.recovery.state import STATUS_KEY, DiskState, decode_status
-from kinetic.protocol.roster import ROSTER_KEY
+from kinetic.protocol.roster import ROSTER_KEY, compute_quorum
 from kinetic.protocol.stage import commit_record_writer, election, leader
 from tests.simulation.copies import await_copies, destroy_disks, replace_host
+from tests.simulation.departures import Departure
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for, run_until
@@ -172,6 +175,19 @@ def test_commit_does_not_list_a_disk_that_has_left_the_roster_meanwhile(monkeypa
         assert cluster.scheduler.now < deadline
         cluster.scheduler.run_for(0.001)
     assert (f"disks/{unused.disk.worker_id}" in cluster.store.records) == has_guards
+
+
+def test_quorum_falls_when_all_machines_leave_and_rises_when_they_return():
+    cluster = start_training(create_cluster(microbatch_count=10**4))
+    run_for(cluster, 1)
+    for machine in cluster.machines:
+        Departure(cluster, machine, partial(stop_machines, cluster, [machine]))
+    cluster.scheduler.run_for(10)
+    assert not cluster.get_processes() and compute_quorum(read_roster(cluster.store.server).active, 2) == 1
+    for machine in cluster.machines:
+        cluster.start_process(machine)
+    run_for(cluster, 10)
+    assert compute_quorum(read_roster(cluster.store.server).active, 2) == 2
 
 
 def test_commits_and_changes_of_leader_do_not_write_the_roster():

@@ -100,12 +100,36 @@ class RosterEditor:
         for _ in range(_LEAVE_ATTEMPTS_MAX):
             with suppress(StepError):
                 roster = await self.read_roster(membership := await self.read_membership())
-                # Many workers would contend for the record. If all are leaving, the same disks will return.
-                if len(roster.hosts) <= self._small_disk_count and membership.hosts.keys() - membership.leaving_ids:
+                membership.leaving_ids.add(worker_id)
+                staying_ids = membership.hosts.keys() - membership.leaving_ids
+                # Many workers would contend for the record. If all are leaving, the same disks may return.
+                if staying_ids and len(roster.hosts) <= self._small_disk_count:
                     await self.remove_disks([worker_id], membership)
+                if self._compare_quorum(staying_ids) < 0:  # The leaving disks that stay listed cannot admit others.
+                    await self._set_present_disks(staying_ids, membership)
                 return
             if self.problem or self._host.now > deadline:
                 return
+
+    async def raise_quorum(self, membership: Membership) -> None:
+        """Let a recovery tolerate missing domains again, once absent ones have returned."""
+        present_ids = membership.hosts.keys() - membership.leaving_ids
+        if self._compare_quorum(present_ids) > 0:
+            present_ids -= await self._find_silent_disks(present_ids)
+            if self._compare_quorum(present_ids) > 0:
+                await self._set_present_disks(present_ids, membership)
+
+    def _compare_quorum(self, present_ids: Collection[str]) -> int:
+        """Return by how much the quorum would rise if the domains of `present_ids` were those that count."""
+        active, copy_count = self.record.active, self._plan.durable_copies
+        roster = _create_roster(active.epoch, active.number, active.hosts, present_ids)
+        return compute_quorum(roster, copy_count) - compute_quorum(active, copy_count)
+
+    async def _set_present_disks(self, present_ids: Collection[str], membership: Membership) -> None:
+        active = self.record.active
+        roster = _create_roster(active.epoch, active.number + 1, active.hosts, present_ids)
+        await self._write_record(replace(self.record, pending=roster))
+        await self._complete_change(membership)
 
     async def _find_silent_disks(self, member_ids: Collection[str]) -> set[str]:
         """A commit record names its dead members until it has a new leader, so those of a small roster are asked."""

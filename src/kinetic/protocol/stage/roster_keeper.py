@@ -120,3 +120,4 @@ class RosterKeeper:
         self._absent_since = {worker_id: self._absent_since.get(worker_id, now) for worker_id in absent_ids}
         if due_ids := [worker_id for worker_id, since in self._absent_since.items() if now - since >= timeout_seconds]:
             await self._editor.remove_disks(due_ids, membership)
+        await self._editor.raise_quorum(membership)
