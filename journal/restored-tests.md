@@ -47,7 +47,8 @@ Every test line that was removed or changed since 0.3.1 was compared with its re
 | The audit reports the loss after a partial rollback | It does, after `--accept-loss`. |
 | SGD, frozen stages and a high learning rate under the default rule | They pass with whitening. |
 | An edit of a 5 MiB file, or of one that an import reads | Both are refused. |
-| `evaluate` refuses a changed activation after 40 microbatches | It fails, and is the `xfail` test of bug 560: the two models' losses agree to the tolerance of 1e-4. |
+| `evaluate` refuses a changed activation after 40 microbatches | It failed (bug 560, now fixed): the two models' losses agreed to 1e-4, which overruled the probe. |
+| At a constant rate, each run's loss falls by 0.015 in 1,000 steps | It had become a mean of three seeds, which was 0.0151. At a delay of 200 the seeds give 0.014, 0.024 and 0.008, against 0.041, 0.040 and 0.030 in 0.3.1. They start lower and end at about the same mean loss, 2.324 against 2.322. That case is the `xfail` test of bug 561. |
 
 | Knowingly weaker | Reason |
 |---|---|

@@ -11,6 +11,7 @@ from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
 from kinetic.learning.rule import SyntheticRule
 from kinetic.learning.sums import Statistics, encode_sums
+from tests.known_bugs.support import PromiseError, check_promise
 from tests.learning_support import build_model, copy_state, decode_sums, evaluate_chain, train_chain
 
 SYNTHETIC = np.array([1, 0.5, 0], np.float32)
@@ -212,7 +213,13 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
     assert np.abs(state["predictor/first_filter/corrections"]).max() < 0.02 * 3000
 
 
-@pytest.mark.parametrize("get_delay", [lambda stage, step: 200, lambda stage, step: 5 if step < 2000 else 10**6])
+SLOW_DECREASE = pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 561: at a delay of 200 it falls slowly")
+
+
+@pytest.mark.parametrize(
+    "get_delay",
+    [pytest.param(lambda stage, step: 200, marks=SLOW_DECREASE), lambda stage, step: 5 if step < 2000 else 10**6],
+)
 def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay):
     def measure_decrease(seed):
         dataset, losses = open_task("generator", None, 0, 128, 3500), []
@@ -224,7 +231,8 @@ def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(
         return np.mean(losses[:20]) - np.mean(losses[-20:])
 
     decreases = list(map(measure_decrease, range(3)))
-    assert np.mean(decreases) > 0.015 and min(decreases) > 0
+    assert min(decreases) > 0
+    check_promise(min(decreases) > 0.015, f"the loss fell by {decreases} in 1,000 steps")
 
 
 def test_pretrained_weights_ignore_the_untrained_head_and_then_improve(tmp_path):
