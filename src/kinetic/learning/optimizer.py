@@ -233,7 +233,7 @@ class FlatOptimizer:
     def get_lead_limit(self) -> LeadLimit:
         if not self._rule or self._is_head_followed(self._rule):
             return LeadLimit()
-        return LeadLimit(int(self._lead.limit_steps), covers_outage=self._stage.has_random_weights)
+        return LeadLimit(int(self._lead.limit_steps), covers_outage=self._covers_outage())
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
@@ -312,6 +312,10 @@ class FlatOptimizer:
         is_released = release_factor > 0 if self._stage.has_random_weights else release_factor == 1
         return not self._stage.layout.size or (is_released and rule.is_head_useful)
 
+    def _covers_outage(self) -> bool:
+        """A stage that skips its warm-up from true gradients learns features that later stages cannot use."""
+        return self._stage.has_random_weights and self._averages.release_factor > 0
+
     def _get_phase_factor(self) -> float:
         return max(USEFUL_TRUST, self._averages.release_factor) if self._stage.layout.size else 1.0
 
@@ -320,7 +324,7 @@ class FlatOptimizer:
         if self._is_head_followed(rule):
             return rule.trust * self._get_phase_factor()
         is_outage = self._averages.delay_steps > self._lead.limit_steps + _OUTAGE_MARGIN_STEPS
-        return USEFUL_TRUST if is_outage and self._stage.has_random_weights and self._averages.release_factor else 0.0
+        return USEFUL_TRUST if is_outage and self._covers_outage() else 0.0
 
     def _scale_gradient(
         self, gradient: Array, row_count: float, usual_norm: float, step_count: float
