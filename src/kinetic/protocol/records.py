@@ -162,6 +162,27 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
 
 
+Fault = tuple[Literal["lag", "failure"], str]  # with the failure domain, which is empty for the least charged ones
+
+
+class Charge(NamedTuple):
+    fault: Fault
+    seconds: float
+    batch_count: int  # applied in that time, less those that were rolled back
+
+
+class TimeAccount(Struct, array_like=True):
+    """See `stage.timekeeper`."""
+
+    leader: Member | None = None  # who wrote it
+    clock_seconds: float = 0.0
+    applied_count: int = 0  # of batches, at that time
+    counted_seconds: float = 0.0  # with the next field, without starts, stops and the time after the last step
+    counted_batches: int = 0
+    rates: dict[int, tuple[float, int]] = {}  # the seconds and batches without a fault, by the logarithm of the rate
+    charges: list[Charge] = []
+
+
 class CommitRecord(Struct, frozen=True):
     """A stage's record in the store. Swapping it acknowledges a commit; raising `term` fences the previous leader."""
 
@@ -189,6 +210,7 @@ class CommitRecord(Struct, frozen=True):
     failed_disks: tuple[str, ...] = ()  # while nothing can be saved, the workers whose disks fail to write
     has_low_disk: bool = False  # a worker of this stage or of a later one reports `is_disk_low`
     history_limit: int = 0  # under `backprop`, the leader can keep the weights of the batches below this one
+    time_account: TimeAccount = field(default_factory=TimeAccount)
 
     @property
     def is_vacant(self) -> bool:

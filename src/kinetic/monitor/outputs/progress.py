@@ -14,10 +14,12 @@ from rich.text import Text
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.status.schema import RunStatus
+from kinetic.monitor.status.summary import describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.protocol.plan import Plan
 from kinetic.runtime.run import Run
 from kinetic.runtime.user_process import call_user_code
+from kinetic.text import escape_text
 
 _PLAIN_LINE_SECONDS = 5.0
 
@@ -73,12 +75,15 @@ class ProgressDisplay:
         self._console = Console(stderr=True, highlight=False, markup=False, emoji=False)
         self._live = Live(console=self._console, auto_refresh=False, redirect_stdout=False, redirect_stderr=False)
         self._started_at = self._printed_at = time.monotonic()
+        self._lost_time: str | None = None
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._live.stop()
+        if self._lost_time:
+            self._print_line(escape_text(self._lost_time))
 
     def print_summary(self, run: Run) -> None:
         plan, config = run.plan, run.config
@@ -95,7 +100,7 @@ class ProgressDisplay:
             self._print_line(describe_binding_limit(plan, footprints))
 
     def show_update(self, status: RunStatus, entries: list[Entry]) -> None:
-        now = time.monotonic()
+        now, self._lost_time = time.monotonic(), describe_lost_time(status)
         for entry in entries:
             if entry.message and entry.message not in ("Run started", "Run complete"):
                 self._print_line(f"{format_duration(now - self._started_at)} {entry.message}")

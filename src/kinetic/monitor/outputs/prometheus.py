@@ -6,7 +6,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from kinetic.monitor.status.schema import RunStatus
+from kinetic.monitor.status.schema import LostTime, RunStatus
 
 # The fields of `RunStatus`, `StageStatus` and `ReplicaStatus` that are exported under their own names.
 _RUN_GAUGES = {
@@ -67,6 +67,8 @@ class _StatusCollector(Collector):
             yield from _collect_run(self._status)
             yield from _collect_stages(self._status)
             yield from _collect_replicas(self._status)
+        if self._status and self._status.lost_time:
+            yield from _collect_lost_time(self._status.lost_time)
 
 
 def _collect_run(status: RunStatus) -> Iterator[Metric]:
@@ -80,6 +82,21 @@ def _collect_run(status: RunStatus) -> Iterator[Metric]:
     for field, description in _RUN_GAUGES.items():
         if (value := getattr(status, field)) is not None:
             yield GaugeMetricFamily(f"kinetic_{field}", description, value)
+
+
+def _collect_lost_time(lost: LostTime) -> Iterator[Metric]:
+    """These are gauges, since a new estimate of the lag-free rate can lower them."""
+    yield GaugeMetricFamily("kinetic_wall_seconds", "Time of training, without starts and stops.", lost.wall_seconds)
+    total = GaugeMetricFamily("kinetic_lost_seconds", "Time lost against the lag-free rate.", labels=["cause"])
+    for cause in ("lag", "failure", "other"):
+        total.add_metric([cause], getattr(lost, f"{cause}_seconds"))
+    yield total
+    for label, items in (("stage", lost.stages), ("host", lost.hosts)):
+        family = GaugeMetricFamily(f"kinetic_{label}_lost_seconds", f"Time lost, by {label}.", labels=[label, "cause"])
+        for item in items:
+            family.add_metric([str(getattr(item, label)), "lag"], item.lag_seconds)
+            family.add_metric([str(getattr(item, label)), "failure"], item.failure_seconds)
+        yield family
 
 
 def _collect_stages(status: RunStatus) -> Iterator[Metric]:

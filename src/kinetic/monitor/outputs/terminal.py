@@ -10,7 +10,7 @@ from rich.text import Text
 from kinetic.monitor.audit.report import AuditReport
 from kinetic.monitor.outputs.reasons import list_reasons, name_stages
 from kinetic.monitor.status.schema import RunStatus, StageStatus
-from kinetic.monitor.status.summary import describe_loss
+from kinetic.monitor.status.summary import describe_loss, describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.text import escape_text
 
@@ -110,6 +110,8 @@ def _summarize_run(status: RunStatus) -> list[Text]:
         lines.append(
             Text(escape_text(f"Bottleneck: stage {status.bottleneck_stage} {status.bottleneck_reason}"), "bold")
         )
+    if lost_time := describe_lost_time(status):
+        lines.append(Text(escape_text(lost_time)))
     if status.checkpoint_pending_stages:
         lines.append(Text(f"A checkpoint is pending at {name_stages(status.checkpoint_pending_stages).lower()}"))
     return lines

@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from kinetic.errors import ConfigError, StoreUnavailableError
 from kinetic.monitor.status.diagnosis import Diagnoser, diagnose_run, discard_replica_figures
 from kinetic.monitor.status.heartbeats import HeartbeatMeter
+from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.monitor.status.meters import IdleMeter, RateMeter, RoundTripMeter, compute_percentile
 from kinetic.monitor.status.reports import (
     create_stage_status,
@@ -204,6 +205,7 @@ class Observer:
             stages=stages,
             spares=list(map(create_worker_status, spares)),
             copy_warning=copy_warning,
+            lost_time=compute_lost_time(plan, commit_records, stale_commit_records if is_live else ()),
         )
 
     def _refresh_workers(self, commit_records: Mapping[int, CommitRecord]) -> None:

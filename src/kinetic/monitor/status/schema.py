@@ -81,6 +81,30 @@ class StageStatus(Struct, kw_only=True):
     missing_replica_count: int = 0  # of such slots, including those that no worker has ever held
 
 
+class LostTimeCause(Struct):
+    stage: int | None
+    host: str | None  # a failure domain, or "others" for those that a stage's record has no space for
+    lag_seconds: float
+    failure_seconds: float
+
+    @property
+    def total_seconds(self) -> float:
+        return self.lag_seconds + self.failure_seconds
+
+
+class LostTime(Struct, kw_only=True):
+    """The three losses add up to `wall_seconds` minus the time that the steps take at the lag-free rate."""
+
+    wall_seconds: float  # of training in the whole run, without starts and stops
+    lag_seconds: float
+    failure_seconds: float
+    other_seconds: float  # lost while no stage showed a fault
+    lag_free_microbatches_per_second: float
+    is_rate_uncertain: bool  # lag was present most of the time, so the lag-free rate was rarely observed
+    stages: list[LostTimeCause]  # like `hosts`, a division of the lag and failure seconds, with the greatest first
+    hosts: list[LostTimeCause]
+
+
 class RunStatus(Struct, kw_only=True):
     run_id: str
     state: RunState
@@ -111,6 +135,7 @@ class RunStatus(Struct, kw_only=True):
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # running workers without a stage
     copy_warning: str | None = None  # set while a saved version has fewer verified copies than `durable_copies`
+    lost_time: LostTime | None = None  # None until the lag-free rate is measured
 
     @property
     def is_training(self) -> bool:

@@ -43,6 +43,7 @@ from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
+from kinetic.protocol.stage.timekeeper import Timekeeper
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
 CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
@@ -90,6 +91,7 @@ class Leader:
         self._tested_disk_ids = self._failed_disk_ids  # those that were already listed at the newest commit
         self._saved_id = commit_record.commit.id if commit_record.commit else None
         self.followers = Followers(context)
+        self._timekeeper = Timekeeper(context, commit_record)
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution]] = deque()
@@ -233,6 +235,8 @@ class Leader:
             self._stepper.handle_tick()
         if self._plan.rule != "backprop" and self._is_space_low():
             self._release_unrequested_pins()
+        applied_count = len(self._stepper.applied) if self._stepper and not self._recomputation else None
+        self._timekeeper.handle_tick(applied_count, self.followers.members)
         self._writer.handle_tick()
         self._keeper.handle_tick(self._writer.confirmed.epoch, self._committer.list_candidates())
         self._committer.request_copies()
@@ -599,7 +603,7 @@ class Leader:
         commit_record = replace(
             commit_record, copy_count=self._repairer.copy_count, step_seconds=self._router.step_seconds
         )
-        commit_record = replace(commit_record, has_low_disk=self._has_low_disk())
+        commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), time_account=self._timekeeper.account)
         commit_record = replace(commit_record, history_limit=self._compute_history_limit())
         if not (stepper := self._stepper):
             return replace(
@@ -673,6 +677,7 @@ class Leader:
         self._detect_downstream_stall(records)
         if record := records.get(get_commit_record_key(0)):
             self._first_record = polled_records[0] = msgspec.msgpack.decode(record[0], type=CommitRecord)
+        self._timekeeper.handle_poll(self.control, polled_records.values())
         self._low_disk_stages = [
             stage for stage, item in polled_records.items() if item.has_low_disk and stage != self._context.stage
         ]

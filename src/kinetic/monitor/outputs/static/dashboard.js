@@ -15,6 +15,7 @@ const GLOSSARY = {
   "Saved at every stage": "Microbatches whose update is on disk at all stages.",
   Goodput: "The rate at which microbatches are saved at every stage. It is 0 while any stage saves nothing.",
   "Time left": "The unsaved microbatches over the mean goodput of the last 5 minutes.",
+  "Time lost": "How much sooner the run would have reached this step without lag and failures. Stops do not count.",
   "Training loss": "The real loss at the last stage. Its best is the lowest level that it has held for 128 steps.",
   "Held-out loss": "The loss of saved weights on data that is not trained on. It is not measured while a stage is cut off.",
   "Round trip": "The median time from a batch's first forward pass to the return of its true gradient, over the last 10 s.",
@@ -142,6 +143,7 @@ function drawFigures({ status, time, held_out: heldOut }) {
   const age = heldOut.length ? [`${formatDuration(Math.max(0, time - heldOut.at(-1).time))} ago`] : [];
   const formatRoundTrip = (milliseconds) => (milliseconds == null ? "–" : formatSeconds(milliseconds / 1000));
   const goodput = ["stopped", "dead", "failed"].includes(status.state) ? 0 : status.microbatches_per_second;
+  const lost = status.lost_time;
   const figures = [
     [
       "Saved at every stage",
@@ -150,6 +152,11 @@ function drawFigures({ status, time, held_out: heldOut }) {
     ],
     ["Goodput", formatRate(goodput), "microbatches a second"],
     ["Time left", formatDuration(status.remaining_seconds), "at the goodput of the last 5 minutes"],
+    [
+      "Time lost",
+      `${lost?.is_rate_uncertain ? "≈ " : ""}${formatDuration(lost && lost.lag_seconds + lost.failure_seconds)}`,
+      lost ? `of ${formatDuration(lost.wall_seconds)}: lag ${formatDuration(lost.lag_seconds)}, failures ${formatDuration(lost.failure_seconds)}` : "",
+    ],
     ["Training loss", formatNumber(status.loss, 3), "moving average"],
     [isFinal ? "Final held-out loss" : "Held-out loss", formatNumber(loss, 3), [...age, ...otherMetrics].join(", ")],
     ["Round trip", formatRoundTrip(status.round_trip_p50_ms), `last 10 s; p99 ${formatRoundTrip(status.round_trip_p99_ms)}`],
@@ -383,6 +390,17 @@ function drawStage(stage) {
   );
 }
 
+function drawLostTime({ status }) {
+  for (const [key, title] of [["stages", "Stage"], ["hosts", "Machine"]]) {
+    const causes = (status.lost_time?.[key] ?? []).filter((cause) => cause.lag_seconds + cause.failure_seconds >= 1);
+    const rows = causes.map((cause) =>
+      createRow("td", [cause.host ?? cause.stage, formatDuration(cause.lag_seconds), formatDuration(cause.failure_seconds)]),
+    );
+    getElement(`lost-${key}`).hidden = !rows.length;
+    updateElement(getElement(`lost-${key}`).querySelector("table"), createRow("th", [title, "Lag", "Failures"]), ...rows);
+  }
+}
+
 function drawSpares({ status }) {
   getElement("spares").hidden = !status.spares.length;
   const rows = status.spares.map((spare) => createRow("td", [spare.address, spare.host, spare.pid]));
@@ -425,6 +443,7 @@ function drawPage() {
   drawOverview(snapshot, currentStage);
   drawHeatMap(snapshot, currentStage);
   drawStage(snapshot.status.stages[currentStage]);
+  drawLostTime(snapshot);
   drawSpares(snapshot);
   drawCharts(snapshot);
   drawEvents(snapshot);

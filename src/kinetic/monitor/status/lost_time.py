@@ -1,0 +1,80 @@
+"""Derives the time lost to lag and to failures from the stages' `TimeAccount`s."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
+from itertools import accumulate
+
+from kinetic.monitor.status.schema import LostTime, LostTimeCause
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import Charge, CommitRecord, Fault, TimeAccount
+
+_CLEAN_SECONDS_MIN = 2.0
+_CAPACITY_QUANTILE = 0.9
+
+
+def compute_lost_time(
+    plan: Plan, commit_records: Mapping[int, CommitRecord], silent_stages: Collection[int] = ()
+) -> LostTime | None:
+    """Return None until some stage has run without a fault for long enough to measure the lag-free rate."""
+    accounts = {stage: record.time_account for stage, record in commit_records.items()}
+    measured = [
+        item for item in accounts.values() if sum(part[0] for part in item.rates.values()) >= _CLEAN_SECONDS_MIN
+    ]
+    if not measured or not (last := accounts.get(plan.stage_count - 1)):
+        return None
+    # The stage with the most lag has the fewest slow intervals that another stage has caused. It may have run ahead or
+    # drained a backlog, but the slowest stage never exceeds the lag-free rate.
+    rate = _estimate_rate(max(reversed(measured), key=_sum_lag_seconds), 0.5)
+    rate = min(rate, *(_estimate_rate(account, _CAPACITY_QUANTILE) for account in measured))
+    clock_seconds = max(account.clock_seconds for account in accounts.values())
+    gaps = {stage: clock_seconds - accounts[stage].clock_seconds for stage in silent_stages}
+    outages: list[tuple[int, Fault, float]] = []
+    slowdowns: list[tuple[int, Fault, float]] = []
+    for stage, account in accounts.items():
+        gap = Charge(("failure", commit_records[stage].leader.host), gaps.get(stage, 0.0), 0)
+        for fault, seconds, batch_count in (*account.charges, gap):
+            cost = max(0.0, seconds - batch_count / rate)
+            (outages if fault[0] == "failure" and 2 * cost > seconds else slowdowns).append((stage, fault, cost))
+    seconds = last.counted_seconds + gaps.get(plan.stage_count - 1, 0.0)
+    other_seconds, costs = max(0.0, seconds - last.counted_batches / rate), []
+    for group in (outages, slowdowns):  # Faults that overlap share what the chain has lost.
+        group_seconds = sum(cost for *_, cost in group)
+        scale = min(1.0, other_seconds / (group_seconds or 1.0))
+        costs += [(stage, fault, scale * cost) for stage, fault, cost in group]
+        other_seconds = max(0.0, other_seconds - group_seconds)
+
+    def sum_causes(get_key: Callable[[int, str], tuple[int | None, str | None]]) -> list[LostTimeCause]:
+        sums: dict[tuple[int | None, str | None], dict[str, float]] = defaultdict(lambda: defaultdict(float))
+        for stage, (kind, host), cost in costs:
+            sums[get_key(stage, host)][kind] += cost
+        causes = [LostTimeCause(*key, round(item["lag"], 2), round(item["failure"], 2)) for key, item in sums.items()]
+        return sorted(filter(lambda cause: cause.total_seconds, causes), key=lambda cause: -cause.total_seconds)
+
+    [total] = sum_causes(lambda *_: (None, None)) or [LostTimeCause(None, None, 0.0, 0.0)]
+    return LostTime(
+        wall_seconds=round(seconds, 2),
+        lag_seconds=total.lag_seconds,
+        failure_seconds=total.failure_seconds,
+        other_seconds=round(other_seconds, 2),
+        lag_free_microbatches_per_second=round(rate * plan.batch_microbatches, 3),
+        is_rate_uncertain=2 * sum(map(_sum_lag_seconds, accounts.values())) > seconds,
+        stages=sum_causes(lambda stage, _: (stage, None)),
+        hosts=sum_causes(lambda _, host: (None, host or "others")),
+    )
+
+
+def _sum_lag_seconds(account: TimeAccount) -> float:
+    return sum(charge.seconds for charge in account.charges if charge.fault[0] == "lag")
+
+
+def _estimate_rate(account: TimeAccount, quantile: float) -> float:
+    """Return the mean batches a second in the bin at `quantile`, and in its two neighbours.
+
+    Weights of seconds would favour a long stall, and weights of batches the burst after it, so a bin has their mean.
+    """
+    keys = sorted(account.rates)
+    totals = list(accumulate(math.sqrt(math.prod(account.rates[key])) for key in keys))
+    center = next(key for key, total in zip(keys, totals, strict=True) if total >= quantile * totals[-1])
+    usual = [item for key, item in account.rates.items() if abs(key - center) <= 1]
+    return sum(batch_count for _, batch_count in usual) / sum(seconds for seconds, _ in usual)

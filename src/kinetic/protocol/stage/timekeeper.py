@@ -1,0 +1,121 @@
+"""Keeps a stage's `TimeAccount`, which no decision reads. `monitor.status.lost_time` derives the lost time from it.
+
+The *job clock* runs while any leader does: each advances its own copy, and adopts a later one from the commit records
+that it polls. So a new leader learns how long its stage had none, and no two machines' clocks are compared.
+
+Time is divided into *intervals* that end with a step. One in which the stage shows a fault is charged to that fault
+with its batches, so a fault that does not lower the rate costs nothing. The others measure the lag-free rate.
+"""
+
+import copy
+import math
+from collections.abc import Iterable
+
+from kinetic.protocol.context import Context
+from kinetic.protocol.records import LAG_SLOWDOWN, Charge, CommitRecord, Control, Fault
+from kinetic.protocol.stage.followers import Follower
+
+_SLOWDOWN_MIN = 1.4  # counts once it has lasted a failure timeout, and `LAG_SLOWDOWN` after a heartbeat
+_INTERVAL_SECONDS_MIN = 0.4
+_BINS_PER_OCTAVE = 6
+_CHARGE_COUNT_MAX = 24
+
+
+class Timekeeper:
+    def __init__(self, context: Context, record: CommitRecord) -> None:
+        self._context, self._record, self.account = context, record, copy.deepcopy(record.time_account)
+        self._ticked_at, self._skipped_seconds, self._idle_seconds = context.host.now, 0.0, 0.0
+        self._has_polled = self._is_counting = self._is_stopped = False
+        self._seconds, self._batch_count = 0.0, 0  # of the open interval, unless they are charged
+        self._ends_at = context.host.now + _INTERVAL_SECONDS_MIN
+        previous = self.account.leader or context.member
+        is_handover = previous != context.member and any(
+            report.member == previous and not report.load.is_leaving for report in record.replicas
+        )
+        self._fault: Fault | None = ("lag" if is_handover else "failure", previous.host)
+        self._is_first_interval = True
+        self._slow_since: dict[str, float] = {}  # by worker id
+        self._hosts = {member.slot: member.host for member in (*record.get_members(), previous)}
+
+    def handle_poll(self, control: Control, records: Iterable[CommitRecord]) -> None:
+        if not self._has_polled:  # After a start or a resume, counting starts with the first step.
+            first_term = max(self._record.epoch, control.resumed_terms.get(self._context.stage, 0)) + 1
+            self._is_counting = self._record.term > first_term and self.account.counted_seconds > 0
+        self._has_polled, self._is_stopped = True, control.is_stopped or bool(control.failure)
+        own_seconds = self.account.clock_seconds + self._context.host.now - self._ticked_at
+        for record in records:
+            self._skipped_seconds = max(self._skipped_seconds, record.time_account.clock_seconds - own_seconds)
+
+    def handle_tick(self, applied_count: int | None, followers: list[Follower]) -> None:
+        """`applied_count` is None while the leader loads."""
+        if not self._has_polled:
+            return
+        account, plan, now = self.account, self._context.plan, self._context.host.now
+        seconds, self._ticked_at, self._skipped_seconds = now - self._ticked_at + self._skipped_seconds, now, 0.0
+        batch_count = 0 if applied_count is None else applied_count - account.applied_count
+        is_finished = account.applied_count >= plan.batch_count and batch_count >= 0
+        account.leader, account.clock_seconds = self._context.member, account.clock_seconds + seconds
+        account.applied_count += batch_count
+        self._idle_seconds = 0.0 if batch_count else self._idle_seconds + seconds
+        self._hosts |= {item.report.member.slot: item.report.member.host for item in followers}
+        if not self._is_counting or self._is_stopped or is_finished:
+            # The first change of the count may be the loading of a checkpoint.
+            self._is_counting |= batch_count > 0 and not self._is_first_interval
+            self._is_first_interval &= applied_count is None
+            self._fault, self._ends_at = None, now + _INTERVAL_SECONDS_MIN
+            return
+        account.counted_seconds += seconds
+        account.counted_batches += batch_count
+        timeout = plan.failure_timeout_seconds
+        if self._is_first_interval and self._fault:  # It is charged to the previous leader.
+            self._fault = ("failure", self._fault[1]) if seconds > timeout else self._fault
+        elif seconds > timeout:
+            self._fault = "failure", self._context.member.host
+        elif self._idle_seconds > timeout and self._fault and _waits_for_other_stage(followers):
+            return
+        else:
+            self._fault = self._find_fault(followers) or self._fault
+        self._seconds, self._batch_count = self._seconds + seconds, self._batch_count + batch_count
+        if self._fault:
+            self._add_charge(Charge(self._fault, self._seconds, self._batch_count))
+            self._seconds, self._batch_count = 0.0, 0
+        if batch_count > 0 and now >= self._ends_at:
+            if self._batch_count > 0 and self._seconds > 0:
+                key = round(_BINS_PER_OCTAVE * math.log2(self._batch_count / self._seconds))
+                seconds, batch_count = account.rates.get(key, (0.0, 0))
+                account.rates[key] = seconds + self._seconds, batch_count + self._batch_count
+            self._seconds, self._batch_count, self._fault = 0.0, 0, None
+            self._ends_at, self._is_first_interval = now + _INTERVAL_SECONDS_MIN, False
+
+    def _find_fault(self, followers: list[Follower]) -> Fault | None:
+        plan, now = self._context.plan, self._context.host.now
+        slow = sorted(
+            (item.report for item in followers if item.report.slowdown >= _SLOWDOWN_MIN), key=lambda r: -r.slowdown
+        )
+        self._slow_since = {item.member.worker_id: self._slow_since.get(item.member.worker_id, now) for item in slow}
+        slots = {item.report.member.slot for item in followers if item.is_present}
+        for slot, host in self._hosts.items():
+            if slot not in slots and not plan.is_guest(slot):
+                return "failure", host
+        for report in slow:
+            seconds_min = plan.heartbeat_seconds if report.slowdown >= LAG_SLOWDOWN else plan.failure_timeout_seconds
+            if now - self._slow_since[report.member.worker_id] > seconds_min:
+                return "lag", report.member.host
+        return None
+
+    def _add_charge(self, charge: Charge) -> None:
+        """A new fault at the limit merges the host with the shortest time into the entry without a host."""
+        charges, added = {item.fault: item for item in self.account.charges}, [charge]
+        if charge.fault not in charges and len(charges) >= _CHARGE_COUNT_MAX:
+            least = charges.pop(min((fault for fault in charges if fault[1]), key=lambda fault: charges[fault].seconds))
+            added.append(least._replace(fault=(least.fault[0], "")))
+        for fault, seconds, batch_count in added:
+            previous = charges.get(fault, Charge(fault, 0.0, 0))
+            charges[fault] = Charge(fault, previous.seconds + seconds, previous.batch_count + batch_count)
+        self.account.charges = list(charges.values())
+
+
+def _waits_for_other_stage(followers: list[Follower]) -> bool:
+    reports = [item.report for item in followers if item.is_present]
+    is_limited = any(item.pause not in (None, "leader") or item.downstream_silence_seconds for item in reports)
+    return is_limited or not any(item.inbox_batches or item.running_seconds for item in reports)

@@ -1,0 +1,85 @@
+"""The reported lost time against the simulator's truth: the time minus what the same steps take without faults."""
+
+import pytest
+
+from kinetic.monitor.status.lost_time import compute_lost_time
+from kinetic.protocol.records import Charge
+from tests.simulation.lending import scale_slowdown, start_cluster
+
+
+class Job:
+    def __init__(self, replica_count, **changes):
+        self.cluster = start_cluster(3, replica_count, pass_seconds=0.02, lends_workers=False, **changes)
+        self.run_for = self.cluster.scheduler.run_for
+        step = self.get_step()
+        self.run_for(8)
+        self._started_at, self._step = self.cluster.scheduler.now, self.get_step()
+        self._step_seconds = 8 / (self._step - step)
+
+    def get_step(self):
+        return self.cluster.get_leader(2).process.node.leader._stepper.step
+
+    def get_true_loss(self):
+        return self.cluster.scheduler.now - self._started_at - (self.get_step() - self._step) * self._step_seconds
+
+    def get_lost_time(self, silent_stages=()):
+        return compute_lost_time(self.cluster.plan, self.cluster.commit_records, silent_stages)
+
+
+def test_job_with_noisy_passes_loses_no_time():
+    job = Job(2, jitter=0.9)
+    job.run_for(10)
+    lost = job.get_lost_time()
+    assert lost.lag_seconds + lost.failure_seconds < 0.01 * lost.wall_seconds
+    assert not lost.is_rate_uncertain
+
+
+def test_slow_follower_is_charged_what_the_job_loses():
+    job = Job(3)
+    machine = job.cluster.find_machine(1, is_leader=False)
+    machine.slowdown = 10
+    job.run_for(15)
+    lost = job.get_lost_time()
+    assert lost.lag_seconds == pytest.approx(job.get_true_loss(), rel=0.15)
+    assert [(cause.stage, cause.lag_seconds) for cause in lost.stages] == [(1, lost.lag_seconds)]
+    assert [cause.host for cause in lost.hosts] == [machine.disk.host]
+    assert lost.failure_seconds == 0
+
+
+def test_overlapping_lag_is_charged_once():
+    job = Job(1)
+    for factor, seconds in ((4, 8), (1 / 4, 5)):
+        scale_slowdown(job.cluster, 0, factor)
+        scale_slowdown(job.cluster, 1, factor)
+        job.run_for(seconds)
+    lost = job.get_lost_time()
+    assert lost.lag_seconds == pytest.approx(job.get_true_loss(), rel=0.15)
+    assert {cause.stage for cause in lost.stages} == {0, 1}
+    for causes in (lost.stages, lost.hosts):
+        assert sum(cause.lag_seconds for cause in causes) == pytest.approx(lost.lag_seconds, abs=0.05)
+
+
+@pytest.mark.parametrize("stage", [0, 1, 2])
+def test_outage_is_a_failure_while_it_lasts_and_after_the_restart(stage):
+    job = Job(1)
+    machine = job.cluster.get_leader(stage)
+    job.cluster.stop_process(machine, is_power_loss=True)
+    job.run_for(10)
+    assert job.get_lost_time([stage]).failure_seconds == pytest.approx(10, rel=0.1)
+    job.cluster.start_process(machine)
+    job.run_for(10)
+    lost = job.get_lost_time()
+    assert lost.failure_seconds == pytest.approx(job.get_true_loss(), rel=0.1)
+    assert [(cause.host, cause.lag_seconds) for cause in lost.hosts] == [(machine.disk.host, 0)]
+
+
+def test_charges_of_many_machines_stay_bounded_and_keep_their_sum_and_the_greatest():
+    job = Job(1)
+    timekeeper = job.cluster.get_leader(1).process.node.leader._timekeeper
+    timekeeper._add_charge(Charge(("lag", "worst"), 50.0, 0))
+    for index in range(1000):
+        timekeeper._add_charge(Charge(("failure" if index % 2 else "lag", f"host-{index}"), 1.0, 0))
+    charges = timekeeper.account.charges
+    assert len(charges) <= 26
+    assert sum(charge.seconds for charge in charges) == 1050
+    assert Charge(("lag", "worst"), 50.0, 0) in charges
