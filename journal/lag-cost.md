@@ -1,0 +1,92 @@
+# What lag costs: lost time and the trace
+
+## Problem
+
+`status` named a lagging stage, but not what lag had cost or which machine to replace, and nothing showed why five slow
+hosts of 120 cost 56% of the goodput. Lost time needs a lag-free rate, a clock that spans outages, and a culprit. It must
+not depend on a client, add a message or a store request, or grow with the machines that come and go.
+
+## Options for lost time
+
+| Option | Verdict |
+|---|---|
+| A monitor integrates the status | A cluster's job has no monitor unless the user runs one. Not built. |
+| One leader reads all commit records and charges each interval | 150 kB and 24 ms for each poll at 48 x 20, on a thread that makes steps. Not built. |
+| The culprit passes along the chain, like `has_low_disk` | Two heartbeats for each hop, while lag moves every 2 s. Not built. |
+| The rate from a model of pass times | With 20 replicas a step is bound by latency, and followers are 10 to 16% busy. Not built. |
+| Wall clocks for the gap between two leaders | It compares machines' clocks, and a resume must say whether the stop was intended. Not built. |
+| **Each leader records seconds and batches for each of its stage's faults, and clients apply the rate** | Chosen. The charges are linear, so a better rate corrects the past. The job clock spreads through the existing polls, and stands still while no leader runs. |
+
+The stages' charges overlap: under moving lag they summed to 14.7 s where the chain lost 7.2 s. So the last stage gives the
+total, and the charges only divide it. Outages come first, since overlapping charges of lag would otherwise dilute them.
+
+## The lag-free rate
+
+Seconds lost in the simulator, with passes of 20 ms. The first three estimators were measured on slightly earlier runs.
+
+| Estimator | 4 x 3, slow follower; truth 8.3 | 6 x 1, heavy-tailed; about 8 | 6 x 1, slow stage; 13.3 | 6 x 1, slow hosts throughout; about 12 |
+|---|---|---|---|---|
+| The median batch's rate, over all of the last stage's intervals | 2.7 | 8.1 | 13.5 | 12.4 |
+| The fastest intervals, as long together as the time without a fault | 8.3 | 12.6 | 13.5 | 15.5 |
+| The highest mean of a stage outside its own faults | 8.0 | 8.1 | 18.5 | 12.4 |
+| The median batch's rate outside the faults of the stage with the most lag | 8.3 | 8.0 | 13.6 | 19.9 |
+| **The same, with weights of sqrt(seconds x batches), and at most each stage's 90th percentile** | 8.3 | 7.7 | 13.3 | 12.4 |
+
+The wrong guess was that a fast interval is a lag-free one. A chain that drains a backlog runs at up to twice its steady
+rate, and after an outage of 10 s those were most of a short job's batches: the figure was 10.2 s where the truth was 1.4.
+The limit by the slowest stage did not cure that case, as all stages sped up. The weights did.
+
+## Error
+
+The truth is the time minus what the same steps take in a run without faults. Schedules are those of `benchmarks.schedules`,
+for 20 s after 18 s and before 5 s without lag. Kills hit two leaders and one replica, each for 3 s. One seed.
+
+| Case | 6 x 1: truth | lag, failure, other | 4 x 3: truth | lag, failure, other |
+|---|---|---|---|---|
+| `none` | 0 | 0, 0, 0.1 | 0 | 0, 0, 0 |
+| `none`, passes vary by 90% | 0 | 0, 0, 2.7 | 0 | 0, 0, 1.0 |
+| `moving` | 7.4 | 7.5, 0, 0 | 6.4 | 5.9, 0, 0 |
+| `mild` | 5.1 | 0, 0, 5.1 | 4.9 | 0.2, 0, 4.6 |
+| `heavy_tailed` | 7.9 | 7.7, 0, 0 | 7.4 | 7.1, 0, 0 |
+| `slow_stage` | 13.4 | 13.1, 0, 0.2 | 4.4 | 3.9, 0, 0.3 |
+| `slow_hosts` | 11.2 | 11.1, 0, 0 | 8.7 | 8.6, 0, 0 |
+| `slow_leader`; `slow_follower` | | | 8.3; 8.4 | 8.3, 0, 0 for both |
+| Kills | 8.3 | 0, 8.5, 0 | 3.8 | 0, 3.8, 0 |
+| Power losses | 8.5 | 0, 8.6, 0 | 4.8 | 0, 4.8, 0 |
+| A stage frozen for 10 s | 10.7 | 0.5, 10.0, 0.3 | 13.1 | 2.9, 10.0, 0.1 |
+| `moving` for 30 s of 33 | 10.6 | 10.7, 0, 0 | 9.9 | 7.7, 0, 0 |
+| `slow_stage` for 30 s of 33 | 20.0 | 20.0, 0, 0 | 5.8 | 3.1, 0, 0 |
+| `slow_hosts` for 30 s of 33 | 11.9 | 12.4, 0, 0 | 10.3 | 3.7, 0, 0 |
+
+Real workers ran for 30 s, with 12 s of `benchmarks.lag` signals, on two cores of a machine with four runnable processes for each
+core. The rate of consecutive lag-free periods differed by up to 2.2 times, so the reference, which uses the mean of the periods before
+and after the lag, is itself uncertain by seconds. This needs repeating on a quiet machine.
+
+| Case | Batches a second before; after | Reference | Lag, failure |
+|---|---|---|---|
+| 2 x 1, no lag | 136; 174 | 0.0 | 0, 0 |
+| 2 x 1, no lag injected, but other programs halved the rate | 127; 57 | 1.6 | 9.9, 0 (before the last change of the weights) |
+| 3 x 2, no lag | 212; 226 | 1.0 | 2.2, 0 |
+| 2 x 1, `slow_stage` | 179; 250 | 9.8 | 11.0, 0; 10.1 at the slow stage |
+| 2 x 1, `moving` | 146; 113 | 3.6 | 8.5, 0 |
+| 3 x 2, two kills | 83; 120 | 2.2 | 0.5, 1.6 |
+| 3 x 2, two workers frozen for 6 s | 255; 209 | 4.9 | 8.4, 2.0 |
+
+Counting every slowdown of 1.4 at once attributed `mild` correctly, but gave 2.3 to 5.0 s of lag in three real runs without
+any. A slowdown must therefore last. A stage that cannot commit was first charged with a failure, which blamed healthy
+machines for a frozen neighbour's disk; such time is now `other`.
+
+Open: a job that always has a slow host never shows its lag-free rate. The trace's waits could give each stage's time
+for a step without waiting for others, whose greatest is that rate.
+
+## The trace
+
+| Choice | Reason |
+|---|---|
+| Three exchanges (clock, start, fetch), and no link in between | A link closes after a failure timeout of silence, which would lose the events of exactly the frozen worker. |
+| Jobs carry a label, and waits, roles and commits are polled after each turn | The protocol gets no tracing calls, and the simulator ignores the label. |
+| Transfers and requests are async events | Perfetto requires the complete events of a track to nest. |
+| Flow events lie in the middle of their pass | At its start, they could bind to the previous slice. |
+
+Perfetto 52 imported a trace of 3 x 2 workers with 4,095 events and 451 arrows, and no import error. It does not order the track
+groups by `process_sort_index`.
