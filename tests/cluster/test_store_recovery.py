@@ -105,6 +105,22 @@ def test_running_job_outlasts_the_deletion_of_etcd_and_exports_every_batch(creat
     job.assert_audit_passes()
 
 
+def test_new_machine_that_awaited_the_store_joins_the_running_job(create_cluster_job, etcd):
+    job = create_cluster_job()
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    saved_records = job.wait_for_progress()
+    with stop_processes([process.pid for machine in machines.values() for process in machine.list_descendants()]):
+        etcd.stop_member(0)
+        shutil.rmtree(etcd.directory / "member0")
+        new_machine = job.start_worker("e")
+        wait_until(lambda: "is unavailable" in new_machine.read_output())
+        etcd.start_member(0)
+        wait_until(lambda: re.search("The store has no job|serving stage", new_machine.read_output()))
+    assert_job_continues(job, saved_records)
+    assert all(machine.process.poll() is None for machine in [*machines.values(), new_machine])
+
+
 def test_restored_store_gets_the_settings_of_a_later_resume(create_cluster_job, etcd, tmp_path):
     job = create_cluster_job()
     machines = start_machines(job, "abcd")

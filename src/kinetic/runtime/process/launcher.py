@@ -42,6 +42,7 @@ from kinetic.runtime.user_process import get_user_process
 
 _LOOPBACK_HOST = "127.0.0.1"
 _JOIN_TIMEOUT_SECONDS = 300.0
+_JOB_RECORD_TIMEOUTS = 6
 START_TIMEOUTS = 400  # a machine that checks the job for this many failure timeouts may lose its slots to spares
 
 T = TypeVar("T")
@@ -127,8 +128,10 @@ def run_cluster_workers(
     checkpoint = _retry_store(open_checkpoint)
     directories = [data_directory.absolute() / str(index) for index in range(process_count)]
     with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
-        _retry_store(unfenced_store.compact_history)
+        had_outage = _wait_for_store(unfenced_store)
         _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
+        if had_outage:
+            _wait_for_job_record(unfenced_store, config)
         startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
         can_train = True
         try:
@@ -193,6 +196,26 @@ def _retry_store(function: Callable[[], T]) -> T:
                 raise
             logger.warning("%s", error)
             time.sleep(1)
+
+
+def _wait_for_store(store: GuardedStore) -> bool:
+    """Compact the store's history as soon as it answers. Return whether it was unavailable at first."""
+    with suppress(StoreUnavailableError):
+        store.compact_history()
+        return False
+    _retry_store(store.compact_history)
+    return True
+
+
+def _wait_for_job_record(store: Store, config: JobConfig) -> None:
+    """A store may return empty from an outage. Let running workers restore their job before this one creates a run."""
+    if _retry_store(lambda: read_job(store))[0]:
+        return
+    seconds = _JOB_RECORD_TIMEOUTS * max(config.cluster.failure_timeout_seconds or 0.0, 1.5)
+    logger.warning("The store has no job. A new run starts in %.0f s, unless running workers restore theirs.", seconds)
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline and not _retry_store(lambda: read_job(store))[0]:
+        time.sleep(0.2)
 
 
 def _raise_failure(store: Store) -> None:
