@@ -31,10 +31,13 @@ its process exits. Nine scripted cases passed at once. The random groups then br
 | A commit landed on the disk while it was leaving the roster. | The check is repeated after that step. |
 | The timeout of 40 F ran during the leader's own slow save, and during a long copy that failed. | It counts from the end of the save, and from the end of any copy. |
 | A copy of 24 s looked like 24 s of silence of the store, since no poll had been sent. | Only unanswered polls count. |
-| With fewer than a quorum of the roster left, no replacement could join. | A leaving disk removes itself from the roster. The operator is still needed if fewer than `durable_copies` domains stay. |
+| With fewer than a quorum of the roster left, no replacement could join. | A leaving disk removes itself from the roster. Its quorum also falls as machines leave; see [recovery.md](recovery.md). |
 
 Real processes found one more. After a recovery every worker restarts, and refused one link. The leaving disk excluded those workers for good and
 gave up with the only copy. Silent disks are now asked again for 4 F while no copy would stay.
+
+With versions of 41 MB, three holders that left together had put a first copy of the version and of the pin on a staying disk after 2.4 s, and exited after 11 s
+(one run). A run with 305 MB was abandoned before the signal, for lack of processor time and disk space. SIGTERM to all six machines of a small job takes 2.0 to 2.4 s, against 1.6 to 1.7 s in 0.3.1.
 
 ## Step records
 
@@ -61,6 +64,22 @@ the worker's slot across a restart of the whole job, so it is only marked. With 
 
 Waiting for every busy leader was the simplest fix, but one machine could then not leave during another's long pass. The supervisor now marks its workers' slots
 as leaving. That was half of the bug: after the stall, the leader took its own 30 s step for a hang and resigned with the unsaved steps.
+
+## The acceptance run
+
+`python -m tests.promises.replacement --data SHARDS` on the spoken digits with 24 augmented copies, 4 x 3 machines, one pair of runs a row. The times are from a fault to the completion
+of a new batch. Every run finished, and passed the audit.
+
+| Frames | Restore | Deletion | SIGTERM to 4 machines; their exit | Held-out loss | Without faults |
+|---|---|---|---|---|---|
+| 4 million | 3.6 s | 6.3 s | 12.9 s; 2.5 s | 0.839 | 0.817 |
+| 6 million | 15.9 s | 8.3 s | 14.9 s; 3.0 s | 0.999 | 0.988 |
+| 6 million, another seed | 13.8 s | 8.9 s | 24.1 s; 4.2 s | 0.992 | 0.970 |
+| 10 million | 51.7 s | 18.3 s | 17.5 s; 3.4 s | 1.069 | 1.095 |
+
+The held-out loss rises with the length, because this model overfits, so the comparison is weak. The observer flagged each run with faults, although no step was lost. In the first, it read the restored
+store before its recovery. In the next two, `status` showed that store's counters while it said that the store must be rebuilt. In the last, a recovery ended during a call of `status`, which then showed 0 saved steps
+without that reason. `status` now asks before it reads, too.
 
 ## The supervisor
 

@@ -90,6 +90,8 @@ class Observer:
     def read_status(self) -> RunStatus:
         started_at = time.monotonic()
         try:
+            # A recovery may end during this call, and leave the records that were read before it unexplained.
+            recovery_reason = None if self._run.access.run_directory else describe_recovery(self._run.store)
             records, control = self._run.read_commit_revisions(), self._run.read_control()
         except StoreUnavailableError:
             self._heartbeats.clear_revisions()  # The leaders could not write heartbeats either.
@@ -158,8 +160,8 @@ class Observer:
         directory = self._run.access.run_directory
         if is_live and stale_commit_records and directory and (error := _find_space_error(Path(directory))):
             reason = f"the disk of {directory} is full ({error}), so no stage can save"  # nor report that in the store
-        if has_workers and run_state != "running":
-            reason = describe_recovery(self._run.store) or reason
+        if has_workers and (recovery_reason or run_state != "running"):
+            reason = describe_recovery(self._run.store) or recovery_reason or reason
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
             self._reset_progress_meters()
         first_reports = commit_records[0].replicas if 0 in commit_records else ()
