@@ -76,9 +76,11 @@ of a new batch. Every run finished, and passed the audit.
 | 6 million | 15.9 s | 8.3 s | 14.9 s; 3.0 s | 0.999 | 0.988 |
 | 6 million, another seed | 13.8 s | 8.9 s | 24.1 s; 4.2 s | 0.992 | 0.970 |
 | 10 million | 51.7 s | 18.3 s | 17.5 s; 3.4 s | 1.069 | 1.095 |
+| 2.8 million, after the fixes below | 25.1 s | 11.0 s | 14.4 s; 4.1 s | 0.871 | 0.823 |
 
-The held-out loss rises with the length, because this model overfits, so the comparison is weak. The observer flagged each run with faults, although no step was lost. In the first, it read the restored
-store before its recovery. In the next two, `status` showed that store's counters while it said that the store must be rebuilt. In the last, a recovery ended during a call of `status`, which then showed 0 saved steps
+The held-out loss rises with the length, because this model overfits, so the comparison is weak. The last row is 5.8% worse, which exceeds the script's tolerance of 3%; the cause is not isolated.
+The observer found nothing in that run. It flagged the four before it, although no step was lost. In the first, it read the restored
+store before its recovery. In the next two, `status` showed that store's counters while it said that the store must be rebuilt. In the fourth, a recovery ended during a call of `status`, which then showed 0 saved steps
 without that reason. `status` now asks before it reads, too.
 
 ## The supervisor
