@@ -300,7 +300,7 @@ class AlignmentChecker:
         self._cluster, self._plan = cluster, cluster.plan
         self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
-        self.may_lose_pins = True  # in a recovery of the store, or with their disks
+        self.may_lose_pins = True  # with their disks, or since an earlier release had none
         self.has_lost_pin = False  # no copy of a common cut was reachable for 10 failure timeouts
 
     def check_forward(self, batch, state):
@@ -344,8 +344,7 @@ class AlignmentChecker:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
         cluster = self._cluster
-        has_recovered = any(record.epoch for record in cluster.commit_records.values())
-        may_lack_pins = self.may_lose_pins and (cluster.is_resumed or has_recovered or self.has_lost_pin)
+        may_lack_pins = self.may_lose_pins and (cluster.is_resumed or self.has_lost_pin)
         is_exact = self.is_failure_free or not may_lack_pins
         prefix = (1 << expected[0]) - 1
         for version in versions:
@@ -461,8 +460,13 @@ class ConsistencyChecker:
         self._checked_pins = set()
 
     def check_recovered_pins(self, stage, pins):
-        if any((stage, pin.id, pin.sha256, pin.state) not in self._checked_pins for pin in pins):
-            raise Violation("P5", f"a recovery of stage {stage} lists a version that was never pinned")
+        """Under `backprop`, a recovery may also pin a file whose weights were saved with exactly the cut's batches."""
+        for pin in (pin for pin in pins if (stage, pin.id, pin.sha256, pin.state) not in self._checked_pins):
+            if self._cluster.plan.rule != "backprop":
+                raise Violation("P5", f"a recovery of stage {stage} lists a version that was never pinned")
+            state = self._cluster.registry.load_state(decode_version(self.read_pin(stage, pin))[1])
+            if state not in self._histories[stage].states or state.applied != (1 << pin.state.pinned_cut) - 1:
+                raise Violation("P5", f"a recovery of stage {stage} pins {pin.id}, which is no saved state of its cut")
 
     def check_pins(self, stage, previous_pins, commit_record):
         for pin in commit_record.pins:

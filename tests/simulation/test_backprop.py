@@ -7,7 +7,6 @@ import pytest
 from kinetic.protocol.messages import Backward
 from kinetic.protocol.stage.recomputation import select_start_pin
 from tests.simulation.faults import Faults
-from tests.simulation.model import Violation
 from tests.simulation.progress import await_recovery, run_for, run_until
 from tests.simulation.runs import check_audit, finish_job, run_seed, start_training
 from tests.simulation.scenario import create_cluster
@@ -117,20 +116,23 @@ def test_backprop_is_exact_if_the_stages_exit_or_crash_one_after_another(gap_sec
     check_audit(cluster)
 
 
-PINS_ARE_LOST = pytest.mark.xfail(strict=True, raises=Violation, reason="bug 520: only the store lists the pins")
-
-
-@pytest.mark.parametrize("is_empty", [False, pytest.param(True, marks=PINS_ARE_LOST)])
-def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_store(is_empty):
-    cluster = start_exact_run(replica_count=1, commit_seconds=1.0)
+@pytest.mark.parametrize("replica_count", [1, 2])
+@pytest.mark.parametrize("snapshot", ["current", "old", "empty"])
+def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_store(snapshot, replica_count):
+    cluster = start_exact_run(replica_count=replica_count, commit_seconds=1.0)
     faults = Faults(cluster)
-    run_for(cluster, 3)
-    run_until(cluster, lambda: len({record.commit.state.step for record in cluster.commit_records.values()}) > 1)
-    for machine in cluster.machines:
-        faults.restart_machine(machine, 0.5, is_power_loss=False)
-    cluster.store.replace_server({} if is_empty else dict(cluster.store.records))
+    for _ in range(2):
+        old_records = dict(cluster.store.records)
+        run_for(cluster, 3)
+        run_until(cluster, lambda: len({record.commit.state.step for record in cluster.commit_records.values()}) > 1)
+        for machine in cluster.machines:
+            faults.restart_machine(machine, 0.5, is_power_loss=False)
+        records = {"current": dict(cluster.store.records), "old": old_records, "empty": {}}
+        cluster.store.replace_server(records[snapshot])
+        await_recovery(cluster, faults)
     finish_job(cluster, faults)
-    assert cluster.statistics["recoveries"] == 1
+    assert cluster.statistics["recoveries"] == 2
+    check_audit(cluster)
 
 
 def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():

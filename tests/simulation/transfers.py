@@ -49,21 +49,22 @@ class FileService:
         ]
         self._call_later(0, on_result, CheckResult(disk.worker_id, disk.host, valid_ids, self._process.is_leaving))
 
-    def survey_disk(self, address, epoch, on_result):
-        self._call_service(address, ("serve_survey", epoch), on_result)
+    def survey_disk(self, address, epoch, lists_pins, on_result):
+        self._call_service(address, ("serve_survey", epoch, lists_pins), on_result)
 
-    def serve_survey(self, epoch, on_result):
+    def serve_survey(self, epoch, lists_pins, on_result):
         disk, previous = self._process.disk, self._process.disk.state
         if disk.is_full and epoch > previous.epoch:
             self._call_later(0, on_result, None)
             return
         disk.state = previous.raise_epoch(epoch)
-        versions = {
-            stage: VersionFile(stage, commit_id, compute_checksum(data), *result)
+        versions = [
+            VersionFile(stage, commit_id, compute_checksum(data), *result)
             for (stage, commit_id), data in sorted(disk.files.items())
             if (result := verify_version(data))
-        }
-        files = list(disk.files), list(versions.values())
+        ]
+        pins = tuple(file for file in versions if lists_pins and file.can_be_pin)
+        files = list(disk.files), list({file.stage: file for file in versions}.values()), pins
         report = DiskReport(disk.worker_id, disk.host, previous.epoch, previous.roster, False, *files)
         self._call_later(self._process.machine.read_seconds, on_result, report)
 

@@ -45,6 +45,7 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
+from kinetic.protocol.recovery.common_cut import find_common_pins
 from kinetic.protocol.recovery.selection import Selection, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
@@ -202,7 +203,8 @@ class Coordinator:
         stored = {
             keys[key]: msgspec.msgpack.decode(records[key][0], type=CommitRecord) for key in keys if key in records
         }
-        calls = {member.address: partial(self._host.survey_disk, member.address, epoch) for member in members}
+        lists_pins = bool(epoch) and self._plan.rule == "backprop"
+        calls = {item.address: partial(self._host.survey_disk, item.address, epoch, lists_pins) for item in members}
         answers: dict[str, DiskReport | None] = await gather_calls(calls)
         # A disk may answer at several addresses. One that another coordinator has fenced has made no promise.
         addresses = {item.worker_id: address for address, item in sorted(answers.items()) if item}
@@ -246,10 +248,11 @@ class Coordinator:
         await overwrite_record(
             self._host, ROSTER_KEY, msgspec.json.encode(RosterRecord(0, roster)), self._list_guards()
         )
+        pins = find_common_pins(self._plan, list(survey.reports.values()), selection.versions, survey.stored)
         for stage in range(self._plan.stage_count):
             commit = commits.get(stage)
             record = _create_commit_record(survey, stage, epoch, commit if isinstance(commit, Commit) else None)
-            value = msgspec.msgpack.encode(record)
+            value = msgspec.msgpack.encode(_set_common_pin(record, pins[stage]) if stage in pins else record)
             await overwrite_record(self._host, get_commit_record_key(stage), value, self._list_guards())
 
     async def _save_version(
@@ -307,3 +310,11 @@ def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commi
     if min(counts, default=0) < (record.common_cut or 0):  # A loss of saved steps was accepted.
         record = replace(record, common_cut=None)
     return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)
+
+
+def _set_common_pin(record: CommitRecord, pin: Commit) -> CommitRecord:
+    """A pin of the same cut that `record` has kept stays, since an export may name it."""
+    if record.commit and record.commit.sha256 == pin.sha256:  # Only under its new id must it have `durable_copies`.
+        pin = record.commit
+    pins = {item.state.pinned_cut: item for item in (pin, *record.pins)}
+    return replace(record, pins=tuple(pins[cut] for cut in sorted(pins)), common_cut=pin.state.pinned_cut)

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.protocol.host import CopyRequest, Guard, Records, StoreHost
+from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.records import NO_COMMIT_ID, CommitId, Roster, StageState
 
 STATE_KEY = "recovery/state"
@@ -65,6 +66,12 @@ class VersionFile(Struct, frozen=True, array_like=True):
     state: StageState
     is_verified: bool  # by its own checksum, which files before format version 5 lack
 
+    @property
+    def can_be_pin(self) -> bool:
+        """Whether it is intact and has applied exactly the batches below its `pinned_cut`."""
+        applied, cut = decode_ids(self.state.applied), self.state.pinned_cut
+        return self.is_verified and len(applied) == cut and contains_prefix(applied, cut)
+
 
 class DiskReport(Struct, frozen=True, array_like=True):
     worker_id: str
@@ -74,6 +81,7 @@ class DiskReport(Struct, frozen=True, array_like=True):
     is_damaged: bool  # it has lost its epoch and its roster
     file_ids: list[tuple[int, CommitId]]  # the stage and id of every version file
     versions: list[VersionFile]  # each stage's readable files, down to the newest that is verified
+    pins: tuple[VersionFile, ...] = ()  # with `lists_pins`, every file that `can_be_pin`
 
 
 class RecoveryHost(StoreHost, Protocol):
@@ -87,8 +95,13 @@ class RecoveryHost(StoreHost, Protocol):
     def add_trust(self, guards: Sequence[Guard], on_result: Callable[[bool | None], None]) -> None:
         """Make `TRUSTED_PROCESS` hold in the process that executes this request, if `guards` hold there."""
 
-    def survey_disk(self, address: str, epoch: int, on_result: Callable[[DiskReport | None], None]) -> None:
-        """If `epoch` is above the disk's, it first durably refuses all writes of lower terms."""
+    def survey_disk(
+        self, address: str, epoch: int, lists_pins: bool, on_result: Callable[[DiskReport | None], None]
+    ) -> None:
+        """If `epoch` is above the disk's, it first durably refuses all writes of lower terms.
+
+        With `lists_pins`, it reads all of its version files instead of the newest.
+        """
 
 
 def decode_state(records: Records) -> tuple[RecoveryState, int]:

@@ -27,8 +27,10 @@ class _WorkerHost(ThreadedHost):
         super().__init__(store)
         self._versions, self._loop = versions, asyncio.get_running_loop()
 
-    def survey_disk(self, address: str, epoch: int, on_result: Callable[[DiskReport | None], None]) -> None:
-        self._call_disk(self._versions.survey_disk(address, epoch), on_result)
+    def survey_disk(
+        self, address: str, epoch: int, lists_pins: bool, on_result: Callable[[DiskReport | None], None]
+    ) -> None:
+        self._call_disk(self._versions.survey_disk(address, epoch, lists_pins), on_result)
 
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
         self._call_disk(self._versions.write_roster(address, roster), on_result)

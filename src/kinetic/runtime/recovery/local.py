@@ -63,11 +63,13 @@ class _DirectoryHost(ThreadedHost):
         records = {prefix + worker.member.worker_id: (msgspec.msgpack.encode(worker), 0) for worker in workers}
         self._call_store(lambda: records, on_result)
 
-    def survey_disk(self, address: str, epoch: int, on_result: Callable[[DiskReport | None], None]) -> None:
+    def survey_disk(
+        self, address: str, epoch: int, lists_pins: bool, on_result: Callable[[DiskReport | None], None]
+    ) -> None:
         def create_report() -> DiskReport:
             if epoch:  # A new directory is created only once the recovery may continue.
                 self._disks[address].save_identity(self._identities[address])
-            return self._disks[address].create_report(epoch)
+            return self._disks[address].create_report(epoch, lists_pins)
 
         self._call_disk(create_report, on_result)
 

@@ -43,7 +43,7 @@ from kinetic.protocol.version_format import (
     select_obsolete_files,
     select_unlisted_files,
 )
-from kinetic.runtime.storage.disk_state import DiskStateFile, read_newest_versions, read_version_file
+from kinetic.runtime.storage.disk_state import DiskStateFile, read_newest_versions, read_pins, read_version_file
 from kinetic.runtime.storage.files import (
     PARTIAL_SUFFIX,
     FileWriter,
@@ -209,11 +209,12 @@ class Disk(DiskReader):
                 "leader was replaced, or the store has gone back in time and needs `kinetic recover --force`"
             )
 
-    def create_report(self, epoch: int) -> DiskReport:
+    def create_report(self, epoch: int, lists_pins: bool = False) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
         state, file_ids = self._state_file.raise_epoch(epoch), self.list_version_ids()
         versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self._state_file.is_damaged
-        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, is_damaged, file_ids, versions)
+        pins = read_pins(file_ids, self.get_version_path) if lists_pins else ()
+        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, is_damaged, file_ids, versions, pins)
 
     def write_roster(self, roster: Roster) -> str:
         """Return the worker's id."""

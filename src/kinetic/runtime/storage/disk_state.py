@@ -62,6 +62,14 @@ def read_newest_versions(
     return versions
 
 
+def read_pins(
+    file_ids: Iterable[tuple[int, CommitId]], get_path: Callable[[int, CommitId], Path]
+) -> tuple[VersionFile, ...]:
+    """Return `DiskReport.pins`."""
+    files = (VersionFile(*item, *version) for item in file_ids if (version := read_version_file(get_path(*item))))
+    return tuple(file for file in files if file.can_be_pin)
+
+
 def read_version_file(path: Path) -> tuple[str, StageState, bool] | None:
     """Return the file's SHA-256, its state and whether it has a checksum, or None if it is missing or damaged."""
     with suppress(OSError, ValueError):  # An empty file cannot be mapped.

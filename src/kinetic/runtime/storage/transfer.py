@@ -55,6 +55,7 @@ class VersionsChecked(_Message):
 
 class SurveyDisk(_Message):
     epoch: int
+    lists_pins: bool
 
 
 class DiskSurveyed(_Message):

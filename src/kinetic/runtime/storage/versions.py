@@ -143,9 +143,9 @@ class VersionService:
             return (await channel.receive(transfer.VersionsChecked)).result
         return None
 
-    async def survey_disk(self, address: str, epoch: int) -> DiskReport | None:
+    async def survey_disk(self, address: str, epoch: int, lists_pins: bool) -> DiskReport | None:
         with suppress(TransferError), open_channel(self._network, address) as channel:
-            channel.send(transfer.SurveyDisk(epoch))
+            channel.send(transfer.SurveyDisk(epoch, lists_pins))
             return (await channel.receive(transfer.DiskSurveyed)).report
         return None
 
@@ -294,7 +294,8 @@ class VersionService:
         elif isinstance(message, transfer.CheckVersions):
             channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
         elif isinstance(message, transfer.SurveyDisk):
-            channel.send(transfer.DiskSurveyed(await self._call_disk(self._disk.create_report, message.epoch)))
+            report = await self._call_disk(self._disk.create_report, message.epoch, message.lists_pins)
+            channel.send(transfer.DiskSurveyed(report))
         elif isinstance(message, transfer.WriteRoster):
             channel.send(transfer.RosterWritten(await self._call_disk(self._disk.write_roster, message.roster)))
         elif isinstance(message, transfer.OpenVersion):
