@@ -34,9 +34,25 @@ all stored, they must be recomputed from a step that every stage has.
   The first real resume waited for the timeout and ended at a held-out accuracy of 0.0962 instead of 0.0961. Loads now say that they are of a pin.
 - **The checker** assumed that a step starts at a multiple of the step size, which a restore with another size breaks.
 
-The simulator required exact gradients only in scripted tests and fault-free runs. It now requires them in every run, except after a recovery of
-the store, a resume of an old format, or the loss of a pin. A recovery from an empty or old store does not look for pins on the disks (bug 520).
-It could take the highest common cut in the stages' newest versions, but must not adopt an unacknowledged file of the same cut.
+The simulator required exact gradients only in scripted tests and fault-free runs. It now requires them in every run, except after a resume of an
+old format or the loss of a pin.
+
+## After a loss of the store
+
+Only the store listed the pins (bug 520). Under `backprop`, the fenced survey now also reports every file that has applied exactly the batches
+below its `pinned_cut`, in a field that the selection of versions does not read. Other rules read no further file.
+
+| Choice of the cut | Result |
+|---|---|
+| The lowest `pinned_cut` of the selected versions | Rejected on paper: another stage may have missed that cut after a failover. |
+| The highest cut of which every stage has a file | Rejected on paper: a stage that missed it may have an unacknowledged file of it. |
+| A list of pins in each version's state | Exact, but not built: it changes the format and every commit. |
+| **The highest cut whose files are provably ancestors, or else the lowest** | Chosen. The newest file of a version's own `pinned_cut` is one, and so is any file with a successor in its term. |
+
+The fallback can still take an unacknowledged file. That has the same steps from the same weights, and differs only in the order of sums.
+
+The stricter checker was run on `backprop` seeds alone, and seed 567 failed without any recovery. Between its claim and its own first sync, a
+new leader ran a replay with the previous term's newest weights, of a step that was rolled back. It now waits for that sync.
 
 ## Samples
 

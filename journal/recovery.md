@@ -20,7 +20,7 @@ quorum of a roster of disks, and take each stage's highest valid file. This entr
 | Sync the new roster on D domains | On all but Q - 1. | By reasoning, D is too few. With D = 2, roster {a, b, c, d} and a pending removal to {a, b} only on a, a recovery without a may write only c and d. The next one hears a and b, takes {a, b} for complete, and loses the first one's commits. The model's 20,000 runs had not hit this. |
 | Write each version again | A hard link under the id (epoch, 0). A reduced `complete` goes only into the commit record. | The bytes and the SHA-256 stay the same, so a local restart copies nothing. The reduction is repeated from the files, with the same result. |
 | A disk waits for running writes at the fence | A write checks the epoch again after it has published its file. | No lock: a file is in the report, or its write is not acknowledged. |
-| Drop all pins | Keep them if the stored record is at most one commit behind. | Every local start is a recovery, and exact `backprop` needs its pins. After a real loss of the store they are still dropped (bug 520). |
+| Drop all pins | Keep them if the stored record is at most one commit behind. | Every local start is a recovery, and exact `backprop` needs its pins. After a real loss of the store, those of its common cut are [found on the disks](common-cut.md#after-a-loss-of-the-store). |
 | Every worker is in the roster | Only replicas. | A spare that has left cannot delay a recovery (322). |
 | Q from all domains of the roster | From those that were running at its last change. On one machine Q is D. | See below. A launcher has no rival, so it needs no intersecting quorums. |
 | A new resume id | An epoch beside the resume id | A launcher and its supervisor outlast a recovery. Only workers restart. |

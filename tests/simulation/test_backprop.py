@@ -71,6 +71,10 @@ def test_backprop_is_exact_with_an_overdue_replica_and_no_fault():
     run_seed(6149)
 
 
+def test_new_leader_replays_no_batch_with_the_previous_terms_weights_before_its_own_sync():
+    run_seed(567)
+
+
 @pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (20 * 2000, 13), (1, 5)])
 def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer_bytes, count_max):
     """The bound is half of the buffer and at least 2 steps, 2 more up to the next cut, and the newest version."""

@@ -219,6 +219,7 @@ class Node:
 
     def _start_term(self, commit_record: CommitRecord, revision: int) -> None:
         self.leader = self._create_leader(commit_record, revision)
+        self.replica.history.claimed_term = commit_record.term
         self._follow_leader(commit_record.term, self.context.member.address)
         self.leader.handle_tick()
 

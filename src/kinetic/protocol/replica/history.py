@@ -24,6 +24,7 @@ class WeightsHistory:
     def __init__(self, context: Context, spill: Spill | None) -> None:
         self._context, self._plan, self._spill = context, context.plan, spill
         self.is_leading: Callable[[], bool] = lambda: False
+        self.claimed_term = 0  # the newest that this node has led
         self._weights: dict[int, Weights] = {}  # by `open_step`
         self._resident_steps: set[int] = set()  # the keys of `_weights` whose data is in memory
         self._version_bytes = self._term = self._first_step = 0
@@ -84,8 +85,10 @@ class WeightsHistory:
         """Return the weights for a batch of `step`, or None while they are being requested."""
         if self._plan.rule != "backprop" or step >= newest.open_step:
             return newest
-        if step in self._weights or self.is_leading():
-            return self._weights.get(step, newest)
+        if step in self._weights:
+            return self._weights[step]
+        if self.is_leading():  # Until its own first sync, `newest` may be of a step that the new term has rolled back.
+            return newest if self._term >= self.claimed_term else None
         if self._fetched and self._fetched[0] == step:
             return self._fetched[1] or newest
         if not self._link and self._context.host.now >= self._request_retry_at:
