@@ -22,7 +22,7 @@ Only the chosen ones were built; the reasons against the others are arguments, n
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Labels of a data factory | Uninterpreted, once the model's factory has shown that its loss takes the batch | Interpreting them and keeping a copy. That still refuses multi-hot labels, padding with -1 and four dimensions. The price of the choice: the data's digests can differ between the two forms, so a run cannot always change between them (545). |
+| Labels of a data factory | Uninterpreted, once the model's factory has shown that its loss takes the batch | Interpreting them and keeping a copy. That still refuses multi-hot labels, padding with -1 and four dimensions. The price of the choice: the data's digests can differ between the two forms, so a run that changes between them compares its data in the previous form, and then reads it again for new digests (545). |
 | The count at earlier stages | An estimate: the size of the batch with the most constant ratio to the dry run's counts. The true count returns with the gradient, as a measured denominator does. | Calling the loss at stage 0, which costs a loss for each batch and needs the outputs' shapes. |
 | The head | It imitates each output's shape, and takes the time axis from the batch axis that always had its size. | Requiring `create_head`, which would make the remedy for a refusal harder than the refused program. |
 | Causal labels | Refused, if the labels equal an input token and changing that token changes its output. `compute_causal_lm_loss` is the one-line remedy. | Shifting by default, which is wrong for an autoencoder of tokens. Comparing labels and inputs alone, which refuses a model that shifts its own input. |

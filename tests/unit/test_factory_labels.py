@@ -309,6 +309,44 @@ def test_evaluation_refuses_a_trained_example_that_is_now_held_out(
         assert evaluate_model(job, parameters, None) == pytest.approx(expected)
 
 
+def build_regression_corpus(path):
+    examples = [(np.full(4, target, "f"), target) for target in np.load(path)]
+    return Corpus(examples[:300], examples[300:])
+
+
+def compute_batch_loss(outputs, batch):
+    return (outputs[:, 0] - batch["labels"]).square().sum(), len(outputs)
+
+
+def build_regression_model(path):
+    loss = compute_batch_loss if json.loads(Path(path).read_text()) else torch.nn.MSELoss()
+    return Pipeline([torch.nn.Linear(4, 8), torch.nn.Linear(8, 1)], loss=loss)
+
+
+@pytest.mark.parametrize("took_batch", [False, True])
+def test_loss_may_gain_or_lose_its_batch_parameter_while_edited_data_is_refused(tmp_path, took_batch):
+    np.save(data_path := tmp_path / "targets.npy", targets := np.random.default_rng(0).random(320, "f"))
+    (loss_path := tmp_path / "takes_batch.json").write_text(json.dumps(took_batch))
+    settings = [f"data.factory={__name__}:build_regression_corpus", f"data.arguments.path={data_path}"]
+    settings += [f"model.factory={__name__}:build_regression_model", f"model.arguments.path={loss_path}"]
+    config = load_config(None, [*settings, "data.microbatch_frames=2", "training.rule=backprop"])
+    stored = resolve_job(config, [], None, None)
+    parameters = create_initial_parameters(stored.config, [], stored.model_profile)
+    expected_loss = evaluate_model(stored, parameters, None)["loss"]
+    loss_path.write_text(json.dumps(not took_batch))
+    resumed = resolve_job(config, [], stored, None)
+    assert resumed.config.data.keeps_labels != took_batch
+    assert resolve_job(config, [], resumed, None).data_digest == resumed.data_digest
+    assert evaluate_model(stored, parameters, None)["loss"] == pytest.approx(expected_loss)
+    targets[[7, 310]] = targets[[310, 7]]
+    np.save(data_path, targets)
+    for job in (stored, resumed):
+        with pytest.raises(ConfigError, match="differs from the data that was trained on"):
+            resolve_job(config, [], job, None)
+        with pytest.raises(ConfigError, match="may have been trained on"):
+            evaluate_model(job, parameters, None)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 80: clips of one shape count as one frame each")
 def test_clips_that_are_cropped_to_one_length_fill_a_microbatch_by_their_frames(open_corpus):
     examples = [(np.ones((100, 2)), index % 2) for index in range(60)]

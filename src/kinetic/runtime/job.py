@@ -342,6 +342,8 @@ def is_held_out_untrained(job: Job, dataset: Dataset, settings: DataSettings) ->
     """Return whether `dataset`, which was opened with `settings`, holds out no example that `job` has trained on."""
     if not (job.data_sample and isinstance(dataset, ShardDataset | FactoryDataset)):
         return True
+    if isinstance(dataset, FactoryDataset) and dataset.keeps_labels != settings.keeps_labels:
+        dataset = FactoryDataset(settings, job.config.training.seed, None, 1)  # The digests cover that form of labels.
     return _create_verifier(job, dataset, settings).is_held_out_untrained(job.data_layout_fingerprint, job.data_sample)
 
 
@@ -397,6 +399,25 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
         remedy = " To continue with these settings, start a new run with --from CHECKPOINT." if is_restorable else ""
         error_type = DataConfigError if has_other_data else ConfigError
         raise error_type(f"cannot {action}: {'; '.join(differences)}. Nothing was changed.{remedy}")
+
+
+def validate_continuation(previous: Job, job: Job, *, is_restore: bool) -> Job:
+    """Return `job` for `verify_data`, if its settings, model and data are compatible with those of `previous`.
+
+    A loss that gains or loses its `batch` parameter gets the labels in another form than the digests cover. The data
+    is then compared here in the previous form, and `verify_data` only records the new digests.
+    """
+    previous_data, data = previous.config.data, job.config.data
+    if previous_data.keeps_labels == data.keeps_labels or previous_data.factory != data.factory:
+        require_compatible(previous, job, is_restore=is_restore)
+        return job
+    data = replace(data, keeps_labels=previous_data.keeps_labels, has_blank=previous_data.has_blank)
+    config = replace(job.config, data=data)
+    with _mark_data_errors():
+        comparable = replace(job, config=config, data_sample=sample_dataset(open_job_dataset(config)))
+    require_compatible(previous, comparable, is_restore=is_restore)
+    verify_data(comparable, is_new_job=False)
+    return replace(job, data_digest=None, data_exclusions=[])
 
 
 def _compare_models(previous: Job, job: Job, is_restore: bool) -> str:

@@ -29,8 +29,8 @@ from kinetic.runtime.job import (
     create_job,
     encode_job,
     read_job,
-    require_compatible,
     require_same_credentials,
+    validate_continuation,
     verify_data,
     verify_machine_data,
 )
@@ -63,7 +63,7 @@ def _resolve_settings(
         if config.model.initial_weights and not stored.config.model.initial_weights:
             raise ConfigError("model.initial_weights is set, but this run was started without it; start a new run")
         job = create_job(config, import_paths, previous=stored)
-        require_compatible(_adopt_head_width(stored, config), job, is_restore=False)
+        job = validate_continuation(_adopt_head_width(stored, config), job, is_restore=False)
         if job.plan.stage_count * job.plan.replica_count < stored.plan.durable_copies:
             raise ConfigError(
                 f"cluster.replicas is too small for the run's {stored.plan.durable_copies} durable copies"
@@ -84,7 +84,7 @@ def _resolve_settings(
     job = create_job(
         config, import_paths, previous=_discard_unverified_signatures(manifest.job), first_microbatch=first_microbatch
     )
-    require_compatible(_adopt_head_width(manifest.job, config), job, is_restore=True)
+    job = validate_continuation(_adopt_head_width(manifest.job, config), job, is_restore=True)
     if job.plan.microbatch_count <= manifest.microbatch_count:
         raise ConfigError(
             f"{checkpoint.directory} has trained on {manifest.microbatch_count} microbatches, and the job has only "
