@@ -82,3 +82,15 @@ Not tried: starting the supervisor during the validation, and taking the footpri
 - **Killing the evaluator to cancel it** would make the final evaluation import PyTorch again, so cancellation is a message that it polls between batches.
 
 A cache that outlasts an evaluation is now refused. 0.3.1 built a model for each evaluation and so scored it correctly, although plain PyTorch does not.
+
+## Without the initial weights
+
+The probe keeps a stage's buffers and frozen parameters, so builds were not compared once `model.initial_weights` was gone (bug 535).
+
+| Option | Result |
+|---|---|
+| Probe with the saved version's values | Rejected: training changes a batch norm's statistics, and an evaluator is built before it has a version. |
+| Draw those values too | Rejected: a layer may cache what it derives from frozen values, and would then train with the drawn ones. |
+| **Also record a build without the file, and compare a separate such build** | Chosen. It costs one more build in the validation of such a job, and one in each process that lacks the file. |
+
+A checksum of that build's buffers and frozen parameters is part of the record, because a factory may leave them uninitialized.

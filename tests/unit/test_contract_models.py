@@ -30,7 +30,7 @@ from safetensors.torch import load_file, save_file
 from torch import nn
 from torch.nn import functional
 
-from kinetic.backends.probe_record import ModelChangedError
+from kinetic.backends.probe_record import ModelChangedError, list_changed_stages
 from kinetic.backends.pytorch import probe
 from kinetic.backends.pytorch.rebuild_probe import describe_inputs
 from kinetic.errors import ConfigError
@@ -563,7 +563,6 @@ def test_evaluator_outlasts_the_factorys_file(program, tmp_path):
         assert_equal_to_pytorch(chain, model, steps)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 535: builds are then not compared")
 @parametrize_programs({"torch": CHANGED_PROGRAMS["torch"]})
 def test_new_build_is_refused_after_a_change_although_the_initial_weights_are_gone(program, tmp_path):
     save_file(nn.Sequential(*program.build_pipeline().stages).state_dict(), path := tmp_path / "initial.safetensors")
@@ -574,3 +573,31 @@ def test_new_build_is_refused_after_a_change_although_the_initial_weights_are_go
     with pytest.raises(ModelChangedError):
         model = reopen_model(chain.model, chain.model.profile, is_validated=True, saved_parameters=parameters)
         model.evaluate(parameters, chain.dataset.iterate_validation())
+
+
+def build_pipeline_with_fixed_tensors(settings):
+    frozen = nn.Linear(FEATURE_COUNT, 16).requires_grad_(False)
+    stage = nn.Sequential(frozen, nn.BatchNorm1d(16), nn.LeakyReLU(settings["slope"]))
+    return Pipeline([stage, nn.Linear(16, CLASS_COUNT)])
+
+
+def test_builds_without_the_initial_weights_are_compared_despite_other_buffers_and_frozen_parameters(tmp_path):
+    build_pipeline = partial(build_pipeline_with_fixed_tensors, settings := {"slope": 0.1})
+    save_file(nn.Sequential(*build_pipeline().stages).state_dict(), path := tmp_path / "initial.safetensors")
+    chain = Chain(build_pipeline, rule="backprop", model={"initial_weights": str(path)}).train_steps(range(3))
+    parameters, profile, expected_metrics = chain.get_parameters(), chain.model.profile, chain.evaluate_model()
+    path.unlink()
+    reopen = partial(reopen_model, chain.model, is_validated=True, saved_parameters=parameters)
+    reopen(profile).create_stage(0)
+    assert reopen(profile).evaluate(parameters, chain.dataset.iterate_validation()) == expected_metrics
+    settings["slope"] = 0.2
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen(profile).create_stage(0)
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen(profile, saved_parameters={}).evaluate(parameters, chain.dataset.iterate_validation())
+    resumed_profile = reopen_model(chain.model, profile, saved_parameters={}).profile
+    assert list_changed_stages(profile, resumed_profile) == [0]
+    reopen(resumed_profile).create_stage(0)
+    settings["slope"] = 0.3
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen(resumed_profile).create_stage(0)

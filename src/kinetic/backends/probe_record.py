@@ -59,9 +59,11 @@ class ModeRecord(Struct, frozen=True, array_like=True):
 class ProbeRecord(Struct, frozen=True, array_like=True):
     inputs: StageInputs
     modes: dict[bool, ModeRecord]  # by `is_training`; it lacks a mode in which the drawn values are invalid
+    fixed_checksum: int = 0  # of the saved buffers and frozen parameters; only `ChainProfile.factory_probes` have it
 
     def is_mismatch(self, other: "ProbeRecord") -> bool:
-        modes = self.modes.keys() & other.modes.keys() if self.inputs == other.inputs else ()
+        is_comparable = (self.inputs, self.fixed_checksum) == (other.inputs, other.fixed_checksum)
+        modes = self.modes.keys() & other.modes.keys() if is_comparable else ()
         return any(self.modes[is_training].is_mismatch(other.modes[is_training]) for is_training in modes)
 
 
@@ -69,19 +71,23 @@ def encode_probes(records: Sequence[ProbeRecord | None]) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(records))
 
 
-def decode_probes(profile: ModelProfile) -> dict[int, ProbeRecord]:
+def decode_probes(profile: ModelProfile, field_name: str = "probes") -> dict[int, ProbeRecord]:
     """Return the records by stage. A job of format version 4 or earlier has none."""
-    if not (data := msgspec.convert((profile.chain or {}).get("probes", b""), bytes)):
+    if not (data := msgspec.convert((profile.chain or {}).get(field_name, b""), bytes)):
         return {}
     records = msgspec.msgpack.decode(zlib.decompress(data), type=list[ProbeRecord | None])
     return {stage: record for stage, record in enumerate(records) if record}
 
 
+def decode_any_probes(profile: ModelProfile) -> dict[int, ProbeRecord]:
+    """A job that was resumed without the file `model.initial_weights` has only `factory_probes`."""
+    return decode_probes(profile) or decode_probes(profile, "factory_probes")
+
+
 def list_changed_stages(saved: ModelProfile, current: ModelProfile) -> list[int]:
-    records = decode_probes(current)
-    return [
-        stage for stage, old in decode_probes(saved).items() if stage in records and old.is_mismatch(records[stage])
-    ]
+    field_name = "probes" if decode_probes(saved) and decode_probes(current) else "factory_probes"
+    previous, records = decode_probes(saved, field_name), decode_probes(current, field_name)
+    return [stage for stage, old in previous.items() if stage in records and old.is_mismatch(records[stage])]
 
 
 def describe_changed_stage(stage: int, difference: str = "computes other outputs") -> str:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from kinetic.backends.models import select_evaluation_device
-from kinetic.backends.probe_record import ModelChangedError, decode_probes
+from kinetic.backends.probe_record import ModelChangedError, decode_any_probes
 from kinetic.config import JobConfig
 from kinetic.data.datasets import ShardDataset, validate_dataset
 from kinetic.data.encoding import create_converter, has_other_class_names, read_encoding, restore_class_names
@@ -63,7 +63,6 @@ class Evaluator:
     ) -> None:
         """`profile` is that of a job with the same model and data. The model is compared with it, and not validated.
 
-        That comparison needs the file `model.initial_weights`, if the job has one.
         `class_names` are the model's, if the shards of `config` number their labels differently.
         """
         saved_parameters: Tensors | None = None
@@ -136,7 +135,7 @@ def evaluate_model(job: Job, parameters: Tensors, data_directory: Path | None) -
 
 def is_model_changed(job: Job, parameters: Tensors, data_directory: Path | None) -> bool:
     """Return whether the probes of a new build differ from the job's."""
-    if not decode_probes(job.model_profile):
+    if not decode_any_probes(job.model_profile):
         return False
     try:
         evaluator, convert_batch = _open_evaluator(job, data_directory, job.model_profile)

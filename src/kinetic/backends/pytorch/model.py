@@ -19,7 +19,7 @@ from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.optimizer_factory import read_optimizer_options
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
-from kinetic.backends.pytorch.rebuild_probe import RebuildProbe
+from kinetic.backends.pytorch.rebuild_probe import RebuildProbe, compute_fixed_checksum
 from kinetic.backends.pytorch.seeding import CPU
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.validation import ModelValidator, has_own_loss
@@ -150,11 +150,19 @@ class PytorchModel:
         is_probed = pipeline is not None and not self._is_validated
         is_whole = builder.chain.uses_stage_tensors or all(stage in stages for stage in range(self.stage_count))
         pipeline = pipeline or builder.build_pipeline(self._training.seed, None if is_whole else stages)
-        # Saved buffers and frozen parameters, and those of a cached stage that has run, are not the recorded ones.
-        if pipeline.verify_passes and not is_probed and builder.saved_parameters is None:
-            for stage, record in decode_probes(self.profile).items():
+        if not pipeline.verify_passes or is_probed:
+            return pipeline
+        if builder.saved_parameters is None and (records := decode_probes(self.profile)):
+            for stage, record in records.items():
+                # The buffers of a cached stage that has run are not the recorded ones.
                 if stage in stages and not list_running_tensor_ids(pipeline.stages[stage]):
                     self._require_same_results(pipeline, stage, record, is_training)
+        elif not builder.chain.has_cached_modules and (records := decode_probes(self.profile, "factory_probes")):
+            # Saved buffers have changed, and a probe with other values than these could fill a cache of `pipeline`.
+            probed = builder.build_factory_pipeline(None if is_whole else stages)
+            for stage, record in records.items():
+                if stage in stages and compute_fixed_checksum(probed.stages[stage]) == record.fixed_checksum:
+                    self._require_same_results(probed, stage, record, is_training)
         return pipeline
 
     def _require_same_results(self, pipeline: Pipeline, stage: int, record: ProbeRecord, is_training: bool) -> None:

@@ -4,6 +4,7 @@ import logging
 import re
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
@@ -82,6 +83,11 @@ def _draw_targets(inputs: StageInputs) -> Targets:
     )
 
 
+def compute_fixed_checksum(module: nn.Module) -> int:
+    tensors = (item for item in module.state_dict(keep_vars=True).values() if not item.requires_grad)
+    return sum(zlib.crc32(item.numpy(force=True).ravel().data) for item in tensors)
+
+
 @cache
 def _describe_device(device: torch.device) -> str:
     if device.type == "cuda":
@@ -122,9 +128,11 @@ class RebuildProbe:
     def calibrate_tolerance(self, is_training: bool, record: ModeRecord, *, is_float32: bool) -> ModeRecord:
         """Raise the tolerance for a stage that amplifies rounding errors, as a quantizer or a router does."""
         is_precise = is_float32 and self.device.type == "cpu"
-        noisy = self.record_mode(is_training, noise=_FLOAT32_NOISE if is_precise else _DEFAULT_NOISE)
         tolerance = CPU_FLOAT32_TOLERANCE if is_precise else DEFAULT_TOLERANCE
-        return replace(record, tolerance=max(tolerance, _NOISE_MARGIN * record.measure_distance(noisy)))
+        with suppress(Exception):  # The noise may make an input invalid.
+            noisy = self.record_mode(is_training, noise=_FLOAT32_NOISE if is_precise else _DEFAULT_NOISE)
+            return replace(record, tolerance=max(tolerance, _NOISE_MARGIN * record.measure_distance(noisy)))
+        return record
 
 
 class PrecisionMeter(TorchFunctionMode):

@@ -4,7 +4,6 @@ Their probes agree unless a stage or the loss depends on earlier passes, on anot
 """
 
 import logging
-import zlib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -12,7 +11,7 @@ from typing import NamedTuple, TypeVar
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
+from torch import Tensor
 
 from kinetic.backends.probe_record import ModeRecord, ProbeRecord, StageInputs
 from kinetic.backends.pytorch.boundary import move_outputs
@@ -25,7 +24,7 @@ from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_nam
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.probe import STATE_REMEDY, ProbeInputs, run_probe, select_tolerance
 from kinetic.backends.pytorch.profile import ChainProfile
-from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, RebuildProbe, describe_inputs
+from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, RebuildProbe, compute_fixed_checksum, describe_inputs
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Array
@@ -67,7 +66,7 @@ class StateChecker:
                     self._inputs[stage] = replace(self._inputs[stage], targets={})  # The loss may reject drawn ones.
                     self._evaluate_stage(pipeline, stage, 1)
             counts = read_counts(pipeline.stages[stage])
-            training, checksum = self._probe_gradients(pipeline, stage), _compute_fixed_checksum(pipeline.stages[stage])
+            training, checksum = self._probe_gradients(pipeline, stage), compute_fixed_checksum(pipeline.stages[stage])
             self._baselines[stage] = _Baseline(
                 training, self._evaluate_stage(pipeline, stage, 0), meter.is_float32, checksum
             )
@@ -103,9 +102,24 @@ class StateChecker:
         """Return each stage's record. `pipeline` has made no pass, like that of a worker or an evaluator."""
         return [self._check_stage(pipeline, stage) for stage in self._stages][::-1]
 
+    def record_factory_build(self, build_pipeline: Callable[[], Pipeline]) -> list[ProbeRecord | None]:
+        """Return each stage's record. The factory's own values may be invalid, so an exception only skips a record."""
+        if isinstance(pipeline := _capture_error(build_pipeline), Exception):
+            return []
+        return [self._record_factory_stage(pipeline, stage) for stage in self._stages][::-1]
+
+    def _record_factory_stage(self, pipeline: Pipeline, stage: int) -> ProbeRecord:
+        probe, modes = self._create_probe(pipeline, stage), {}
+        checksum, is_float32 = compute_fixed_checksum(probe.module), self._baselines[stage].is_float32
+        results = {mode: _capture_error(partial(probe.record_mode, mode)) for mode in (True, False)}
+        for is_training, result in results.items():
+            if isinstance(result, ModeRecord):
+                modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=is_float32)
+        return ProbeRecord(probe.inputs, modes, checksum)
+
     def _check_stage(self, pipeline: Pipeline, stage: int) -> ProbeRecord | None:
         probe, baseline, modes = self._create_probe(pipeline, stage), self._baselines[stage], {}
-        if _compute_fixed_checksum(probe.module) != baseline.fixed_checksum:
+        if compute_fixed_checksum(probe.module) != baseline.fixed_checksum:
             logger.warning("Builds of stage %d are not compared: their buffers or frozen parameters differ.", stage)
             return None
         results = {
@@ -119,9 +133,7 @@ class StateChecker:
                     "Builds of stage %d are not compared in %s mode: drawn inputs raise %r", stage, mode, result
                 )
                 continue
-            modes[is_training] = result
-            with suppress(Exception):  # The noise may make an input invalid.
-                modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=baseline.is_float32)
+            modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=baseline.is_float32)
         if (
             False in modes
             and isinstance(baseline.evaluation, ModeRecord)
@@ -190,11 +202,6 @@ def _capture_error(function: Callable[[], T]) -> T | Exception:
 def _list_shapes(inputs: StageInputs) -> list[object]:
     specs = (*enumerate(inputs.tensors), *inputs.named_tensors.items(), *inputs.targets.items())
     return [(name, spec.dtype, spec.shape) for name, spec in specs]
-
-
-def _compute_fixed_checksum(module: nn.Module) -> int:
-    tensors = (item for item in module.state_dict(keep_vars=True).values() if not item.requires_grad)
-    return sum(zlib.crc32(item.numpy(force=True).ravel().data) for item in tensors)
 
 
 def list_recomputed_stages(

@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from kinetic.backends.probe_record import decode_probes, encode_probes
+from kinetic.backends.probe_record import decode_any_probes, encode_probes
 from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.buffers import FixedState
@@ -91,7 +91,7 @@ class ModelValidator:
         if pipeline.verify_passes:
             self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
             self._state_checker.record_baselines(
-                pipeline, decode_probes(self._previous or ModelProfile()), self._dataset.microbatch_count
+                pipeline, decode_any_probes(self._previous or ModelProfile()), self._dataset.microbatch_count
             )
         has_hooks = self._check_optimizers(pipeline, head_sizes)
         if self._state_checker:
@@ -104,6 +104,9 @@ class ModelValidator:
         builder, seed, other_samples = self._builder, self._training.seed, None
         if self._training.rule == "synthetic" and builder.model.initial_weights is None:
             other_samples = sample_matrices(get_unsplit_model(builder.build_pipeline(seed ^ 1)))
+        if self._state_checker and builder.model.initial_weights is not None:
+            records = self._state_checker.record_factory_build(builder.build_factory_pipeline)
+            builder.update_chain(factory_probes=encode_probes(records))
         model = get_unsplit_model(pipeline := builder.build_pipeline(seed))
         is_random = other_samples is not None and has_random_weights(model, other_samples)
         is_trained = builder.model.initial_weights is not None or (
