@@ -1,5 +1,6 @@
 """Under `backprop`, a resume is exact although the stages have saved different steps."""
 
+import shutil
 import signal
 import time
 
@@ -69,7 +70,8 @@ def assert_equal_weights(job, reference_job):
 
 
 @pytest.mark.parametrize(
-    ("action", "delayed_stage", "holds_lock"), [("signal", 0, ""), ("stop", 1, ""), ("signal", 1, "1"), ("kill", 0, "")]
+    ("action", "delayed_stage", "holds_lock"),
+    [("signal", 0, ""), ("stop", 1, ""), ("signal", 1, "1"), ("kill", 0, ""), ("kill and delete the store", 0, "")],
 )
 def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action, delayed_stage, holds_lock):
     # With several microbatches a step, timing decides the order of the additions.
@@ -87,6 +89,8 @@ def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action,
         job.wait_for_commit_records(lambda records: records[2].commit.state.step > records[0].step)
         training.kill_group()
     training.wait_for_exit()
+    if action.endswith("delete the store"):
+        shutil.rmtree(job.location / "store")
     job.allow_completion()
     assert_equal_weights(job, reference_job)
 
