@@ -50,6 +50,8 @@ below its `pinned_cut`, in a field that the selection of versions does not read.
 | **The highest cut whose files are provably ancestors, or else the lowest** | Chosen. The newest file of a version's own `pinned_cut` is one, and so is any file with a successor in its term. |
 
 The fallback can still take an unacknowledged file. That has the same steps from the same weights, and differs only in the order of sums.
+A found pin lists only the disks that have reported it, and the new leader repairs it (seed 2472). A copy during the recovery would have to name the
+new commit as confirmed, which deletes older files before the store lists the pin.
 
 The stricter checker was run on `backprop` seeds alone, and seed 567 failed without any recovery. Between its claim and its own first sync, a
 new leader ran a replay with the previous term's newest weights, of a step that was rolled back. It now waits for that sync.

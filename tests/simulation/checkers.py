@@ -95,10 +95,14 @@ class DurabilityChecker:
         if state.step - (saved_step := saved.step if saved else 0) > self._plan.max_unsaved_steps:
             raise Violation("P1", f"stage {state.stage} made step {state.step} with only step {saved_step} saved")
 
-    def check_copies(self, stage, commit):
+    def list_synced_hosts(self, stage, commit):
         worker_ids = self._writes.get((stage, commit.id), (None, None, set()))[2]
-        hosts = {self._cluster.disks[worker_id].host for worker_id in worker_ids.intersection(commit.locations)}
-        if len(hosts) < self._plan.durable_copies:
+        return {self._cluster.disks[worker_id].host for worker_id in worker_ids.intersection(commit.locations)}
+
+    def check_copies(self, stage, commit, previous=None):
+        """`previous` has too few copies only if it is a pin that a recovery has found. Its repair may only add some."""
+        count_min = len(self.list_synced_hosts(stage, previous)) if previous else math.inf
+        if len(hosts := self.list_synced_hosts(stage, commit)) < min(count_min, self._plan.durable_copies):
             raise Violation("P1", f"stage {stage} saved {commit.id}, which is fsynced only on {sorted(hosts)}")
 
     def check_commit(self, stage, parent, commit):
@@ -472,8 +476,9 @@ class ConsistencyChecker:
         for pin in commit_record.pins:
             if pin in previous_pins:
                 continue
-            self._cluster.checkers.durability.check_copies(stage, pin)
-            if any((old.id, old.sha256, old.state) == (pin.id, pin.sha256, pin.state) for old in previous_pins):
+            previous = next((old for old in previous_pins if replace(old, locations=pin.locations) == pin), None)
+            self._cluster.checkers.durability.check_copies(stage, pin, previous)
+            if previous:
                 continue  # it has been copied again
             self._checked_pins.add((stage, pin.id, pin.sha256, pin.state))
             cut, applied = pin.state.pinned_cut, self._histories[stage].applied
