@@ -102,7 +102,7 @@ class StateChecker:
         """Return each stage's record. `pipeline` has made no pass, like that of a worker or an evaluator."""
         return [self._check_stage(pipeline, stage) for stage in self._stages][::-1]
 
-    def record_factory_build(self, build_pipeline: Callable[[], Pipeline]) -> list[ProbeRecord | None]:
+    def record_factory_build(self, build_pipeline: Callable[[], Pipeline]) -> Sequence[ProbeRecord | None]:
         """Return each stage's record. The factory's own values may be invalid, so an exception only skips a record."""
         if isinstance(pipeline := _capture_error(build_pipeline), Exception):
             return []

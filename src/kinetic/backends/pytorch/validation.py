@@ -105,8 +105,8 @@ class ModelValidator:
         if self._training.rule == "synthetic" and builder.model.initial_weights is None:
             other_samples = sample_matrices(get_unsplit_model(builder.build_pipeline(seed ^ 1)))
         if self._state_checker and builder.model.initial_weights is not None:
-            records = self._state_checker.record_factory_build(builder.build_factory_pipeline)
-            builder.update_chain(factory_probes=encode_probes(records))
+            factory_records = self._state_checker.record_factory_build(builder.build_factory_pipeline)
+            builder.update_chain(factory_probes=encode_probes(factory_records))
         model = get_unsplit_model(pipeline := builder.build_pipeline(seed))
         is_random = other_samples is not None and has_random_weights(model, other_samples)
         is_trained = builder.model.initial_weights is not None or (

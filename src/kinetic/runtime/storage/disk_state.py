@@ -66,7 +66,11 @@ def read_pins(
     file_ids: Iterable[tuple[int, CommitId]], get_path: Callable[[int, CommitId], Path]
 ) -> tuple[VersionFile, ...]:
     """Return `DiskReport.pins`."""
-    files = (VersionFile(*item, *version) for item in file_ids if (version := read_version_file(get_path(*item))))
+    files = (
+        VersionFile(stage, commit_id, *version)
+        for stage, commit_id in file_ids
+        if (version := read_version_file(get_path(stage, commit_id)))
+    )
     return tuple(file for file in files if file.can_be_pin)
 
 
