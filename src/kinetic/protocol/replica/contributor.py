@@ -170,10 +170,9 @@ class Contributor:
         return self._host.now - self._claimed_at >= timeout_seconds
 
     def _measure_gap(self) -> None:
-        gaps, self._claimed_at = [0.0, self._host.now - self._claimed_at], self._host.now
-        if self._count_pending_updates() >= _PROMPT_UPDATES_MAX:
-            gaps += [self._gap_seconds, self._longest_gap_seconds]
-        self._gap_seconds, self._longest_gap_seconds = sorted(gaps)[-2:]
+        gaps = [self._gap_seconds, self._longest_gap_seconds, self._host.now - self._claimed_at]
+        is_accumulating, self._claimed_at = self._count_pending_updates() >= _PROMPT_UPDATES_MAX, self._host.now
+        self._gap_seconds, self._longest_gap_seconds = sorted(gaps)[-2:] if is_accumulating else (0.0, 0.0)
 
     def _count_pass(self, attempt: Attempt) -> None:
         counts, self._share, self._has_new_update = self._pass_counts, attempt.share, True
