@@ -455,6 +455,18 @@ def run_congested_links(message_type, seed):
     cluster.scheduler.run_for(8)
 
 
+def run_failover_after_replays(seed):
+    """A replay has no update whose loss would restart it, and its gradient returns after its weights' rollback."""
+    limits = {"max_staleness_steps": 400, "microbatch_count": 4000, "commit_seconds": 2}
+    cluster = start_training(create_cluster(seed, stage_count=2, replica_count=3, **limits))
+    faults = Faults(cluster)
+    faults.inject_stage_cutoff(8, stage=1)
+    for is_leader in (False, True):
+        cluster.scheduler.run_for(1.5 + cluster.random.random())
+        faults.restart_machine(cluster.find_machine(0, is_leader=is_leader), 4, is_power_loss=True)
+    cluster.scheduler.run_for(16)
+
+
 def run_late_sums(seed):
     cluster = start_training(create_cluster(seed, stage_count=2, replica_count=6, max_staleness_steps=2))
     address = cluster.find_machine(0, is_leader=False).address
@@ -523,7 +535,7 @@ def run_long_passes(seed):
         (complete_before_the_ledgers_are_saved, run_faults, "P2: .* complete without feedback"),
         (ignore_the_unsaved_step_limit, run_blocked_restore, "P1: .* with only step .* saved"),
         (ignore_the_unsaved_step_limit, run_faults, "P1: .* with only step .* saved"),
-        (keep_attempts_of_rolled_back_weights, run_faults, "P2: .* rolled-back weights"),
+        (keep_attempts_of_rolled_back_weights, run_failover_after_replays, "P2: .* rolled-back weights"),
         (skip_feedback_ledger_check, run_faults, "P2: .* trained its predictor on batch .* twice"),
         (skip_interim_ledger_check, run_faults, "P2: .* counted an interim gradient of batch .* twice"),
         (count_interim_sums_as_feedback, run_faults, "P2: .* sums of another kind"),
