@@ -45,6 +45,7 @@ class Machine:
     disk_slow_until: float = 0.0
     read_seconds: float = 0.002
     clock_rate: float = 1.0
+    has_taken_slot: bool = False  # from the earlier machines with its stage and slot
     sending: dict = field(default_factory=dict)  # the link ends with a large transfer from this machine
     receiving: dict = field(default_factory=dict)
 

@@ -200,10 +200,15 @@ class Faults:
                 self._call_at_end(2 * seconds, link.close)
 
     def inject_replacement(self, seconds):
-        """Start a spare in the slot of a replica that is still running, and remove that replica later."""
+        """Start a spare in the slot of a replica that is still running. That one is later removed, or else evicted."""
         machine = self._choose_machine()
-        self.start_spare(machine.stage, machine.slot)
-        self._call_at_end(seconds, self._remove_machine, machine)
+        spare = self.start_spare(machine.stage, machine.slot)
+
+        def end_overlap():
+            spare.has_taken_slot = True
+            self._remove_machine(machine)
+
+        self._call_at_end(seconds, end_overlap)
 
     def inject_machine_loss(self, seconds):
         self._remove_machine(self._choose_machine())
@@ -273,7 +278,8 @@ class Faults:
 
     def start_spare(self, stage, slot):
         name = f"spare{len(self._cluster.disks)}"
-        self._cluster.start_process(self._cluster.add_machine(stage, slot, name, name))
+        self._cluster.start_process(machine := self._cluster.add_machine(stage, slot, name, name))
+        return machine
 
     def stop_gracefully(self, machine, on_ready):
         process, deadline = machine.process, self._scheduler.now + 2 * self._cluster.plan.failure_timeout_seconds

@@ -12,6 +12,7 @@ from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
 from tests.simulation.recovery import RecoveryHost
+from tests.simulation.slots import SlotCheck, claim_slot
 from tests.simulation.transfers import FileService
 
 _INVARIANT_PERIOD_TICKS = 4
@@ -127,9 +128,20 @@ class Process:
         if self.disk.state.epoch > epoch:  # It has reached a store that was replaced.
             self.scheduler.call_later(0.2, self.queue_event, self.restart)
             return
+        self.epoch = epoch
+        self._serve_slot()
+
+    def _serve_slot(self):
+        """Without a slot, serve only the disk. A read of the store restarts the process if a recovery has begun."""
+        cluster, machine = self._cluster, self.machine
+        if not claim_slot(cluster, machine):
+            read = cluster.store.start_read, self, [], lambda _: self._can_start_pass and self._serve_slot()
+            self.scheduler.call_later(cluster.plan.failure_timeout_seconds, self.queue_event, *read)
+            return
+        self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
         self._register_worker()
-        self.epoch, self.node = epoch, NodeHost(self._cluster, self, self.machine.stage, self.member).node
-        self._group = NodeGroup(self.node, self._build_guest)
+        self.node = NodeHost(cluster, self, machine.stage, self.member).node
+        self._group, self._slot_check = NodeGroup(self.node, self._build_guest), SlotCheck(cluster, self)
 
     @property
     def hosts(self):
@@ -241,6 +253,7 @@ class Process:
             self._group.check_invariants()
             self._check_memory()
         self._group.handle_tick()
+        self._slot_check.handle_tick()
 
     def _check_memory(self):
         for host in self.hosts:

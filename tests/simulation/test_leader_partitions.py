@@ -2,8 +2,9 @@
 
 import pytest
 
+from tests.simulation.faults import Faults
 from tests.simulation.progress import run_until
-from tests.simulation.runs import start_training
+from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import create_cluster
 
 
@@ -84,3 +85,17 @@ def test_sole_replica_admits_no_second_one_and_learns_that_its_slot_is_contested
     cluster.scheduler.run_for(10)
     (spare,) = (host for host in cluster.get_hosts(stage) if host is not holder)
     assert not spare.node.replica.forward_count and holder.node.is_slot_contested
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_replaced_sole_replica_becomes_a_spare_although_its_steps_outlast_the_election_timeout(seed):
+    """With `durable_copies=1` the replaced machine has the only copy, so the fault leaves it running."""
+    changes = {"stage_count": 2, "replica_count": 1, "rule": "backprop", "durable_copies": 1, "pass_seconds": 3}
+    cluster = start_training(create_cluster(seed, microbatch_count=24, **changes))
+    (faults := Faults(cluster)).inject_replacement(0.1)
+    spare = cluster.machines[-1]
+    term = cluster.commit_records[spare.stage].term
+    finish_job(cluster, faults)
+    assert cluster.commit_records[spare.stage].term == term + 1
+    assert [host.address for host in cluster.get_hosts(spare.stage)] == [spare.address]
+    assert len(cluster.get_processes(spare.stage)) == 2
