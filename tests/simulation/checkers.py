@@ -405,7 +405,8 @@ class PushbackChecker:
         limits = list(map(self._list_reached_limits, range(cut_off_stage)))
         for stage, history in enumerate(self._histories[:cut_off_stage]):
             if self._cluster.checkers.alignment.can_step(history.applied, available):
-                stopped_stages.append(stage)
+                is_paused = any(report.pause for report in self._cluster.commit_records[stage].replicas)
+                stopped_stages.append(stage if is_paused else self._find_blocking_stage(stage, available))
             available = history.applied
         for stage in reversed(stopped_stages):
             commit_record = self._cluster.commit_records[stage]
@@ -415,6 +416,21 @@ class PushbackChecker:
             if not (reasons & limits[stage] or ("window" in reasons and any(limits[stage + 1 :]))):
                 promise = "P3" if "staleness" in limits[stage] else "P4"
                 raise Violation(promise, f"stage {stage} is paused and reports {reasons}")
+
+    def _find_blocking_stage(self, stage, available):
+        """Return the stage that must run the next forward pass for `stage` to step with the `available` batches.
+
+        A full buffer evicts outputs whose updates it has applied. Such a batch waits for its replay at that stage.
+        """
+        checkers, applied = self._cluster.checkers, self._histories[stage].applied
+        for sender in reversed(range(stage)):
+            inputs = checkers.forwarded[stage] | self._get_held_batches(sender)
+            if checkers.alignment.can_step(applied, available & inputs):
+                return sender + 1
+        return 0
+
+    def _get_held_batches(self, stage):
+        return create_mask(batch for host in self._cluster.get_hosts(stage) for batch in +host.model.stashed_batches)
 
     def _list_reached_limits(self, stage):
         plan, history = self._plan, self._histories[stage]
@@ -440,8 +456,7 @@ class PushbackChecker:
 
     def _awaits_feedback(self, stage, open_step):
         """Return whether the stage holds a batch without whose true gradient it must not make `open_step`."""
-        plan, hosts = self._plan, self._cluster.get_hosts(stage)
-        held = create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
+        plan, held = self._plan, self._get_held_batches(stage)
         return plan.lead_fraction_max is not None and open_step == plan.step_count - 1 and bool(held)
 
     def _get_batch_bytes(self, stage):
@@ -520,6 +535,7 @@ class Checkers:
         self.consistency = ConsistencyChecker(cluster, self.histories)
         self.window = WindowChecker(cluster)
         self.forward_counts, self.shed_counts = Counter(), Counter()  # by stage
+        self.forwarded = [0] * len(self.histories)  # by stage, the batches of any forward pass
         self.progressed_at = self.completed_at = 0.0
         self.complete = 0
         self.issued_count = 0  # one more than the highest batch of any forward pass
@@ -527,6 +543,7 @@ class Checkers:
     def check_forward(self, host, batch, state, is_shedding):
         self.shed_counts[host.stage] += is_shedding
         self.forward_counts[host.stage] += 1
+        self.forwarded[host.stage] |= 1 << batch
         self.issued_count = max(self.issued_count, batch + 1)
         self._cluster.print_trace(host.address, f"forward pass of batch {batch} at step {state.step}")
         self.alignment.check_forward(batch, state)
