@@ -14,3 +14,31 @@ Zen 3, in thousands of frames a second unless stated.
 
 The injector's period does not matter to the peer: 12.7, 12.8 and 12.5 at 4, 10 and 40 ms. A 4x slow stage costs it only
 40% of its rate, because its stages are idle most of the time.
+
+## torchft's DiLoCo
+
+A synchronous peer pays for every slow process, so DiLoCo, whose quorum can leave one out, might be the strongest peer under lag.
+These are single runs of torchft 0.2.0 on the tuning rows of the depth task: 24 processes, width 32, weight decay 0.1, linear decay, 32 quiet
+cores. The target is 0.23. A step's frames are summed over the processes.
+
+| Frames | Step | Rate | Steps a round | Outer rate 0.7, momentum 0.9: seconds, loss | 1.0 and 0.6 |
+| --- | --- | --- | --- | --- | --- |
+| 20M | 24,576 | 0.008 | 3 | 37, 1.321 | 39, 0.813 |
+| 20M | 24,576 | 0.008 | 8 | 30, 0.442 | 30, 0.560 |
+| 20M | 12,288 | 0.005 | 8 | 52, 0.276 | 46, 0.389 |
+| 20M | 12,288 | 0.005 | 32 | 37, 0.374 | 36, 0.350 |
+| 20M | 12,288 | 0.01 | 16 | 37, 0.279 | 37, 0.289 |
+| 20M | 6,144 | 0.003 | 16 | **58, 0.231** | 59, 0.281 |
+| 17M | 6,144 | 0.006 | 16 | 54, 0.259 | |
+| 14M | 3,072 | 0.003 | 24 | 70, 0.256 | |
+
+So without lag it is about as fast as plain data parallel. Under moving lag, with 17M frames, steps of 6,144 and a rate of 0.005:
+
+| Join timeout | Steps a round | Result |
+| --- | --- | --- |
+| 0.02, 0.1 and 0.3 s | 16 | Unfinished after 130 s, with about 3 of 24 cores busy |
+| 0.1 s | 24 | 82 s, 9.2M frames counted, loss 0.470 |
+
+The guess that a short timeout makes lag cheap was wrong. Each change of the quorum rebuilds the Gloo group and heals the late
+process, and that is the suspected cost; it was not profiled, and the three unfinished runs may have hung. Not tried: a timeout that waits for
+everyone under lag, and whitening. torchft 0.2.0 does not import with opentelemetry-sdk 1.46.
