@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from kinetic import api
+from kinetic.protocol.records import WORKER_PREFIX
 from tests.cluster.support import THROTTLED, hash_files, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 
@@ -129,6 +130,23 @@ def test_start_in_a_stopped_job_does_not_count_as_a_failed_start(cluster_job):
     slots = job.run.store.list_records("slots/")
     assert job.start_worker("first", "--processes", 2).wait_for_exit() == 0
     assert job.run.store.list_records("slots/") == slots
+
+
+def test_running_leader_whose_slot_a_spare_has_taken_becomes_a_spare_and_serves_its_copy(cluster_job):
+    job = cluster_job
+    job.settings["model.stages"] = 1
+    job.write_job_file()
+    machine = job.start_worker("machine")
+    holder_id = job.wait_for_progress()[0].leader.worker_id
+    spare, store = job.start_worker("spare"), job.run.store
+    wait_until(lambda: "waiting as a spare" in spare.read_output(), spare.read_output)
+    (spare_id,) = {key.removeprefix(WORKER_PREFIX) for key in store.list_records(WORKER_PREFIX)} - {holder_id}
+    ((key, record),) = store.list_records("slots/").items()
+    assert store.swap_record(key, record.revision, spare_id.encode())
+    wait_until(lambda: "waiting as a spare" in machine.read_output(), machine.read_output)
+    job.wait_for_commit_records(lambda records: records[0].leader.worker_id == spare_id)
+    assert job.wait_for_progress()[0].leader.worker_id == spare_id
+    job.assert_audit_passes()
 
 
 def test_starting_machine_renews_its_slot_and_a_spare_does_not_take_it(cluster_job):
