@@ -99,3 +99,19 @@ def test_replaced_sole_replica_becomes_a_spare_although_its_steps_outlast_the_el
     assert cluster.commit_records[spare.stage].term == term + 1
     assert [host.address for host in cluster.get_hosts(spare.stage)] == [spare.address]
     assert len(cluster.get_processes(spare.stage)) == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_that_was_deposed_during_a_pause_does_not_run_the_batches_of_its_former_followers(seed):
+    shape = {"stage_count": 1, "replica_count": 3, "batches_per_step": 6, "microbatch_count": 10**5}
+    cluster = start_training(create_cluster(seed, latency_seconds=0.02, pass_seconds=0.001, **shape))
+    machine = cluster.get_leader(0)
+    node = machine.process.node
+    machine.process.pause_for(3)
+    cluster.scheduler.run_for(2.99)
+    assert cluster.get_leader(0) is not machine
+    forward_count = node.replica.forward_count
+    while node.leader and cluster.scheduler.now < 30:
+        cluster.scheduler.run_for(0.001)
+    assert not node.leader
+    assert node.replica.forward_count - forward_count <= 4  # its own share of two steps

@@ -105,7 +105,7 @@ class Leader:
         self._upstream_id = self._base.upstream_id
         self._started_at = self._synced_at = self._ticked_at = self._host.now
         self._sync_due_at = self._upstream_contention = math.inf
-        self._polled_at = self._stalled_at = float("-inf")
+        self._polled_at = self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
         self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
         self._successor: Follower | None = None
@@ -226,7 +226,7 @@ class Leader:
 
     def handle_tick(self) -> None:
         now = self._host.now
-        self._ticked_at, self._stalled_at = now, self._get_last_stall_end()
+        self._ticked_at, self._stalled_at, self._resumed_at = now, self._get_last_stall_end(), self._get_resume_time()
         if self._loader:
             self._loader.handle_tick()
         if self._recomputation:
@@ -285,7 +285,8 @@ class Leader:
             else:
                 break
         # Until its first sync, a follower would run its batches with the previous term's weights.
-        if self._allocator and self.has_members and not (self._is_leaving or self._has_unsynced_follower):
+        is_deferred = self._is_leaving or self._has_unsynced_follower or self._host.now < self._assignment_due_at
+        if self._allocator and self.has_members and not is_deferred:
             self._allocator.assign_batches(self.followers.members, self._router.routing)
         if recomputation:
             recomputation.handle_progress(stepper.step)
@@ -299,6 +300,11 @@ class Leader:
     def _get_last_stall_end(self) -> float:
         is_stall = self._host.now - self._ticked_at > _STALL_TIMEOUTS * self._plan.failure_timeout_seconds
         return self._host.now if is_stall else self._stalled_at
+
+    def _get_resume_time(self) -> float:
+        """Return the end of the last gap between ticks that was long enough for a follower to claim the next term."""
+        is_gap = self._host.now - self._ticked_at > self._plan.failure_timeout_seconds
+        return self._host.now if is_gap else self._resumed_at
 
     def _has_recent_stall(self) -> bool:
         """A step that has held the interpreter lock is about to return, and resigning would discard unsaved steps."""
@@ -356,6 +362,8 @@ class Leader:
         self.followers.members.remove(follower)
         if self._allocator:
             self._allocator.take_back_batches(follower)
+        # After a pause it may have left for a later term, which the next heartbeat detects before passes are repeated.
+        self._assignment_due_at = self._get_resume_time() + self._plan.heartbeat_seconds
         if follower is self._successor and self._offered_at == math.inf:
             self._successor, self._is_leaving = None, False
         elif follower is self._successor:  # it has taken over, and the others learn that once their links close
