@@ -221,7 +221,8 @@ class FeedbackChecker:
         )
         # A checkpoint's step stays open although it has its quorum. After 0.2.0, later steps can have theirs too.
         open_steps = expected.estimate_age_steps - arrival.estimate_age_steps
-        if self._cluster.checkpoint_request and open_steps > 0 and (self._cluster.is_resumed or round(open_steps) == 1):
+        is_cut_step = self._cluster.checkpoint_request or self._awaits_cut(state, arrival.estimate_age_steps + own_step)
+        if is_cut_step and open_steps > 0 and (self._cluster.is_resumed or round(open_steps) == 1):
             expected = replace(expected, estimate_age_steps=arrival.estimate_age_steps)
         if arrival != expected:
             raise Violation("P2", f"stage {state.stage} passed {arrival}, expected {expected}")
@@ -230,6 +231,12 @@ class FeedbackChecker:
         for stage, history in enumerate(self._histories[:-1]):
             if self._plan.rule == "synthetic" and (lost := complete & ~history.fed_back):
                 raise Violation("P2", f"batches {list_batches(lost)} are complete without feedback at stage {stage}")
+
+    def _awaits_cut(self, state, step):
+        """Return whether `step` precedes an announced cut whose batches `state` has not all applied."""
+        cut = self._plan.get_step_end(round(step))
+        is_announced = math.isclose(step, round(step), abs_tol=1e-6) and cut in self._cluster.announced_cuts
+        return is_announced and bool((1 << cut) - 1 & ~state.applied)
 
     def _check_corrections(self, state):
         parent = state.parent

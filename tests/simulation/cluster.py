@@ -7,7 +7,7 @@ import msgspec
 
 from kinetic.protocol import restore
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Backward, Contribution, Forward, Report, Sync
+from kinetic.protocol.messages import Assign, Backward, Contribution, Forward, Report, Sync
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
     CONTROL_KEY,
@@ -76,6 +76,7 @@ class Cluster:
         self.commit_records = {}  # by stage
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
+        self.announced_cuts = set()  # also the advance cuts, which need no request
         self.checkpoint_request = self.served_request = self.sample_id = 0
         self.checkers, self.roster_checker = Checkers(self), RosterChecker(self)
         self.machines = []
@@ -175,6 +176,8 @@ class Cluster:
             self._record_overdue_replicas(end.stage, set(message.routing.overdue))
         elif type(message) is Report:
             self.checkers.window.check_report(end.stage, message.replica)
+        elif type(message) in (Assign, Forward):
+            self.announced_cuts.update(message.cuts)
         if len(end.queue) > 1:
             self.checkers.pushback.check_link(end)
         if self.is_tracing:
