@@ -51,6 +51,20 @@ for ever, and now restarts after 400 failure timeouts.
 | One missed cut under `delayed` with several replicas | Kept; 2 of those runs need it, and the exporter asks again. Holding the first stage until the cut is complete could deadlock after a failover, so it was not built |
 | A second pass with one replica and a small buffer, after a restore or with uneven batches | Kept, since the buffer may no longer exceed its limit |
 
+### Seeds that failed with store recoveries and departures
+
+| Seed, at 79732ce | Cause | Result |
+|---|---|---|
+| 3650, 24116, 32694, 43779 | A replaced sole replica that the fault could not remove kept its slot for ever. It and the spare deposed each other whenever a step outlasted the election timeout. A real worker reads its slot's record and restarts as a spare | Model corrected (`tests/simulation/slots.py`); a test on real workers covers the eviction |
+| 27924 | All three copies of a pinned common cut were destroyed, and the leader waited 10 failure timeouts for one | Open (570). The seed now draws other faults and passes |
+| 41249 | A leader that was deposed during a pause ran its departed followers' batches before the store told it | It assigns nothing for one heartbeat: 46 passes instead of 70 |
+| 37491 | An advance cut holds its step open without any checkpoint request | Checker corrected |
+| 37249, 41143 | The stage was idle, not paused, since the previous stage had evicted its inputs | Checker corrected |
+| 31791 | Clock rates of 1.25 and 0.84 made a ratio of step times of 2.5 measure 1.69 | Open (580) |
+| 27195 | The first pass is not measured, so a stage that is slow from its start lags only after two | Open (581) |
+| 42921 | The previous stage's step time had not yet arrived through the store | Open (582) |
+| 44368 | After a restore of the store, each exit of a replica caused a replay to the one that exited next | Open (583) |
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
@@ -327,6 +341,7 @@ no violation and a clean audit. 48 x 20 was stopped after 580 s of wall time, an
 ## Not covered
 
 - Handling a message takes no time, and passes and steps do not compete for a core.
+- A spare takes a free slot without the replacement timeout.
 - Slot claiming, the transport, the disk code and the exporter are replaced by fakes. Spilling is only a success or a
   failure. A restore of a drained checkpoint, which renumbers the batches, is not simulated.
 - Ledgers of 0.2.0 are generated, not produced by its code, and never leave a stage at K with no feedback outstanding.
