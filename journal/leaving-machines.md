@@ -83,6 +83,14 @@ The observer found nothing in that run. It flagged the four before it, although 
 store before its recovery. In the next two, `status` showed that store's counters while it said that the store must be rebuilt. In the fourth, a recovery ended during a call of `status`, which then showed 0 saved steps
 without that reason. `status` now asks before it reads, too.
 
+Those runs had four overloaded cores. Three later pairs had 14 cores and 4 million frames, and all exited 0: the audit and the observer found nothing.
+
+| Seed | Restore | Deletion | SIGTERM to 4 machines; their exit | Held-out loss | Without faults |
+|---|---|---|---|---|---|
+| 0 | 6.1 s | 6.8 s | 9.7 s; 1.8 s | 0.892 | 0.875 |
+| 1 | 6.1 s | 5.8 s | 9.5 s; 1.8 s | 0.895 | 0.897 |
+| 2 | 5.8 s | 5.6 s | 9.8 s; 2.0 s | 0.910 | 0.921 |
+
 ## The supervisor
 
 It scanned the process table on each SIGCHLD, which SIGSTOP and SIGCONT raise too: 55,000 reads for 40 stops. It now scans only after it has reaped a child.
