@@ -81,3 +81,16 @@ Pipeline rates as (step, message): without lag (8,192, 1,024) 70, (16,384, 1,024
   Kinetic's lagged rate rose from [61](benchmark-results-480e38d.md) to 116, and the ratio only from 1.7 to 1.8.
 - The one-process harness was optimistic. On 8.5M frames the workers ended at 0.234, 0.232 and 0.219, in 44, 50 and 42 s, so the lag-free
   budget became 9.3M. At 6 x 4 it predicted 0.246, and the workers reached 0.278.
+
+## The frame budget with whitening
+
+The learning rate decays over the budget, so a budget that is too large delays the target. At 8M frames without lag, the whitened rule took 37 to 41 s
+against 0.3.1's 33 to 35, although it ended at 0.185 instead of 0.218. On the tuning rows, single runs:
+
+| Rule | Frames: final loss |
+| --- | --- |
+| Whitened | 4M: 0.257; 4.5M: 0.238; 5M: 0.225; 5.5M: 0.215 |
+| 0.3.1 | 6.5M: 0.227; 7M: 0.225; 7.5M: 0.220 |
+
+So the budgets are 5.3M and 7M. The earlier figure of 214 s (196 to 228) for 0.3.1 under moving lag had the 11.5M that 0.3.0 needed (84 s); with 7M it takes about 150.
+The budget of the run under contention was set to 5.3M without a run.
