@@ -70,7 +70,7 @@ def test_stage_without_a_worker_gets_one_from_another_stage(create_job, cluster_
     settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
     job = create_job(cluster_settings | THROTTLED | settings)
     machines = {name: job.start_worker(name) for name in "abcd"}
-    members = job.wait_for_replicas()[1].get_members()
+    members = [item for item in job.wait_for_replicas()[1].get_members() if not job.run.plan.is_guest(item.slot)]
     remove_machines(job, {member.host: machines[member.host] for member in members})
     job.wait_for_progress()
     job.assert_audit_passes()

@@ -428,7 +428,8 @@ class Worker:
         member = Member(disk.worker_id, driver.network.address, disk.host, 0)
         start_departure = partial(Departure, self._plan, member, self._store, driver.versions, disk, self._activity)
         departure = start_departure() if self._has_epoch else None
-        await self._leave_job(driver, disk, releases_slot=self._has_epoch)
+        with suppress(RecoveryStartedError):  # The copies must still move, and the loop below awaits the recovery.
+            await self._leave_job(driver, disk, releases_slot=self._has_epoch)
         if self._has_epoch and not (self._slot or disk.get_newest_ids()):  # No other worker should wait for this spare.
             with suppress(KineticError):
                 await asyncio.to_thread(
