@@ -253,6 +253,10 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             if exit_code >= 0 and not child.activity.has_returned:
                 exit_code = ExitCode.CRASHED
             if result is not None:
+                # SIGTERM has missed a worker that was restarting, so its copies have not moved.
+                is_missed = exit_code in (ExitCode.EVICTED, -signal.SIGTERM) and not child.spec.is_leaving
+                if is_missed and result == ExitCode.STOPPED and not assignment.access.run_directory:
+                    start_worker(replace(child.spec, is_leaving=True), child.crash_count)
                 continue
             if exit_code == ExitCode.FAILED:
                 failure = f"{_describe_worker(child.spec)} has failed: {cause}"

@@ -86,6 +86,7 @@ class WorkerSpec(Struct, frozen=True):
     stage: int | None = None  # restricts the slots that a cluster's worker may claim
     can_lend: bool = True  # it has the memory for a guest
     can_train: bool = True  # if not, a cluster's worker claims no slot and only serves its disk
+    is_leaving: bool = False  # its machine has had SIGTERM, so it only moves its copies
     started_at: float = 0.0  # the monotonic time at which the supervisor started or restarted this worker
 
 
@@ -130,6 +131,8 @@ class Worker:
         record_repair = RecordRepair(self._plan, self._store, driver.network, disk)
         training = asyncio.create_task(self._join_job(driver, disk))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
+        if self._spec.is_leaving:
+            training.cancel()
         exit_code = ExitCode.STOPPED
         with suppress(asyncio.CancelledError):
             exit_code = await training
