@@ -111,11 +111,14 @@ def select_abandoned_files(files: Iterable[CommitId], confirmed: CommitId | None
 
 
 def select_unlisted_files(files: Iterable[CommitId], commit_record: CommitRecord, worker_id: str) -> list[CommitId]:
-    """Return the files that a disk which gets no further commits need not keep: it keeps the pins that list it."""
+    """Return the files that a disk which gets no further commits need not keep.
+
+    It keeps a pin that does not list it, since a repair or an evacuation may list it at any later time.
+    """
     commit = commit_record.commit
     if not commit:
         return []
+    pins = {pin.id for pin in commit_record.pins}
     if worker_id in commit.locations:  # Advance pins can be released without a commit.
-        return select_obsolete_files(files, commit.id, (pin.id for pin in commit_record.pins))
-    pins = {pin.id for pin in commit_record.pins if worker_id in pin.locations}
+        return select_obsolete_files(files, commit.id, pins)
     return sorted(file for file in files if file < commit.id and file not in pins)

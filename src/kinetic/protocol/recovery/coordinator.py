@@ -297,14 +297,19 @@ def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], mem
 
 
 def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commit | None) -> CommitRecord:
-    """Keep the stored record's members. Keep its pins too, unless it is more than one commit behind the disks."""
+    """Keep the stored record's members. Keep its pins too, unless it is more than one commit behind the disks.
+
+    A lost write may have released a pin, and then a leader of the previous store still has disks delete its file. So a
+    pin lists only the disks that have reported the file after their fence.
+    """
     record = survey.stored.get(stage) or CommitRecord(0, _NO_LEADER)
     version, pins = survey.selection.versions.get(stage), list[Commit]()
     if version and record.commit:
         successor_ids = record.commit.id._replace(number=record.commit.id.number + 1), CommitId(record.term, 1)
         if version.sha256 == record.commit.sha256 or version.id in successor_ids:
-            files = {(item.worker_id, *file_id) for item in survey.reports.values() for file_id in item.file_ids}
-            pins = [pin for pin in record.pins if any((name, stage, pin.id) in files for name in pin.locations)]
+            for pin in record.pins:
+                if holders := [item.worker_id for item in survey.reports.values() if (stage, pin.id) in item.file_ids]:
+                    pins.append(replace(pin, locations=tuple(holders)))
     restored_term = epoch if version and record.term < version.id.term else record.restored_term
     counts = [len(decode_ids(item.state.applied)) for item in survey.selection.versions.values()]
     if min(counts, default=0) < (record.common_cut or 0):  # A loss of saved steps was accepted.

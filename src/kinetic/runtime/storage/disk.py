@@ -178,6 +178,7 @@ class Disk(DiskReader):
         self._segment: IO[bytes] | None = None
         self._segment_version = FORMAT_VERSION
         self._files_lock = threading.Lock()
+        self._epoch_lock = threading.Lock()  # so that no deletion of a fenced term follows the fence's report
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
         for pattern in ("*", "records/*", "versions/*", "versions/*/*"):
@@ -211,7 +212,8 @@ class Disk(DiskReader):
 
     def create_report(self, epoch: int, lists_pins: bool = False) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
-        state, file_ids = self._state_file.raise_epoch(epoch), self.list_version_ids()
+        with self._epoch_lock:
+            state, file_ids = self._state_file.raise_epoch(epoch), self.list_version_ids()
         versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self._state_file.is_damaged
         pins = read_pins(file_ids, self.get_version_path) if lists_pins else ()
         return DiskReport(self.worker_id, self.host, state.epoch, state.roster, is_damaged, file_ids, versions, pins)
@@ -251,7 +253,7 @@ class Disk(DiskReader):
             obsolete_ids = self._exclude_recent_small_files(request.stage, obsolete_ids)
             if not request.sources:  # only then has `confirmed_id` been checked against this disk
                 obsolete_ids += select_abandoned_files(files, request.confirmed, request.id.term)
-        self._delete_files(request.stage, obsolete_ids)
+        self._delete_files(request.stage, obsolete_ids, max(request.id, confirmed_id).term)
         create_directory(path.parent)
         return path
 
@@ -299,7 +301,7 @@ class Disk(DiskReader):
             commit_ids = select_unlisted_files(self._files[stage], commit_record, self.worker_id)
         if commit_record.commit and self.worker_id in commit_record.commit.locations:
             commit_ids = self._exclude_recent_small_files(stage, commit_ids)
-        self._delete_files(stage, commit_ids)
+        self._delete_files(stage, commit_ids, commit_record.term)
 
     def _require_current_epoch(self, request: CopyRequest) -> None:
         if self._state_file.state.is_fenced(request):
@@ -313,11 +315,13 @@ class Disk(DiskReader):
         kept_count = SMALL_VERSION_BYTES // self._count_file_bytes(stage, obsolete_ids[-1]) if obsolete_ids else 0
         return obsolete_ids[: max(0, len(obsolete_ids) - kept_count)]
 
-    def _delete_files(self, stage: int, commit_ids: list[CommitId]) -> None:
-        for commit_id in commit_ids:
-            self.get_version_path(stage, commit_id).unlink(missing_ok=True)
-            with self._files_lock:
-                self._files[stage].discard(commit_id)
+    def _delete_files(self, stage: int, commit_ids: list[CommitId], term: int) -> None:
+        """Delete nothing if a recovery has fenced `term`, the source of `commit_ids`, since it may pin those files."""
+        with self._epoch_lock:
+            for commit_id in commit_ids if term >= self.epoch else ():
+                self.get_version_path(stage, commit_id).unlink(missing_ok=True)
+                with self._files_lock:
+                    self._files[stage].discard(commit_id)
 
     def _count_file_bytes(self, stage: int, commit_id: CommitId) -> int:
         with suppress(FileNotFoundError):

@@ -13,12 +13,10 @@ from kinetic.runtime.storage.store import Store
 
 
 def prune_versions(disk: Disk, store: Store, idle_seconds: float) -> None:
-    """A stage that has written within `idle_seconds` is skipped, since its commit record may not list that copy yet."""
+    """A stage that has written within `idle_seconds` is skipped, since its commits delete its files."""
     stages = {get_commit_record_key(stage): stage for stage in disk.list_idle_stages(idle_seconds)}
     for key, record in (store.get_records(list(stages)) if stages else {}).items():
-        commit_record = msgspec.msgpack.decode(record.value, type=CommitRecord)
-        if stages[key] in disk.list_idle_stages(idle_seconds):
-            disk.delete_unlisted_files(stages[key], commit_record)
+        disk.delete_unlisted_files(stages[key], msgspec.msgpack.decode(record.value, type=CommitRecord))
 
 
 async def prune_periodically(disk: Disk, store: FencedStore, failure_timeout_seconds: float) -> None:
