@@ -9,18 +9,20 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
+from upath import UPath
 
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, DataError
 from kinetic.monitor import trace
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import AuditReport
+from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.trace import TraceReport
-from kinetic.paths import guard_paths
+from kinetic.paths import PathOrUrl, guard_paths, parse_location
 from kinetic.runtime import checkpoints
 from kinetic.runtime.access import update_control
 from kinetic.runtime.code_allowlist import (
@@ -48,6 +50,7 @@ from kinetic.training.edited_model import score_checkpoint
 from kinetic.training.final_checkpoint import reject_foreign_checkpoint
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
 from kinetic.training.service import MonitorService
+from kinetic.training.uploads import open_upload_prefix, upload_checkpoints
 
 __all__ = [
     "AuditReport",
@@ -85,7 +88,8 @@ def train_model(
     run_directory: Path | str,
     *,
     overrides: Iterable[str] = (),
-    from_checkpoint: Path | str | None = None,
+    from_checkpoint: PathOrUrl | None = None,
+    upload_url: str | None = None,
     on_start: Callable[[Run], None] = lambda _: None,
     on_update: UpdateHandler = lambda *_: None,
     on_poll: Callable[[Run], None] = lambda _: None,
@@ -96,6 +100,7 @@ def train_model(
     An existing run is resumed. Without `job`, the settings are the run's, the checkpoint's or the defaults.
     `on_update` gets the status and the new log entries about once a second, and `on_poll` is called more often.
     `on_metrics` is called like `monitor.callback`. After early stopping, the result is the best checkpoint.
+    The checkpoints are also copied to `upload_url`, a prefix in object storage.
     Raises `TrainingError` if the job fails, or ends with a clearly higher held-out loss than it began with.
     """
     run_directory = Path(run_directory).absolute()  # The user's code may change the working directory.
@@ -104,6 +109,7 @@ def train_model(
     job_file, overrides = Path(job).absolute() if isinstance(job, Path | str) else None, list(overrides)
     stored = read_stored_job(run_directory)
     reject_foreign_checkpoint(run_directory / FINAL_CHECKPOINT_PATH, stored)
+    upload_prefix = open_upload_prefix(upload_url, stored)
     previous = None if job else stored or (checkpoint.manifest.job if checkpoint else None)
     base = job if isinstance(job, JobConfig) else previous.config if previous else None
     config = load_config(job_file, overrides, base=base)
@@ -118,7 +124,10 @@ def train_model(
             allow_functions(config, import_paths, import_paths)
             on_start(run)
             arguments = [str(job_file), *(f"--set={override}" for override in overrides)] if job_file else []
-            with MonitorService(run, run.config, run_directory, publisher, job_arguments=arguments) as service:
+            with (
+                _upload_checkpoints(upload_prefix, run, run_directory),
+                MonitorService(run, run.config, run_directory, publisher, job_arguments=arguments) as service,
+            ):
                 return follow_local_run(run, service, run_directory, check_health, on_poll)
 
 
@@ -129,7 +138,7 @@ def run_workers(
     *,
     process_count: int = 1,
     stage: int | None = None,
-    from_checkpoint: Path | str | None = None,
+    from_checkpoint: PathOrUrl | None = None,
     port: int = 0,
     advertised_host: str | None = None,
     failure_domain: str | None = None,
@@ -192,26 +201,24 @@ def resume_run(job_file: Path | str) -> None:
 @guard_paths
 def export_checkpoint(
     location: Path | str,
-    output_directory: Path | str,
+    output_directory: PathOrUrl,
     *,
     is_final: bool = False,
     timeout_seconds: float | None = None,
     on_wait: Callable[[str], None] = lambda _: None,
 ) -> None:
     """Request, await and export a checkpoint. With `is_final`, wait for the end of the job instead."""
-    location, output_directory = Path(location).absolute(), Path(output_directory).absolute()
+    location, output = Path(location).absolute(), parse_location("output_directory", output_directory).absolute()
     config = load_config(Path(location)) if Path(location).is_file() else None
-    checkpoints.export_checkpoint(
-        Path(location), Path(output_directory), is_final=is_final, timeout_seconds=timeout_seconds, on_wait=on_wait
-    )
+    checkpoints.export_checkpoint(location, output, is_final=is_final, timeout_seconds=timeout_seconds, on_wait=on_wait)
     if config:
-        job = Checkpoint(Path(output_directory), is_lazy=True).manifest.job
+        job = Checkpoint(output, is_lazy=True).manifest.job
         allow_functions(config, list_import_paths(Path(location)), job.import_paths, overwrite=False)
 
 
 @guard_paths
 def evaluate_checkpoint(
-    checkpoint_directory: Path | str,
+    checkpoint_directory: PathOrUrl,
     data_directory: Path | str | None = None,
     *,
     job: JobConfig | Path | str | None = None,
@@ -222,7 +229,8 @@ def evaluate_checkpoint(
     A checkpoint with factories that this user has not trained with needs a `job` that names them and their arguments.
     So does one whose model has been edited. `overrides` apply to `job`, as in `train_model`.
     """
-    checkpoint = Checkpoint(Path(checkpoint_directory))
+    location = parse_location("checkpoint_directory", checkpoint_directory)
+    checkpoint = Checkpoint(location, is_lazy=not isinstance(location, Path))
     recorded_job, factories = checkpoint.manifest.job, list_factories(checkpoint.manifest.job.config)
     if job or overrides:
         job_file = Path(job) if isinstance(job, Path | str) else None
@@ -272,6 +280,7 @@ def monitor_run(
     job_file: Path | str,
     output_directory: Path | str,
     *,
+    upload_url: str | None = None,
     on_start: Callable[[Run], None] = lambda _: None,
     on_update: UpdateHandler = lambda *_: None,
     on_metrics: MetricsHandler | None = None,
@@ -294,6 +303,7 @@ def monitor_run(
         _require_named_factories(run)
         require_same_sources(run.job.source_digests, run.import_paths)
         reject_foreign_checkpoint(output_directory / FINAL_CHECKPOINT_PATH, run.job)
+        upload_prefix = open_upload_prefix(upload_url, run.job)
         # This machine's path, if its job file has one.
         initial_weights = load_config(run.location).model.initial_weights or run.config.model.initial_weights
         config = replace(run.config, model=replace(run.config.model, initial_weights=initial_weights))
@@ -303,7 +313,10 @@ def monitor_run(
             create_directory(output_directory)
             with lock_directory(output_directory, timeout_seconds=1):
                 on_start(run)
-                with MonitorService(run, config, output_directory, publisher) as service:
+                with (
+                    _upload_checkpoints(upload_prefix, run, output_directory),
+                    MonitorService(run, config, output_directory, publisher) as service,
+                ):
                     return follow_cluster_job(run, service, output_directory)
 
 
@@ -331,12 +344,19 @@ def serve_dashboard(
             yield url
 
 
-def _open_checkpoint(directory: Path | str | None, location: Path | str) -> Checkpoint | None:
+def _upload_checkpoints(prefix: UPath | None, run: Run, output_directory: Path) -> AbstractContextManager[None]:
+    keep_count = run.config.monitor.checkpoint_count
+    return upload_checkpoints(prefix, output_directory / CHECKPOINTS_NAME, run.job.run_id, keep_count)
+
+
+def _open_checkpoint(directory: PathOrUrl | None, location: Path | str) -> Checkpoint | None:
     """The link `best` moves, so the job records its target."""
     if not directory:
         return None
-    path = Path(directory)
+    path = parse_location("from_checkpoint", directory)
     try:
+        if not isinstance(path, Path):  # A machine that joins downloads only its own stages.
+            return Checkpoint(path, is_lazy=True)
         return Checkpoint(path if path.is_symlink() else path.resolve())
     except DataError as error:
         with suppress(ConfigError), Run(location) as run:
@@ -345,7 +365,7 @@ def _open_checkpoint(directory: Path | str | None, location: Path | str) -> Chec
                 logger.warning("The run continues from its own saved versions: %s", error)
                 return None
             target = path.with_name(Path(run.job.checkpoint_path).name) if run.job.checkpoint_path else path
-            if not path.exists() and target.exists():
+            if isinstance(target, Path) and not path.exists() and target.exists():
                 return Checkpoint(target.resolve())
         raise
 

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from upath import UPath
+
 
 class KineticError(Exception):
     """An expected failure. The command line prints the message without a traceback."""
@@ -46,7 +48,7 @@ class DivergenceError(KineticError):
 class TrainingError(KineticError):
     """The job has failed, or has ended with a clearly higher held-out loss than it began with."""
 
-    def __init__(self, message: str, healthy_checkpoint: Path | None = None) -> None:
+    def __init__(self, message: str, healthy_checkpoint: Path | UPath | None = None) -> None:
         super().__init__(message)
         self.healthy_checkpoint = healthy_checkpoint
 

@@ -1,4 +1,4 @@
-"""Every path argument and setting refuses a URL before anything is written."""
+"""Every path argument and setting but a checkpoint's refuses a URL before anything is written."""
 
 import inspect
 from importlib.metadata import version
@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 from kinetic import api, cli
 from kinetic.data.prepare import prepare_shards
 from kinetic.errors import ConfigError
-from kinetic.paths import reject_url
+from kinetic.paths import parse_location, reject_url
 
 URL = "s3://bucket/key"
 COMMANDS = [command.callback for command in cli.app.registered_commands]
@@ -25,7 +25,7 @@ def require_no_files(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "arguments", ["train --run-dir", "checkpoint run --output", "status --watch", "credentials", "prepare a.csv -o"]
+    "arguments", ["train --run-dir", "monitor job.toml --output", "status --watch", "credentials", "prepare a.csv -o"]
 )
 def test_command_line_refuses_a_url(arguments):
     with pytest.raises(ConfigError, match="is a URL with the scheme s3://"):
@@ -39,7 +39,7 @@ def test_command_line_refuses_a_url(arguments):
         (function, name)
         for function in [*FUNCTIONS, *COMMANDS]
         for name, parameter in inspect.signature(function).parameters.items()
-        if "Path" in str(parameter.annotation)
+        if "pathlib.Path" in str(parameter.annotation)
     ],
 )
 def test_function_refuses_a_url(function, name, url):
@@ -66,9 +66,28 @@ def test_any_scheme_is_refused(url):
             reject_url("path", path)
 
 
+@pytest.mark.parametrize(
+    ("url", "message"),
+    [
+        (Path(URL), "is a URL with the scheme s3://"),
+        ("file:///a", "is a URL with the scheme file://"),
+        ("simplecache::s3://a", "is a URL"),
+        ("s3://key:secret@bucket/a", "a password or a query"),
+        ("s3://bucket/a?signature=secret", "a password or a query"),
+        ("s4://bucket/a", "the scheme s4://, which fsspec cannot open"),
+    ],
+)
+def test_unusable_checkpoint_url_is_refused(url, message):
+    for function in (api.evaluate_checkpoint, lambda url: api.export_checkpoint("run", url)):
+        with pytest.raises(ConfigError, match=message) as error:
+            function(url)
+        assert "secret" not in str(error.value)
+
+
 @pytest.mark.parametrize("path", ["runs/2027-01-09T20:00:00/a", "lr:0.1/a", "12:30/a", "/mnt/s3:/a", "runs/s3://a"])
 def test_local_path_may_have_a_colon(path):
     assert api.load_config(None, [f"data.path={path}"]).data.path == str(Path(path).absolute())
+    assert parse_location("path", path) == Path(path)
 
 
 def test_version_is_printed():

@@ -9,7 +9,7 @@ import typer
 from typer import Option
 
 from kinetic.commands.cluster import JobArgument
-from kinetic.commands.training import JsonOption, RunArgument, create_reason_printer, print_result
+from kinetic.commands.training import JsonOption, RunArgument, UploadOption, create_reason_printer, print_result
 from kinetic.errors import StoreUnavailableError
 from kinetic.paths import guard_paths
 
@@ -78,6 +78,7 @@ def trace_command(
 def monitor_command(
     job_file: JobArgument,
     output_directory: Annotated[Path, Option("--output", "-o", help="For logs, TensorBoard events and checkpoints.")],
+    upload_url: UploadOption = None,
 ) -> None:
     """Follow a cluster's job to its end: progress, held-out loss, periodic checkpoints and the final one."""
     from kinetic import api
@@ -88,6 +89,7 @@ def monitor_command(
             checkpoint = api.monitor_run(
                 job_file,
                 output_directory,
+                upload_url=upload_url,
                 on_start=display.print_summary,
                 on_update=display.show_update,
                 on_wait=create_reason_printer(),

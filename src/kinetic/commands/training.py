@@ -12,7 +12,10 @@ from kinetic.monitor.units import format_metrics
 
 RunArgument = Annotated[Path, Argument(metavar="RUN", help="A run directory, or the job file of a cluster.")]
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
-FromOption = Annotated[Path | None, Option("--from", help="A checkpoint from which a new run continues.")]
+FromOption = Annotated[str | None, Option("--from", help="A checkpoint, or its URL, from which a new run continues.")]
+UploadOption = Annotated[
+    str | None, Option("--upload", metavar="URL", help="Also copy the checkpoints to a prefix such as s3://bucket/run.")
+]
 
 
 def train_command(
@@ -24,6 +27,7 @@ def train_command(
         list[str] | None, Option("--set", metavar="TABLE.KEY=VALUE", help="Override a setting.")
     ] = None,
     from_checkpoint: FromOption = None,
+    upload_url: UploadOption = None,
 ) -> None:
     """Start and supervise every process of a job on this machine."""
     from kinetic import api
@@ -36,6 +40,7 @@ def train_command(
                 run_directory,
                 overrides=overrides or (),
                 from_checkpoint=from_checkpoint,
+                upload_url=upload_url,
                 on_start=display.print_summary,
                 on_update=display.show_update,
             )
@@ -73,7 +78,7 @@ def create_reason_printer() -> Callable[[str], None]:
 
 def checkpoint_command(
     run: RunArgument,
-    output_directory: Annotated[Path, Option("--output", "-o", help="A new or empty directory.")],
+    output_directory: Annotated[str, Option("--output", "-o", help="A new or empty directory, or a URL.")],
     is_final: Annotated[bool, Option("--final", help="Wait for the end of the job and export its result.")] = False,
     timeout_seconds: Annotated[float | None, Option("--timeout", help="Give up after this many seconds.")] = None,
 ) -> None:
@@ -87,7 +92,7 @@ def checkpoint_command(
 
 
 def evaluate_command(
-    checkpoint: Annotated[Path, Argument(help="A checkpoint directory.")],
+    checkpoint: Annotated[str, Argument(help="A checkpoint directory, or its URL.")],
     data_directory: Annotated[Path | None, Option("--data", help="Shards.", show_default="the job's data")] = None,
     job_file: Annotated[
         Path | None, Option("--job", help="A job file that names the checkpoint's factories and their arguments.")

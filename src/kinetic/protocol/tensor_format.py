@@ -5,7 +5,7 @@ cannot load bfloat16 (journal/transport.md).
 """
 
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import ml_dtypes
@@ -52,10 +52,16 @@ def encode_tensors(tensors: Tensors, metadata: Mapping[str, str] | None = None) 
 
 def decode_tensors(data: memoryview) -> Tensors:
     """Return views of `data`, whose checksum the caller has verified."""
-    header_end, tensors = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack_from(data)[0], {}
-    for name, raw in msgspec.json.decode(data[_HEADER_LENGTH.size : header_end], type=dict[str, msgspec.Raw]).items():
-        if name != _METADATA_KEY:
+    return read_tensors(lambda start, end: data[start:end], lambda _: True)
+
+
+def read_tensors(read_range: Callable[[int, int], memoryview], is_selected: Callable[[str], bool]) -> Tensors:
+    """Read only the header and the selected tensors. `read_range` returns the bytes from `start` to `end`."""
+    header_end, tensors = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack(read_range(0, _HEADER_LENGTH.size))[0], {}
+    entries = msgspec.json.decode(read_range(_HEADER_LENGTH.size, header_end), type=dict[str, msgspec.Raw])
+    for name, raw in entries.items():
+        if name != _METADATA_KEY and is_selected(name):
             entry = msgspec.json.decode(raw, type=_TensorEntry)
             start, end = (header_end + offset for offset in entry.data_offsets)
-            tensors[name] = np.frombuffer(data[start:end], _DTYPES[entry.dtype]).reshape(entry.shape)
+            tensors[name] = np.frombuffer(read_range(start, end), _DTYPES[entry.dtype]).reshape(entry.shape)
     return tensors

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
+from kinetic.paths import Location
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import Commit, CommitRecord
 from kinetic.runtime.export_lease import ExportLease
@@ -26,7 +27,7 @@ _RECORD_COUNT_MAX = 32  # of requested checkpoints in the store
 
 def export_checkpoint(
     source: Path | Run,
-    output_directory: Path,
+    output_directory: Location,
     *,
     is_final: bool = False,
     timeout_seconds: float | None = None,
@@ -37,7 +38,8 @@ def export_checkpoint(
     `source` is a run, which may be in use by another thread, or its location. `on_wait` gets the reason for waiting at
     each poll, and may raise to cancel.
     """
-    output_directory = Path(os.path.realpath(output_directory))
+    if isinstance(output_directory, Path):
+        output_directory = Path(os.path.realpath(output_directory))
     prepare_output(output_directory)
     started_at = time.monotonic()
 

@@ -79,6 +79,7 @@ def _resolve_settings(
         )
     if not checkpoint:
         return _create_new_job(config, import_paths)
+    checkpoint.verify_files()
     manifest = checkpoint.manifest
     first_microbatch = manifest.microbatch_count if manifest.is_drained else None
     job = create_job(

@@ -38,6 +38,8 @@ def score_checkpoint(
 
 
 def _has_recorded_loss(job: Job, checkpoint: Checkpoint) -> bool:
+    if not isinstance(checkpoint.directory, Path):
+        return False
     with suppress(OSError, StopIteration, KineticError):  # An export has no score, and the job's data may be gone.
         expected_loss = read_metrics(checkpoint.directory)["loss"]
         return math.isclose(evaluate_model(job, checkpoint.parameters, None)["loss"], expected_loss, rel_tol=1e-4)

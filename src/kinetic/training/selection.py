@@ -16,6 +16,7 @@ from kinetic.errors import ConfigError, DataError, KineticError
 from kinetic.interfaces import Tensors
 from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, SCORES_NAME
+from kinetic.paths import Location, parse_location
 from kinetic.runtime.checkpoints import export_checkpoint
 from kinetic.runtime.code_allowlist import list_functions, resolve_import_paths
 from kinetic.runtime.evaluation import Evaluation, Evaluator
@@ -252,7 +253,7 @@ class CheckpointSelector:
         if restored_path := self._run.job.checkpoint_path:
             if not self._has_restored_checkpoint():
                 raise DataError(f"{restored_path} does not hold the checkpoint from which the run started")
-            return _read_parameters(Path(restored_path))
+            return _read_parameters(parse_location("--from", restored_path))
         if (weights_path := self._config.model.initial_weights) and not self.job.has_initial_weights():
             raise DataError(describe_missing_file(weights_path))
         return 0, None
@@ -322,16 +323,16 @@ class CheckpointSelector:
             f"Early stopping: the held-out {name} has not improved on {best.metrics[name]:.4f} in {step_count:,} steps"
         )
 
-    def find_healthy_checkpoint(self, rejected_name: str | None) -> tuple[Path, Score] | None:
+    def find_healthy_checkpoint(self, rejected_name: str | None) -> tuple[Location, Score] | None:
         """Return the last healthy checkpoint, which may be the one from which the run was restored."""
         if score := self.table.find_last_healthy(rejected_name):
             return self.directory / score.name, score
         restored_path, start = self._run.job.checkpoint_path, self.table.get_score(START_NAME)
         if restored_path and start and self._has_restored_checkpoint():
-            return Path(restored_path), start
+            return parse_location("--from", restored_path), start
         return None
 
-    def describe_recovery(self, healthy: tuple[Path, Score] | None, job_arguments: Sequence[str]) -> str:
+    def describe_recovery(self, healthy: tuple[Location, Score] | None, job_arguments: Sequence[str]) -> str:
         lower_rate = f"training.learning_rate={self._config.training.learning_rate / 3:.2g}"
         if not healthy:
             return (
@@ -362,7 +363,7 @@ class CheckpointSelector:
             self.output_handle.require_same_directory()
             yield
 
-    def _list_overrides(self, path: Path) -> list[str]:
+    def _list_overrides(self, path: Location) -> list[str]:
         """Return the `--set` values that turn the settings of the checkpoint `path` into those of this run."""
         recorded = msgspec.to_builtins(Checkpoint(path, is_lazy=True).manifest.job.config)
         return [
@@ -373,7 +374,8 @@ class CheckpointSelector:
         ]
 
     def _has_restored_checkpoint(self) -> bool:
-        return _read_digest(Path(self._run.job.checkpoint_path or "")) == self._run.job.checkpoint_digest
+        job = self._run.job
+        return _read_digest(parse_location("--from", job.checkpoint_path or "")) == job.checkpoint_digest
 
     def _add_score(self, score: Score) -> Score:
         with self._lock_checkpoints():
@@ -393,7 +395,7 @@ class CheckpointSelector:
         )
 
 
-def _has_allowed_functions(directory: Path) -> bool:
+def _has_allowed_functions(directory: Location) -> bool:
     """Return whether `train --from directory` finds the checkpoint's functions without a job file."""
     job = Checkpoint(directory, is_lazy=True).manifest.job
     try:
@@ -403,12 +405,12 @@ def _has_allowed_functions(directory: Path) -> bool:
     return True
 
 
-def _read_parameters(directory: Path) -> tuple[int, Tensors]:
+def _read_parameters(directory: Location) -> tuple[int, Tensors]:
     checkpoint = Checkpoint(directory, is_lazy=True)  # The optimizer's state is most of a checkpoint.
     return checkpoint.manifest.microbatch_count, checkpoint.parameters
 
 
-def _read_digest(directory: Path) -> str | None:
+def _read_digest(directory: Location) -> str | None:
     """Return None if `directory` has no valid manifest."""
     try:
         return Checkpoint(directory, is_lazy=True).digest

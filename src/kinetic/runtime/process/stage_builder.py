@@ -5,13 +5,13 @@ import gc
 import logging
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import msgspec
 
 from kinetic.errors import DataError, StoreUnavailableError
 from kinetic.interfaces import Dataset, Model, StageModel, StageOptimizer, Tensors
 from kinetic.learning.divergence import start_recovery
+from kinetic.paths import parse_location
 from kinetic.protocol.records import (
     WORKER_PREFIX,
     CommitRecord,
@@ -85,7 +85,7 @@ class StageBuilder:
         job = self._job
         if not job.checkpoint_path:
             return StageState(), None
-        checkpoint = Checkpoint(Path(job.checkpoint_path), is_lazy=True)
+        checkpoint = Checkpoint(parse_location("--from", job.checkpoint_path), is_lazy=True)
         if checkpoint.digest != job.checkpoint_digest:
             raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
         return checkpoint.get_stage(self._stage)

@@ -1,30 +1,33 @@
 """A checkpoint directory: `manifest.json`, and safetensors files for the model, the predictors and the optimizers."""
 
+import errno
 import hashlib
 import os
 import shutil
 import stat
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property
 from io import BufferedReader
 from pathlib import Path
+from typing import cast
 
 import msgspec
+import numpy as np
 from msgspec import Struct
-from safetensors import safe_open
 
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Tensors
+from kinetic.paths import Location
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.records import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, Commit, StageState
 from kinetic.protocol.restore import create_restored_states
-from kinetic.protocol.tensor_format import encode_tensors
+from kinetic.protocol.tensor_format import encode_tensors, read_tensors
 from kinetic.protocol.version_format import compute_checksum
 from kinetic.runtime.job import Job, migrate_job
 from kinetic.runtime.run import select_parameters
-from kinetic.runtime.storage.files import FileWriter, create_directory, sync_directory, write_file
+from kinetic.runtime.storage.files import FileWriter, create_directory, sync_directory
 
 MANIFEST_NAME = "manifest.json"
 MODEL_NAME = "model.safetensors"
@@ -55,6 +58,26 @@ def require_unused(directory: Path) -> None:
 
 def write_checkpoint(directory: Path, job: Job, commits: Mapping[int, Commit], versions: Mapping[int, Tensors]) -> None:
     """Write under a temporary name and rename, so that `directory` either is whole or does not exist."""
+    require_unused(directory)
+    create_directory(directory.parent)
+    partial_directory = Path(tempfile.mkdtemp(prefix=f".{directory.name}.partial-", dir=directory.parent))
+    try:
+        partial_directory.chmod(0o755)
+        for name, parts in encode_checkpoint(job, commits, versions):
+            with FileWriter(partial_directory / name) as writer:
+                for part in parts:
+                    writer.write(part)
+                writer.commit()
+        partial_directory.rename(directory)
+    finally:
+        shutil.rmtree(partial_directory, ignore_errors=True)
+    sync_directory(directory.parent)
+
+
+def encode_checkpoint(
+    job: Job, commits: Mapping[int, Commit], versions: Mapping[int, Tensors]
+) -> Iterator[tuple[str, Iterable[bytes | memoryview]]]:
+    """Yield each file's name and parts, without a copy of the tensors. The manifest comes last."""
     stages = range(job.plan.stage_count)
     applied = decode_ids(commits[0].state.applied)
     if any(decode_ids(commit.state.applied) != applied for commit in commits.values()):
@@ -68,24 +91,17 @@ def write_checkpoint(directory: Path, job: Job, commits: Mapping[int, Commit], v
             for name, tensor in versions[stage].items()
             if name.startswith(f"{kind}/")
         }
-    require_unused(directory)
-    create_directory(directory.parent)
-    partial_directory = Path(tempfile.mkdtemp(prefix=f".{directory.name}.partial-", dir=directory.parent))
-    try:
-        partial_directory.chmod(0o755)
-        manifest = Manifest(
-            format_version=FORMAT_VERSION,
-            microbatch_count=count_microbatches(job.plan, applied),
-            is_drained=decode_ids(first_state.complete) == applied,
-            job=job,
-            stages=[_create_entry(commits[stage], versions[stage]) for stage in stages],
-            files={name: _write_tensors(partial_directory / name, tensors) for name, tensors in contents.items()},
-        )
-        write_file(partial_directory / MANIFEST_NAME, _encode_manifest(manifest))
-        partial_directory.rename(directory)
-    finally:
-        shutil.rmtree(partial_directory, ignore_errors=True)
-    sync_directory(directory.parent)
+    for name, tensors in contents.items():
+        yield name, encode_tensors(tensors)
+    manifest = Manifest(
+        format_version=FORMAT_VERSION,
+        microbatch_count=count_microbatches(job.plan, applied),
+        is_drained=decode_ids(first_state.complete) == applied,
+        job=job,
+        stages=[_create_entry(commits[stage], versions[stage]) for stage in stages],
+        files={name: _hash_tensors(tensors) for name, tensors in contents.items()},
+    )
+    yield MANIFEST_NAME, [_encode_manifest(manifest)]
 
 
 def _create_entry(commit: Commit, tensors: Tensors) -> StageEntry:
@@ -93,20 +109,14 @@ def _create_entry(commit: Commit, tensors: Tensors) -> StageEntry:
 
 
 def _hash_stage(tensors: Tensors) -> str:
-    digest, kinds = hashlib.sha256(), ("model", *_STAGE_FILE_KINDS)
-    for part in encode_tensors({name: tensor for name, tensor in tensors.items() if name.partition("/")[0] in kinds}):
-        digest.update(part)
-    return digest.hexdigest()
+    kinds = ("model", *_STAGE_FILE_KINDS)
+    return _hash_tensors({name: tensor for name, tensor in tensors.items() if name.partition("/")[0] in kinds})
 
 
-def _write_tensors(path: Path, tensors: Tensors) -> str:
-    """Write a safetensors file without a copy of `tensors`, and return its SHA-256."""
+def _hash_tensors(tensors: Tensors) -> str:
     digest = hashlib.sha256()
-    with FileWriter(path) as writer:
-        for part in encode_tensors(tensors):
-            digest.update(part)
-            writer.write(part)
-        writer.commit()
+    for part in encode_tensors(tensors):
+        digest.update(part)
     return digest.hexdigest()
 
 
@@ -122,15 +132,16 @@ def _hash_fields(fields: object) -> str:
 class Checkpoint:
     """An exported checkpoint. Opening it verifies every file, unless `is_lazy`: then only what is read is verified."""
 
-    def __init__(self, directory: Path, *, is_lazy: bool = False) -> None:
+    def __init__(self, directory: Location, *, is_lazy: bool = False) -> None:
         self._verified_names: set[str] = set()
         # A link such as `best` may move between the reads of two files.
-        self.is_link = directory.is_symlink()
-        self.directory = directory = Path(os.path.realpath(directory)) if self.is_link else directory
-        path = directory / MANIFEST_NAME
+        target = _read_link(directory)
+        self.is_link, self.directory = target is not None, target or directory
+        path = self.directory / MANIFEST_NAME
         try:
             with self._open_file(MANIFEST_NAME) as file:
-                fields = msgspec.json.decode(file.read(), type=dict)
+                data = file.read()
+            fields = msgspec.json.decode(data, type=dict)
             if (version := fields.get("format_version")) not in READABLE_FORMAT_VERSIONS:
                 raise DataError(f"{path} has format version {version}; this release reads up to {FORMAT_VERSION}")
             self.digest: str = fields.pop("sha256", None)
@@ -144,7 +155,7 @@ class Checkpoint:
         if self.manifest.files.keys() != set(TENSOR_FILE_NAMES):
             raise DataError(f"{path} lists the files {list(self.manifest.files)}; expected {list(TENSOR_FILE_NAMES)}")
         if not is_lazy:
-            self._verify_files()
+            self.verify_files()
 
     @cached_property
     def parameters(self) -> Tensors:
@@ -155,28 +166,29 @@ class Checkpoint:
         """Return the state from which a restored run's stage starts."""
         entry = self.manifest.stages[stage]
         if entry.sha256 is None:
-            self._verify_files()
+            self.verify_files()
         try:
             tensors = self._read_stage(stage)
             if entry.sha256 and entry.sha256 != _hash_stage(tensors):
                 raise DataError(f"the tensors of stage {stage} in {self.directory} do not match their SHA-256")
         except Exception:
-            self._verify_files()  # A damaged file can cause any error above, and this one names the file.
+            self.verify_files()  # A damaged file can cause any error above, and this one names the file.
             raise
         state = create_restored_states(self.manifest.job.plan, [item.state for item in self.manifest.stages])[stage]
         if self.manifest.is_drained:  # the restored run numbers its batches from the checkpoint's last id on
             return StageState(step=state.step, sequence=state.sequence, feedback_step=state.feedback_step), tensors
         return state, tensors
 
-    def _verify_files(self) -> None:
+    def verify_files(self) -> None:
         for name in TENSOR_FILE_NAMES:
             self._verify_file(name)
 
     def _verify_file(self, name: str) -> None:
         if name not in self._verified_names:
             with self._open_file(name) as file:
-                if hashlib.file_digest(file, "sha256").hexdigest() != self.manifest.files[name]:
-                    raise DataError(f"{file.name} is damaged: its SHA-256 differs from that in {MANIFEST_NAME}")
+                digest = hashlib.file_digest(file, "sha256").hexdigest()
+            if digest != self.manifest.files[name]:
+                raise DataError(f"{self.directory / name} is damaged: its SHA-256 differs from that in {MANIFEST_NAME}")
             self._verified_names.add(name)
 
     def _read_stage(self, stage: int) -> Tensors:
@@ -189,16 +201,41 @@ class Checkpoint:
         return tensors
 
     def _read_tensors(self, file_name: str, is_selected: Callable[[str], bool]) -> Tensors:
-        with safe_open(self.directory / file_name, "numpy", backend="pread") as file:
-            return {name: file.get_tensor(name) for name in filter(is_selected, file.offset_keys())}
+        with self._open_file(file_name) as file:
+
+            def read_range(start: int, end: int) -> memoryview:
+                file.seek(start)
+                data = np.empty(end - start, np.uint8).data
+                return data[: file.readinto(data)]
+
+            return read_tensors(read_range, is_selected)
 
     @contextmanager
     def _open_file(self, name: str) -> Iterator[BufferedReader]:
+        path = self.directory / name
         try:
-            if not stat.S_ISREG((self.directory / name).stat().st_mode):  # reading a device or a FIFO may never end
+            if not stat.S_ISREG(path.stat().st_mode):  # reading a device or a FIFO may never end
                 raise OSError("it is not a regular file")
-            with (self.directory / name).open("rb") as file:
-                yield file
-        except OSError as error:
-            reason = error.strerror or error
-            raise DataError(f"cannot read the checkpoint file {self.directory / name}: {reason}") from error
+            with path.open("rb") as file:
+                yield cast(BufferedReader, file)
+        except Exception as error:  # The clients of object storage have their own types.
+            raise DataError(f"cannot read the checkpoint file {path}: {_describe_error(error)}") from error
+
+
+def _read_link(path: Location) -> Location | None:
+    """In object storage, a link is an object that holds the name of its target."""
+    if isinstance(path, Path):
+        return Path(os.path.realpath(path)) if path.is_symlink() else None
+    try:
+        if not path.is_file():
+            return None
+        with path.open("rb") as file:
+            return path.with_name(file.read(256).decode().strip())
+    except Exception as error:
+        raise DataError(f"cannot read the checkpoint {path}: {_describe_error(error)}") from error
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, FileNotFoundError):
+        return os.strerror(errno.ENOENT)
+    return getattr(error, "strerror", None) or str(error)

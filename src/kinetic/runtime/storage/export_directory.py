@@ -1,4 +1,4 @@
-"""Writes a checkpoint to a new or empty directory, from which it first removes what a killed export has left."""
+"""Writes a checkpoint to a URL, or to a new or empty directory, from which it first removes a killed export."""
 
 import fcntl
 import os
@@ -9,24 +9,38 @@ from pathlib import Path
 
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Tensors
+from kinetic.paths import Location
 from kinetic.protocol.records import Commit
 from kinetic.runtime.job import Job
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, TENSOR_FILE_NAMES, require_unused, write_checkpoint
+from kinetic.runtime.storage.checkpoint_format import (
+    MANIFEST_NAME,
+    TENSOR_FILE_NAMES,
+    encode_checkpoint,
+    require_unused,
+    write_checkpoint,
+)
 from kinetic.runtime.storage.files import sync_directory
+from kinetic.runtime.storage.object_storage import require_empty_prefix, upload_files
 
 _PARTIAL_NAME = ".partial"
 
 
-def prepare_output(directory: Path) -> None:
+def prepare_output(directory: Location) -> None:
     """Raise `ConfigError` unless `write_output` may use `directory`."""
+    if not isinstance(directory, Path):
+        require_empty_prefix(directory)
+        return
     if directory.is_dir():
         with _lock_output(directory):
             _remove_killed_export(directory)
     require_unused(directory)
 
 
-def write_output(directory: Path, job: Job, commits: Mapping[int, Commit], versions: Mapping[int, Tensors]) -> None:
+def write_output(directory: Location, job: Job, commits: Mapping[int, Commit], versions: Mapping[int, Tensors]) -> None:
     """An existing directory is filled and not replaced: it may be a working directory or a mount point."""
+    if not isinstance(directory, Path):
+        upload_files(directory, encode_checkpoint(job, commits, versions))
+        return
     if not directory.is_dir():
         write_checkpoint(directory, job, commits, versions)
         return
