@@ -105,13 +105,14 @@ def test_reformatted_manifest_is_accepted_and_another_format_version_is_not(dire
 
 @pytest.mark.parametrize("error", [OSError(errno.ENOSPC, "No space left on device"), KeyboardInterrupt()])
 def test_interrupted_export_is_never_visible_and_leaves_nothing(tmp_path, contents, monkeypatch, error):
-    def write_or_fail(path, data):
-        assert not (tmp_path / "checkpoint").exists()
-        path.write_bytes(data)
-        if path.name == "manifest.json":
-            raise error
+    class FailingWriter(checkpoint_format.FileWriter):
+        def commit(self):
+            assert not (tmp_path / "checkpoint").exists()
+            super().commit()
+            if self._path.name == "manifest.json":
+                raise error
 
-    monkeypatch.setattr(checkpoint_format, "write_file", write_or_fail)
+    monkeypatch.setattr(checkpoint_format, "FileWriter", FailingWriter)
     with pytest.raises(type(error)):
         write_checkpoint(tmp_path / "checkpoint", *contents)
     assert not list(tmp_path.iterdir())

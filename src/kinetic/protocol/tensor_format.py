@@ -59,9 +59,10 @@ def read_tensors(read_range: Callable[[int, int], memoryview], is_selected: Call
     """Read only the header and the selected tensors. `read_range` returns the bytes from `start` to `end`."""
     header_end, tensors = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack(read_range(0, _HEADER_LENGTH.size))[0], {}
     entries = msgspec.json.decode(read_range(_HEADER_LENGTH.size, header_end), type=dict[str, msgspec.Raw])
+    entries.pop(_METADATA_KEY, None)
     for name, raw in entries.items():
-        if name != _METADATA_KEY and is_selected(name):
-            entry = msgspec.json.decode(raw, type=_TensorEntry)
+        entry = msgspec.json.decode(raw, type=_TensorEntry)
+        if is_selected(name):
             start, end = (header_end + offset for offset in entry.data_offsets)
             tensors[name] = np.frombuffer(read_range(start, end), _DTYPES[entry.dtype]).reshape(entry.shape)
     return tensors
