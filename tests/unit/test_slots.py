@@ -314,3 +314,14 @@ def test_replacement_takes_a_dead_stage_despite_another_dead_stage_or_a_repair(
             table.write_record(get_commit_record_key(0), msgspec.msgpack.encode(repaired))
         slot = slot or table.spare.claim_slot("spare")
     assert slot == Slot(0, 0)
+
+
+def test_worker_moves_to_a_stage_whose_last_leader_was_a_guest(table):
+    """That stage's record lists the guest forever, which must not hide the heartbeats of the guest's own stage."""
+    own_members = {slot: member for slot, member in table.members.items() if slot.stage == 0}
+    table.members = own_members | {Slot(1, 3): replace(own_members[Slot(0, 1)], slot=3)}
+    table.write_heartbeats(range(2), step=5)
+    table.members, table.spare = own_members, SlotFinder(table.store, PLAN, "worker1", None)
+    assert table.spare.claim_slot("b") == Slot(0, 1)
+    assert table.poll_moves(40, Slot(0, 1))
+    assert table.spare.claim_slot("b") == Slot(1, 0)

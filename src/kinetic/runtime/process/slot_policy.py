@@ -44,7 +44,7 @@ class SlotPolicy:
         self._slots = {stage: [Slot(stage, number) for number in range(plan.replica_count)] for stage in stages}
         self._holders: Mapping[Slot, Holder] = {}
         self._records: Mapping[int, tuple[CommitRecord, int]] = {}  # with their revisions
-        self._listings: dict[Slot, tuple[int, Member]] = {}  # the stage that lists each holder, and as which member
+        self._listings: dict[Slot, dict[int, Member]] = {}  # each holder as a member of the stages that list it
         self._observed_at = math.inf  # the time of the first observation
         self._seen_at: dict[Slot, float] = {}  # the last evidence of each holder
         self._heard_at: dict[int, float] = {}  # the last evidence of each stage's leader
@@ -62,13 +62,12 @@ class SlotPolicy:
         previous_holders, previous_records, is_first = self._holders, self._records, self._observed_at == math.inf
         self._now, self._holders, self._records = now, holders, records
         self._observed_at = min(self._observed_at, now)
-        self._listings = {
-            slot: (stage, member)
-            for stage, (record, _) in records.items()
-            for member in record.get_members()
-            if (holder := holders.get(slot := self._get_home_slot(stage, member)))
-            and holder.worker_id == member.worker_id
-        }
+        self._listings = {}
+        for stage, (record, _) in records.items():
+            for member in record.get_members():
+                holder = holders.get(slot := self._get_home_slot(stage, member))
+                if holder and holder.worker_id == member.worker_id:
+                    self._listings.setdefault(slot, {})[stage] = member
         if not is_first:
             self.mark_present(slot for slot, holder in holders.items() if holder != previous_holders.get(slot))
             for stage in records.keys() - isolated_stages:
@@ -86,7 +85,7 @@ class SlotPolicy:
     def mark_heard(self, stage: int) -> None:
         """Record that the leader of `stage` is running, and with it the replicas that it lists."""
         self._heard_at[stage] = self._now
-        self.mark_present(slot for slot, (other, _) in self._listings.items() if other == stage)
+        self.mark_present(slot for slot, members in self._listings.items() if stage in members)
 
     def list_silent_stages(self) -> list[int]:
         """Return the stages without a new heartbeat. A pass that holds the interpreter lock may have stopped it."""
@@ -140,9 +139,9 @@ class SlotPolicy:
         """
         if own_slot not in self._listings or (counts := self.count_present_holders())[own_slot.stage] < 2:
             return None
-        stage, member = self._listings[own_slot]
+        is_leader = any(self._records[stage][0].leader == item for stage, item in self._listings[own_slot].items())
         timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
-        timeout_count += RENEWAL_TIMEOUTS * (self._records[stage][0].leader == member)
+        timeout_count += RENEWAL_TIMEOUTS * is_leader
         limit = self._now - timeout_count * self._plan.failure_timeout_seconds
         stages = [stage for stage in self._slots if self._served_at.get(stage, self._observed_at) < limit]
         return next((slot for stage in stages if not counts[stage] for slot in self._list_vacant_slots(stage)), None)
@@ -178,7 +177,7 @@ class SlotPolicy:
             hosts = {member.worker_id: member.host for record in records for member in record.get_members()}
             counts = Counter(other_host for worker_id, other_host in hosts.items() if worker_id not in failed_ids)
             if host not in counts and len(counts) < self._plan.durable_copies:
-                members = {slot: member for slot, (_, member) in self._listings.items()}
+                members = {slot: member for slot, listing in self._listings.items() for member in listing.values()}
                 failed_slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
                 slot = max(failed_slots or [slot for slot in members if counts[members[slot].host] > 1], default=None)
         if not slot:
