@@ -269,3 +269,22 @@ def test_recovery_refuses_an_epoch_that_a_tag_cannot_hold():
     cluster.store.replace_server({})
     with pytest.raises(KineticError, match="has used all"):
         cluster.scheduler.run_for(5)
+
+
+def test_replaced_coordinator_joins_the_job_without_waiting_for_its_copies():
+    cluster, senders = start_training(create_cluster(microbatch_count=10**4)), []
+
+    def delay_first_coordinator(sender, receiver, message):
+        if type(message) is tuple and message[0] == "serve_copy" and message[1].source_id:
+            senders.append(sender)
+            return 10**6 if sender == senders[0] else None
+        return None
+
+    cluster.network.filters.append(delay_first_coordinator)
+    cluster.store.replace_server({})
+    run_until(cluster, lambda: senders)
+    first_coordinator = cluster.network.processes[senders[0]]
+    cluster.store.replace_server({})
+    run_until(cluster, lambda: cluster.statistics["recoveries"])
+    cluster.scheduler.run_for(3 * cluster.plan.failure_timeout_seconds)
+    assert first_coordinator.node

@@ -11,10 +11,10 @@ and after step 4 every later recovery selects these versions or their descendant
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -66,6 +66,7 @@ _TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many 
 _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
 # Each failed attempt uses up terms, so after this many they are a minute or more apart.
 _QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
+_TAKEOVER_KEY = -1  # among the stages whose copies are awaited
 _NO_LEADER = Member("", "127.0.0.1:0", "", 0)  # No process listens on port 0.
 
 
@@ -232,11 +233,11 @@ class Coordinator:
             Roster(epoch, 0, reported_hosts) if is_replaced else Roster(epoch, 0, hosts, selection.roster.absent_count)
         )
         reports = {address: item for address, item in survey.reports.items() if item.worker_id in roster.hosts}
-        calls = {
-            stage: partial(Procedure, self._save_version(stage, version, epoch, survey.reports, reports))
+        copies = {
+            stage: self._save_version(stage, version, epoch, survey.reports, reports)
             for stage, version in selection.versions.items()
         }
-        commits: dict[int, Commit | str] = await gather_calls(calls)
+        commits = await self._await_copies(copies)
         if errors := [commit for commit in commits.values() if isinstance(commit, str)]:
             raise StepError(errors[0])
         written: dict[str, str | None] = await gather_calls(
@@ -254,6 +255,29 @@ class Coordinator:
             record = _create_commit_record(survey, stage, epoch, commit if isinstance(commit, Commit) else None)
             value = msgspec.msgpack.encode(_set_common_pin(record, pins[stage]) if stage in pins else record)
             await overwrite_record(self._host, get_commit_record_key(stage), value, self._list_guards())
+
+    async def _await_copies(self, copies: Mapping[int, Coroutine[Any, Any, Commit | str]]) -> dict[int, Commit | str]:
+        """Cancel `copies` once another coordinator has taken over, since the job may need this worker meanwhile."""
+        procedures: list[Procedure] = []
+
+        def start_procedure(steps: Coroutine[Any, Any, Commit | str], on_result: Callable[[Any], None]) -> None:
+            procedures.append(Procedure(steps, on_result))
+
+        steps_by_key = {**copies, _TAKEOVER_KEY: self._await_takeover()} if copies else {}
+        results: dict[int, Commit | str] = await gather_calls(
+            {key: partial(start_procedure, steps) for key, steps in steps_by_key.items()},
+            lambda results: _TAKEOVER_KEY in results or len(results) == len(copies),
+        )
+        for procedure in procedures:
+            procedure.is_running = False
+        return results
+
+    async def _await_takeover(self) -> str:
+        while True:
+            await await_call(partial(self._host.call_later, self._plan.failure_timeout_seconds))
+            with suppress(StepError):
+                if decode_state(await read_records(self._host, [STATE_KEY]))[0] != self._state:
+                    return "another worker has taken over the recovery"
 
     async def _save_version(
         self,
