@@ -53,7 +53,7 @@ The thresholds were chosen while looking at these traces; only the six healthy r
 The misses are rises of under a half, and runs that never learned. The first Conformer jump was still falling when it
 was flagged, and might have recovered.
 
-**The window was not saved** (since changed: `bug-51-leader-change-resets-detector.md`). With a saved window, a resume would fail again within one block. The price is that a new
+**The window was not saved** (since changed: bug 51 in `bugs-learning.md`). With a saved window, a resume would fail again within one block. The price is that a new
 leader of the last stage starts a new window, so a divergence goes unreported while that leader changes more often than
 every 512 steps. The check at the end of the run still applies.
 

@@ -344,7 +344,7 @@ class FlatOptimizer:
         """A loss such as CTC starts with gradients far larger than its later ones.
 
         Without normalization, AdamW's second moment holds the steps back for a thousand steps after that. The learning
-        rate of a fine-tuning recipe relies on those smaller steps (journal/bug-52-short-fine-tuning.md).
+        rate of a fine-tuning recipe relies on those smaller steps (journal/bugs-learning.md, bug 52).
         """
         is_normalized = self._stage.is_normalized and updater.is_scale_invariant and usual_norm > _NORM_MIN
         return self._averages.reference_norm / usual_norm if is_normalized else 1.0
