@@ -77,6 +77,7 @@ class Cluster:
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
         self.announced_cuts = set()  # also the advance cuts, which need no request
+        self.sent_batches = Counter()  # a mask by the addresses of a hop's sender and receiver
         self.checkpoint_request = self.served_request = self.sample_id = 0
         self.checkers, self.roster_checker = Checkers(self), RosterChecker(self)
         self.machines = []
@@ -178,6 +179,8 @@ class Cluster:
             self.checkers.window.check_report(end.stage, message.replica)
         elif type(message) in (Assign, Forward):
             self.announced_cuts.update(message.cuts)
+        if type(message) is Forward:
+            self.sent_batches[process.address, end.remote_address] |= 1 << message.batch
         if len(end.queue) > 1:
             self.checkers.pushback.check_link(end)
         if self.is_tracing:

@@ -17,6 +17,7 @@ class Faults:
         self._damage_counts = Counter()  # copies destroyed, by (stage, commit id)
         self.ends_at = 0.0
         self.counts = Counter()
+        self.interrupted_count = 0  # the sum of the incomplete batches on each link that "batch_loss" has broken
 
     def inject_random_fault(self, names, seconds=None):
         random, name = self._random, self._random.choice(names)
@@ -52,9 +53,9 @@ class Faults:
 
         self._add_temporarily(self._cluster.network.filters, select_delay, seconds)
 
-    def inject_batch_loss(self, seconds):
+    def inject_batch_loss(self, seconds, stage=None):
         """Break every link that carries one batch to one stage: a batch that is due, or one of a checkpoint's step."""
-        cluster, stage = self._cluster, self._choose_machine().stage
+        cluster, stage = self._cluster, self._choose_machine().stage if stage is None else stage
         receivers = {machine.address for machine in cluster.get_machines(stage)}
         due_batch = cluster.checkers.histories[stage].applied.bit_count() + self._random.randrange(8)
 
@@ -62,7 +63,11 @@ class Faults:
             is_selected = type(message) is messages.Forward and (
                 max(message.cuts, default=0) > message.batch or message.batch == due_batch
             )
-            return RESET if is_selected and receiver in receivers else None
+            if not (is_selected and receiver in receivers):
+                return None
+            batches = cluster.sent_batches.pop((sender, receiver), 0) & ~(1 << message.batch)
+            self.interrupted_count += (batches & ~cluster.checkers.complete).bit_count()
+            return RESET
 
         self._add_temporarily(cluster.network.filters, select_delay, seconds)
 
@@ -269,7 +274,7 @@ class Faults:
 
     def count_disruptions(self):
         """Faults that break links at random, or crash a process repeatedly, count several times."""
-        repeated = ("link_faults", "message_type_faults", "batch_loss", "crash_loop")
+        repeated = ("link_faults", "message_type_faults", "crash_loop")
         return self.counts.total() + 5 * sum(self.counts[name] for name in repeated)
 
     def block_links(self, is_blocked, seconds):

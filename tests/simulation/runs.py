@@ -84,7 +84,8 @@ def run_with_faults(cluster):
         faults.inject_random_fault(names)
     finish_job(cluster, faults)
     # Each fault can cost one more pass of every batch that is under way.
-    cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + faults.count_disruptions())
+    max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
+    cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count)
     cluster.statistics.update(faults.counts)
 
 
@@ -114,7 +115,8 @@ def run_with_moving_lag(cluster):
             faults.inject_random_fault([*names, "crash"])
         cluster.scheduler.run_for(seconds * random.random())
     finish_job(cluster, faults)
-    cluster.checkers.check_repeated_work(get_max_forward_ratio(cluster) + faults.count_disruptions())
+    max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
+    cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count)
     cluster.statistics.update(faults.counts)
 
 

@@ -248,6 +248,7 @@ class Node:
     def _handle_leader_close(self) -> None:
         self._election.suspected_term = self._leader_term
         self._close_leader_link()
+        self.replica.handle_leader_close()
         if not self.leader:  # after a handover, the store already names the successor
             self._election.poll_store(is_leader_heard=False)
 

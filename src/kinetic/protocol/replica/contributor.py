@@ -58,7 +58,7 @@ class Contributor:
         self._retired: dict[Subscription, str] = {}  # with their former parents, until no sum is pending on them
         self._term = 0
         self._leader_address = self._parent_address = ""
-        self._closed_at = self._received_at = float("-inf")  # the latter, of a sync or weights
+        self._closed_at = self.received_at = float("-inf")  # the latter, of a sync or weights
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
         self._claimed_at = self._host.now  # the start of the newest pass that can add to the update
@@ -81,7 +81,7 @@ class Contributor:
 
     def is_leader_overdue(self, longest_pass_seconds: float) -> bool:
         """Return whether the leader may have failed, so that a pass with its weights would probably be repeated."""
-        return self._host.now - self._received_at > compute_silence_timeout(self._plan, longest_pass_seconds)
+        return self._host.now - self.received_at > compute_silence_timeout(self._plan, longest_pass_seconds)
 
     def is_open_step(self, step: int) -> bool:
         """Return whether the open update is empty or belongs to `step`."""
@@ -105,7 +105,7 @@ class Contributor:
         return True
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
-        ledgers, self._received_at = [decode_ids(data) for data in message.accepted], self._host.now
+        ledgers, self.received_at = [decode_ids(data) for data in message.accepted], self._host.now
         if message.term != self._term:
             self._start_term(message, leader_address)
         for kind, accepted in enumerate(ledgers):
@@ -282,7 +282,7 @@ class Contributor:
             for kind, ledger in enumerate(ledgers):
                 self._accepted[kind] |= ledger
         if not self.version or message.step > self.version.message.step:
-            self.version, self._received_at = Version(message), self._host.now
+            self.version, self.received_at = Version(message), self._host.now
             self._on_weights(message)
 
     def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:

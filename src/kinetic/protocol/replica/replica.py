@@ -142,6 +142,10 @@ class Replica:
         if isinstance(self.inbox, SourceInbox):
             self.inbox.forget_batches(decode_ids(message.saved_complete))
 
+    def handle_leader_close(self) -> None:
+        """Start no forward pass until a sync or weights arrive, since a rollback would repeat it."""
+        self._is_leader_silent, self._contributor.received_at = True, -math.inf
+
     def handle_tick(self, *, is_leader_silent: bool, is_leader_lost: bool, is_downstream_reachable: bool) -> None:
         """A replica that alone cannot reach its leader or the next stage leaves its batches to the others."""
         now, timeout = self._host.now, self._plan.failure_timeout_seconds

@@ -41,7 +41,7 @@ class Allocator:
         self._cut = 0  # placed for `_cut_request`
         self._request = self._rejected_cut = 0  # the newest in the control record
         self._advance_cut_at = self._periodic_cut_at = -math.inf
-        self._held_cut, self._held_since = 0, math.inf  # under `delayed`, applied here and not complete
+        self._held_cut, self._held_since = 0, math.inf  # under `delayed`, reached or discarded here, and not complete
         self._announced_cuts = pinned_cuts  # later stages may not have reached them, so replays announce them again
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
@@ -67,9 +67,10 @@ class Allocator:
         """Under `delayed`, stop waiting for a cut that does not complete, and let the exporter request another.
 
         A stage that an earlier leader has taken past the cut's step applies its late batches only with the next step.
+        That may be this stage, whose stepper has then discarded the cut.
         """
         cut = next((cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut)), 0)
-        if cut != self._held_cut or not contains_prefix(self._stepper.applied, cut):
+        if cut != self._held_cut or cut in self._stepper.cuts:
             self._held_cut, self._held_since = cut, now
         elif cut and now - self._held_since > _HELD_CUT_TIMEOUTS * self._plan.failure_timeout_seconds:
             self._announced_cuts = [other for other in self._announced_cuts if other != cut]
