@@ -56,6 +56,26 @@ new commit as confirmed, which deletes older files before the store lists the pi
 The stricter checker was run on `backprop` seeds alone, and seed 567 failed without any recovery. Between its claim and its own first sync, a
 new leader ran a replay with the previous term's newest weights, of a step that was rolled back. It now waits for that sync.
 
+## Without a copy of the pin
+
+Three paths still repeated steps with newer weights (bugs 520, 570 and 584).
+
+| Path | Cause | Now |
+|---|---|---|
+| A leader cannot load its pin | It gave up after 10 failure timeouts, with a warning. | It waits, follows the common cut meanwhile, and names the remedy. |
+| A recovery finds no common cut | It left the cut unset, which meant "use the newest weights". This included every first resume of an old format. | That is a risk, which needs `--accept-loss`. |
+| Seed 120507 | In a restored run the first stage had saved nothing, so the recovery looked for the initial cut at batch 0 instead of the checkpoint's. | Each version records its run's initial cut. |
+
+The common cause was a fallback: `WeightsHistory` returned the newest weights for any step that it lacked. It now does so only below
+`CommitRecord.inexact_cut`, so a further gap would stall the job and not change its result. The simulator requires exact gradients in every run until its operator has consented.
+
+| Option | Result |
+|---|---|
+| End the wait once every listed disk has answered | Rejected: it is as inexact as the timeout. |
+| The waiting leader starts a recovery itself | Rejected on paper: the restart discards the other stages' unsaved steps, which may be about to make the next cut common. |
+| Recompute from any older common pin, such as a checkpoint's | Only cuts whose batches are still incomplete are used. The weights since an older one may exceed any buffer. |
+| Consent for one recovery only | Built first, and failed on real processes: `kinetic train` recovers again after `kinetic recover`, and asked again. The commit records now keep it. |
+
 ## Samples
 
 An evaluation needs a cut too. The earlier attempt used checkpoint requests, which announced checkpoints and displaced their pins. A sample

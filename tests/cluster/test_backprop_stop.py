@@ -10,6 +10,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from kinetic import api
+from kinetic.runtime.storage.disk import DiskReader
 from tests.cluster.support import TIMEOUT_SECONDS, wait_until
 
 MODEL_SOURCE = """
@@ -93,6 +94,27 @@ def test_resumed_job_has_the_weights_of_an_uninterrupted_job(create_job, action,
         shutil.rmtree(job.location / "store")
     job.allow_completion()
     assert_equal_weights(job, reference_job)
+
+
+def test_resume_without_the_common_cut_needs_consent(create_job):
+    job = create_delayed_job(create_job, {"training.microbatches_per_step": 1}, microbatch_count=200)
+    job.environment["DELAY_SECONDS"] = str(int(TIMEOUT_SECONDS))
+    job.block_completion()
+    training = job.start_training()
+    start_delay(job)
+    job.wait_for_commit_records(lambda records: records[2].commit.state.step > records[0].step)
+    training.kill_group()
+    saved_id = job.run.read_commit_records()[2].commit.id
+    for disk in map(DiskReader, (job.location / "workers").glob("*/")):
+        for stage, commit_id in disk.list_version_ids():
+            if stage == 2 and commit_id < saved_id:
+                disk.get_version_path(stage, commit_id).unlink()
+    job.allow_completion()
+    assert (result := job.run_training()).returncode != 0
+    assert "Exactness may be lost" in result.stderr and "--accept-loss" in result.stderr
+    assert api.recover_run(job.location, accept_loss=True).is_recovered
+    assert (result := job.run_training()).returncode == 0, result.stderr
+    job.assert_audit_passes()
 
 
 @pytest.mark.parametrize(

@@ -311,8 +311,7 @@ class AlignmentChecker:
         self._cluster, self._plan = cluster, cluster.plan
         self.is_exact = False  # no replica fails, straggles or overtakes another
         self.is_failure_free = False
-        self.may_lose_pins = True  # with their disks, or since an earlier release had none
-        self.has_lost_pin = False  # no copy of a common cut was reachable for 10 failure timeouts
+        self.has_consent = False  # the operator has accepted that `backprop` repeats steps with newer weights
 
     def check_forward(self, batch, state):
         plan, step = self._plan, batch // self._plan.batches_per_step
@@ -350,16 +349,13 @@ class AlignmentChecker:
         return find_open_step(plan, applied | available & (1 << plan.get_step_end(step)) - 1) > step
 
     def _check_backprop_step(self, state, batches, expected):
-        """Every gradient is exact. Newer weights are allowed only if the common cut's pins may be missing."""
+        """Every gradient is exact. Newer weights are allowed only with the operator's consent."""
         if batches != [batch for batch in expected if not state.parent.applied >> batch & 1]:
             raise Violation("alignment", f"backprop step {state.step} applied {batches}, expected {expected}")
         versions = {version for gradient in state.updates for version in gradient.lineage or [gradient.state]}
-        cluster = self._cluster
-        may_lack_pins = self.may_lose_pins and (cluster.is_resumed or self.has_lost_pin)
-        is_exact = self.is_failure_free or not may_lack_pins
         prefix = (1 << expected[0]) - 1
         for version in versions:
-            if prefix & ~version.applied or (is_exact and version.applied != state.parent.applied):
+            if prefix & ~version.applied or (not self.has_consent and version.applied != state.parent.applied):
                 raise Violation("alignment", f"backprop step {state.step} used gradients of step {version.step}")
 
     def _has_feedback(self, state, step):

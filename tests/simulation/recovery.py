@@ -2,6 +2,7 @@
 
 import msgspec
 
+from kinetic.protocol.recovery.common_cut import INEXACT_RISK
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -11,6 +12,7 @@ from kinetic.protocol.recovery.state import (
     decode_status,
 )
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
+from kinetic.protocol.version_format import compute_checksum
 from tests.simulation.model import Violation
 
 
@@ -93,8 +95,9 @@ class RosterChecker:
 
 
 class Operator:
-    """Runs `kinetic recover` once the faults have ended, and only if a quorum of the roster is really lost or damaged.
+    """Runs `kinetic recover` once the faults have ended, and accepts only risks that are real.
 
+    Those are a lost or damaged quorum of the roster, and a lost pin of `backprop`'s common cut.
     Every remaining disk has reported by then, so no saved step may be lost either way.
     """
 
@@ -109,14 +112,18 @@ class Operator:
             return
         store = cluster.store
         state, record = decode_state(store.records)[0], read_roster(store.server)
-        if not state.coordinator and store.server.is_trusted and record.pending and self._lacks_quorum(record):
+        reasons = [item.pause_reason or "" for item in cluster.commit_records.values() if not item.is_vacant]
+        is_pin_awaited = any("run `kinetic recover --force`" in reason for reason in reasons) and self._has_lost_pin()
+        is_blocked = is_pin_awaited or (record.pending and self._lacks_quorum(record))
+        if not state.coordinator and store.server.is_trusted and is_blocked:
             self._faults.counts["forced recovery"] += 1
             self._write_record(STATE_KEY, RecoveryState(state.epoch, "the operator"))
         status = decode_status(store.records, STATUS_KEY, state)
         is_waiting = all(machine.process and machine.process.epoch is None for machine in cluster.machines)
         is_new = status.risks != decode_status(store.records, ACCEPTANCE_KEY, state).risks
-        if state.coordinator and status.risks and is_new and is_waiting and self._has_lost_quorum():
+        if state.coordinator and status.risks and is_new and is_waiting and all(map(self._is_real, status.risks)):
             self._faults.counts["accepted risk"] += 1
+            cluster.checkers.alignment.has_consent |= INEXACT_RISK in status.risks
             cluster.scheduler.call_later(2 * timeout_seconds, self._write_record, ACCEPTANCE_KEY, status)
             self._faults.ends_at = cluster.scheduler.now + 3 * timeout_seconds
 
@@ -124,6 +131,19 @@ class Operator:
         self._cluster.print_trace("operator", value)
         self._cluster.store.write_record(key, msgspec.json.encode(value))
         self._faults.ends_at = max(self._faults.ends_at, self._cluster.scheduler.now)
+
+    def _is_real(self, risk):
+        if risk != INEXACT_RISK:
+            return self._has_lost_quorum()
+        return self._cluster.is_resumed or self._cluster.checkers.alignment.has_consent or self._has_lost_pin()
+
+    def _has_lost_pin(self):
+        """Return whether no machine has an intact copy of some stage's pin of a common cut."""
+        records = self._cluster.commit_records
+        cuts = {record.common_cut for record in records.values()}
+        pins = [pin for record in records.values() for pin in record.pins if pin.state.pinned_cut in cuts]
+        checksums = {compute_checksum(data) for item in self._cluster.machines for data in item.disk.files.values()}
+        return any(pin.sha256 not in checksums for pin in pins)
 
     def _lacks_quorum(self, record):
         """Return whether too few disks remain for the pending roster to become active."""

@@ -5,17 +5,19 @@ from functools import partial
 import pytest
 
 from kinetic.protocol.messages import Backward
+from kinetic.protocol.recovery.common_cut import INEXACT_RISK
 from kinetic.protocol.stage.recomputation import select_start_pin
+from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
 from tests.simulation.progress import await_recovery, run_for, run_until
-from tests.simulation.runs import check_audit, finish_job, run_seed, start_training
+from tests.simulation.recovery import Operator
+from tests.simulation.runs import await_checkpoint, check_audit, finish_job, run_seed, start_training
 from tests.simulation.scenario import create_cluster
+from tests.simulation.test_store_recovery import read_risks
 
 
 def start_exact_run(seed=0, **changes):
-    cluster = start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
-    cluster.checkers.alignment.may_lose_pins = False
-    return cluster
+    return start_training(create_cluster(seed, **{"rule": "backprop", "microbatch_count": 1200} | changes))
 
 
 def inject_faults(cluster, stage, fault_name):
@@ -34,7 +36,7 @@ def inject_faults(cluster, stage, fault_name):
         cluster.scheduler.run_for(3.03)
         await_recovery(cluster, faults)
     finish_job(cluster, faults)
-    assert not cluster.checkers.alignment.has_lost_pin
+    assert not cluster.checkers.alignment.has_consent
 
 
 @pytest.mark.parametrize("fault_name", ["long pass", "follower crash", "leader crash", "handover"])
@@ -139,16 +141,94 @@ def test_backprop_is_exact_after_a_crash_of_every_worker_and_a_recovery_of_the_s
     check_audit(cluster)
 
 
-def test_stage_continues_from_its_saved_version_if_its_pin_is_lost():
-    cluster = start_exact_run(replica_count=1)
-    cluster.checkers.alignment.may_lose_pins = True
-    run_until(cluster, lambda: select_start_pin(cluster.commit_records[1]))
-    faults, pin = Faults(cluster), select_start_pin(cluster.commit_records[1])
+def is_copy_request(message):
+    return type(message) is tuple and message[0] == "serve_copy"
+
+
+def remove_pins(cluster, stage):
+    """Delete every copy of the stage's versions before its saved one. Return each one's disk, key and data."""
+    keys = {key for disk in cluster.disks.values() for key in disk.files}
+    keys = {key for key in keys if key[0] == stage and key[1] < cluster.commit_records[stage].commit.id}
+    return [(disk, key, disk.files.pop(key)) for disk in cluster.disks.values() for key in keys & disk.files.keys()]
+
+
+def restart_without_pin(replica_count, loses_store):
+    """Restart all workers once stage 1 alone has saved its newest steps. Return the cluster and its removed files."""
+    cluster = start_exact_run(replica_count=replica_count, commit_seconds=5.0)
+    records, leader = cluster.commit_records, cluster.get_leader(1)
+    run_until(cluster, lambda: all(record.common_cut for record in records.values()))
+    run_for(cluster, 1)
+    while not leader.process.prepare_exit():
+        cluster.scheduler.run_for(0.001)
+    assert records[1].count_saved_batches() > records[0].count_saved_batches()
     for machine in cluster.machines:
-        faults.restart_machine(machine, 0.01, is_power_loss=False)
-        machine.disk.files.pop((1, pin.id), None)
-    finish_job(cluster, faults)
-    assert cluster.checkers.alignment.has_lost_pin
+        Faults(cluster).restart_machine(machine, 0.01, is_power_loss=False)
+    files = remove_pins(cluster, 1)
+    if loses_store:
+        cluster.store.replace_server({})
+    counts = [record.count_saved_batches() for record in records.values()]
+    cluster.scheduler.run_for(40 * cluster.plan.failure_timeout_seconds)
+    assert [record.count_saved_batches() for record in records.values()] == counts
+    return cluster, files
+
+
+@pytest.mark.parametrize("loses_store", [False, True])
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_backprop_waits_for_a_missing_pin_and_is_exact_once_it_returns(replica_count, loses_store):
+    cluster, files = restart_without_pin(replica_count, loses_store)
+    if loses_store:
+        assert read_risks(cluster) == (INEXACT_RISK,)
+    else:
+        run_until(cluster, lambda: "kinetic recover --force" in cluster.commit_records[1].pause_reason)
+    for disk, key, data in files:
+        disk.files[key] = data
+    finish_job(cluster)
+    check_audit(cluster)
+
+
+@pytest.mark.parametrize("loses_store", [False, True])
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_backprop_continues_without_its_pin_on_consent_and_is_exact_after_the_next_cut(replica_count, loses_store):
+    cluster, _ = restart_without_pin(replica_count, loses_store)
+    faults, records, alignment = Faults(cluster), cluster.commit_records, cluster.checkers.alignment
+    Operator(cluster, faults)
+    run_until(cluster, lambda: all(item.inexact_cut and not item.allows_inexact_replays for item in records.values()))
+    assert alignment.has_consent
+    alignment.has_consent = False
+    inject_faults(cluster, 1, "leader crash")
+
+
+def test_leader_stops_waiting_for_a_pin_that_the_common_cut_has_passed():
+    cluster = start_exact_run(replica_count=1, commit_seconds=2.0)
+    records = cluster.commit_records
+    while not (records[1].common_cut and select_start_pin(records[1])):
+        cluster.scheduler.run_for(0.001)
+    cluster.scheduler.run_for(0.01)  # The later stages save that cut too.
+    remove_pins(cluster, 1)
+    Faults(cluster).restart_machine(cluster.get_leader(1), 0.01, is_power_loss=False)
+    finish_job(cluster)
+
+
+@pytest.mark.parametrize("stage", [0, 1])
+def test_restored_run_is_exact_if_the_store_is_lost_before_a_stage_has_saved(stage):
+    source = start_exact_run(replica_count=1, microbatch_count=240)
+    source.request_checkpoint()
+    await_checkpoint(source)
+    finish_job(source)
+    cluster = Cluster(source.scenario, source.random, source.checkpoints[0])
+    address, records = cluster.machines[stage].address, cluster.commit_records
+    cluster.machines[stage].disk.is_full = True  # Otherwise it would have an unacknowledged version.
+    cluster.network.filters.append(
+        lambda sender, _, message: 100 if sender == address and is_copy_request(message) else None
+    )
+    run_until(cluster, lambda: 2 in records and records[2].count_saved_batches() > cluster.checkpoint.cut)
+    assert not records[stage].commit
+    for machine in cluster.machines:
+        Faults(cluster).restart_machine(machine, 0.01, is_power_loss=False)
+    cluster.machines[stage].disk.is_full = False
+    cluster.network.filters.clear()
+    cluster.store.replace_server({})
+    finish_job(cluster)
 
 
 def test_backprop_is_exact_if_a_sole_replica_saves_a_step_and_crashes_before_sending_its_gradient():

@@ -86,6 +86,7 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     fed_back: bytes = EMPTY_IDS
     interim: bytes = EMPTY_IDS  # the batches that have had an interim gradient and are not fed back
     pinned_cut: int = 0  # the newest checkpoint cut that this stage has pinned
+    initial_cut: int = 0  # under `backprop`, the batches of the checkpoint from which the run started
     upstream_id: CommitId = NO_COMMIT_ID  # an acknowledged commit of the previous stage, which shows a partial rollback
     # The allocator's state, at the first stage only.
     complete: bytes = EMPTY_IDS
@@ -193,6 +194,7 @@ class CommitRecord(Struct, frozen=True):
     requested_cuts: tuple[tuple[int, int], ...] | None = None  # first stage only; see `list_requested_cuts`
     sample: Sample | None = None  # first stage only
     common_cut: int | None = None  # under `backprop`, a cut that every stage has pinned; see `stage.recomputation`
+    inexact_cut: int = 0  # the operator has accepted inexact replays until `common_cut` reaches this one
     epoch: int = 0  # the term of the last recovery
     restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
     # The rest is informational, and every heartbeat rewrites it.
@@ -216,6 +218,10 @@ class CommitRecord(Struct, frozen=True):
     def is_vacant(self) -> bool:
         """Whether no leader has claimed the stage since a recovery. `leader` and `replicas` are then out of date."""
         return self.term == self.epoch
+
+    @property
+    def allows_inexact_replays(self) -> bool:
+        return (self.common_cut or 0) < self.inexact_cut
 
     @property
     def commit_id(self) -> CommitId:

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.protocol.host import CopyRequest, CopyResult, Guard, Records
-from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import (
     Procedure,
@@ -45,7 +44,7 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
-from kinetic.protocol.recovery.common_cut import find_common_pins
+from kinetic.protocol.recovery.common_cut import set_common_cut
 from kinetic.protocol.recovery.selection import Selection, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
@@ -204,7 +203,7 @@ class Coordinator:
         stored = {
             keys[key]: msgspec.msgpack.decode(records[key][0], type=CommitRecord) for key in keys if key in records
         }
-        lists_pins = bool(epoch) and self._plan.rule == "backprop"
+        lists_pins = self._plan.rule == "backprop"
         calls = {item.address: partial(self._host.survey_disk, item.address, epoch, lists_pins) for item in members}
         answers: dict[str, DiskReport | None] = await gather_calls(calls)
         # A disk may answer at several addresses. One that another coordinator has fenced has made no promise.
@@ -249,11 +248,12 @@ class Coordinator:
         await overwrite_record(
             self._host, ROSTER_KEY, msgspec.json.encode(RosterRecord(0, roster)), self._list_guards()
         )
-        pins = find_common_pins(self._plan, list(survey.reports.values()), selection.versions, survey.stored)
         for stage in range(self._plan.stage_count):
             commit = commits.get(stage)
             record = _create_commit_record(survey, stage, epoch, commit if isinstance(commit, Commit) else None)
-            value = msgspec.msgpack.encode(_set_common_pin(record, pins[stage]) if stage in pins else record)
+            if self._plan.rule == "backprop":
+                record = set_common_cut(stage, record, selection.common, selection.versions, survey.reports.values())
+            value = msgspec.msgpack.encode(record)
             await overwrite_record(self._host, get_commit_record_key(stage), value, self._list_guards())
 
     async def _await_copies(self, copies: Mapping[int, Coroutine[Any, Any, Commit | str]]) -> dict[int, Commit | str]:
@@ -335,15 +335,4 @@ def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commi
                 if holders := [item.worker_id for item in survey.reports.values() if (stage, pin.id) in item.file_ids]:
                     pins.append(replace(pin, locations=tuple(holders)))
     restored_term = epoch if version and record.term < version.id.term else record.restored_term
-    counts = [len(decode_ids(item.state.applied)) for item in survey.selection.versions.values()]
-    if min(counts, default=0) < (record.common_cut or 0):  # A loss of saved steps was accepted.
-        record = replace(record, common_cut=None)
     return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)
-
-
-def _set_common_pin(record: CommitRecord, pin: Commit) -> CommitRecord:
-    """A pin of the same cut that `record` has kept stays, since an export may name it."""
-    if record.commit and record.commit.sha256 == pin.sha256:  # Only under its new id must it have `durable_copies`.
-        pin = record.commit
-    pins = {item.state.pinned_cut: item for item in (pin, *record.pins)}
-    return replace(record, pins=tuple(pins[cut] for cut in sorted(pins)), common_cut=pin.state.pinned_cut)

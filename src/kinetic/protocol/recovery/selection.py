@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster
+from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.roster import compute_quorum
 
@@ -23,6 +24,7 @@ class Selection(NamedTuple):
     missing_count_max: int  # of the roster's failure domains
     risks: tuple[str, ...]  # see `RecoveryStatus`
     obstacles: tuple[str, ...]
+    common: CommonCut | None  # under `backprop`, if the stages have versions and can repeat their steps exactly
 
 
 def select_versions(
@@ -57,7 +59,11 @@ def select_versions(
     obstacles = [f"no disk that has reported has a valid version of stage {stage}" for stage in lost_stages]
     if (domain_count := len({report.host for report in reports})) < plan.durable_copies:
         obstacles.append(f"only {domain_count} of durable_copies={plan.durable_copies} failure domains have reported")
-    return Selection(roster, _limit_complete_batches(plan, versions), quorum - 1, tuple(risks), tuple(obstacles))
+    versions, common = _limit_complete_batches(plan, versions), None
+    if plan.rule == "backprop" and versions and not (common := find_common_pins(plan, reports, versions, stored)):
+        accepted_cut = max((record.inexact_cut for record in stored.values()), default=0)  # by an earlier recovery
+        risks += [INEXACT_RISK] if count_saved_batches_max(versions) > accepted_cut else []
+    return Selection(roster, versions, quorum - 1, tuple(risks), tuple(obstacles), common)
 
 
 def _find_newest_versions(

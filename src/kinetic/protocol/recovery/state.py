@@ -34,7 +34,7 @@ class RecoveryStatus(Struct, frozen=True):
     """Why a recovery waits. The operator's acceptance of a loss is a copy of this record."""
 
     coordinator: str = ""
-    risks: tuple[str, ...] = ()  # reasons why saved steps may be lost; `--accept-loss` continues despite them
+    risks: tuple[str, ...] = ()  # why saved steps or exactness may be lost; `--accept-loss` continues despite them
     obstacles: tuple[str, ...] = ()  # reasons why it cannot continue even then
     saved_steps: tuple[int | None, ...] = ()  # from which the stages would continue; empty before the first survey
 

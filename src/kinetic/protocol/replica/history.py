@@ -24,6 +24,7 @@ class WeightsHistory:
     def __init__(self, context: Context, spill: Spill | None) -> None:
         self._context, self._plan, self._spill = context, context.plan, spill
         self.is_leading: Callable[[], bool] = lambda: False
+        self.allows_inexact_replays = False  # the leader copies it from its commit record
         self.claimed_term = 0  # the newest that this node has led
         self._weights: dict[int, Weights] = {}  # by `open_step`
         self._resident_steps: set[int] = set()  # the keys of `_weights` whose data is in memory
@@ -82,13 +83,13 @@ class WeightsHistory:
             self._fetched = None
 
     def find_weights(self, step: int, newest: Weights) -> Weights | None:
-        """Return the weights for a batch of `step`, or None while they are being requested."""
+        """Return the weights for a batch of `step`, or None while they are being requested or recomputed."""
         if self._plan.rule != "backprop" or step >= newest.open_step:
             return newest
         if step in self._weights:
             return self._weights[step]
         if self.is_leading():  # Until its own first sync, `newest` may be of a step that the new term has rolled back.
-            return newest if self._term >= self.claimed_term else None
+            return newest if self._term >= self.claimed_term and self.allows_inexact_replays else None
         if self._fetched and self._fetched[0] == step:
             return self._fetched[1] or newest
         if not self._link and self._context.host.now >= self._request_retry_at:
@@ -98,8 +99,9 @@ class WeightsHistory:
         return None
 
     def answer_request(self, link: Link, message: WeightsRequest) -> None:
-        """The requester closes the link. One whose sync is out of date gets no answer."""
-        if self.is_leading() and message.term == self._term and message.step >= self._first_step:
+        """The requester closes the link. One whose sync is out of date gets no answer, and asks again."""
+        has_answer = message.step in self._weights or self.allows_inexact_replays
+        if has_answer and self.is_leading() and message.term == self._term and message.step >= self._first_step:
             link.send(WeightsReply(self._weights.get(message.step)))
         else:
             link.close()

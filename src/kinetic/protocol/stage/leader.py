@@ -197,8 +197,9 @@ class Leader:
             return True
         if self._stepper and self._stepper.is_hung and self._has_candidate() and not self._has_recent_stall():
             return True
-        is_alone = self._plan.replica_count > 1 and (self._loader is not None or not self.followers.list_others())
-        commit, stall_seconds = self._writer.confirmed.commit, (self._loader or self._committer).stall.seconds
+        loader = (self._recomputation and self._recomputation.loader) or self._loader
+        is_alone = self._plan.replica_count > 1 and (loader is not None or not self.followers.list_others())
+        commit, stall_seconds = self._writer.confirmed.commit, (loader or self._committer).stall.seconds
         if is_alone:  # before the first commit, the other workers may simply not have started
             stall_seconds = max(stall_seconds if commit else 0.0, self._writer.get_silence_seconds())
         elif not (commit and commit.id.term == self.term and self.followers.list_others()):
@@ -320,8 +321,9 @@ class Leader:
     def _start_initial_state(self, initial: tuple[StageState, Tensors | None]) -> None:
         self._snapshot = replace(initial[0], weights_term=self.term)
         if self._plan.rule == "backprop":  # Every stage starts at this cut, and its first commit pins it.
-            self._snapshot = replace(self._snapshot, pinned_cut=len(decode_ids(self._snapshot.applied)))
-            self._writer.propose_commit_record(replace(self._writer.proposed, common_cut=self._snapshot.pinned_cut))
+            cut = len(decode_ids(self._snapshot.applied))
+            self._snapshot = replace(self._snapshot, pinned_cut=cut, initial_cut=cut)
+            self._writer.propose_commit_record(replace(self._writer.proposed, common_cut=cut))
         self._start_optimizer(self._snapshot, initial[1])
 
     def _start_optimizer(self, state: StageState, tensors: Tensors | None) -> None:
@@ -353,6 +355,8 @@ class Leader:
         self._send_syncs()
         record = self._writer.confirmed
         is_commit_due = not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX
+        if state.pinned_cut < len(self._stepper.applied) == record.common_cut and not self._stepper.is_finished:
+            self._stepper.pinned_cut, is_commit_due = record.common_cut, True  # A recovery has chosen this version.
         if is_commit_due and not self._recomputation:
             self._commit_changes(self._stepper)
 
@@ -574,6 +578,7 @@ class Leader:
         commit, next_commit_record = self._writer.confirmed.commit, self._commit_records.get(self._context.stage + 1)
         saved = self._base if self._recomputation else commit.state if commit else StageState()
         reports = self.followers.get_reports()
+        self._history.allows_inexact_replays = self._writer.confirmed.allows_inexact_replays
         sync = Sync(
             term=self.term,
             base_term=self._base.weights_term,
@@ -614,12 +619,11 @@ class Leader:
         commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), time_account=self._timekeeper.account)
         commit_record = replace(commit_record, history_limit=self._compute_history_limit())
         if not (stepper := self._stepper):
-            return replace(
-                commit_record, pause_reason=self._loader.describe_wait() if self._loader else "loading the model"
-            )
+            loader = self._recomputation if self._recomputation and self._recomputation.loader else self._loader
+            return replace(commit_record, pause_reason=loader.describe_wait() if loader else "loading the model")
         reason = self._committer.describe_stall()
         if self._recomputation:
-            reason = f"loading step {self.saved_step}, and recomputing the weights of earlier steps for replays"
+            reason = self._recomputation.describe_wait()
         elif not reason and self._is_leaving:
             reason = "the leader is handing over"
         elif not reason and self._is_paused(stepper):

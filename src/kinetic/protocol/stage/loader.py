@@ -28,13 +28,13 @@ class Loader:
             context.member.worker_id: 0.0
         }
         self.stall, self._is_pin = Stall(), is_pin
-        self._problem: str | None = None
+        self.problem: str | None = None
 
     def describe_wait(self) -> str:
         step = self.commit.state.step
         return (
-            f"waiting for a valid copy of saved step {step} ({self._problem})"
-            if self._problem
+            f"waiting for a valid copy of saved step {step} ({self.problem})"
+            if self.problem
             else f"loading step {step}"
         )
 
@@ -54,10 +54,10 @@ class Loader:
 
     def _handle_result(self, result: Tensors | str) -> None:
         if not isinstance(result, str):
-            self.stall, self._problem = Stall(), None
+            self.stall, self.problem = Stall(), None
             self._on_loaded(result)
             return
-        if result != self._problem:
+        if result != self.problem:
             self._host.log_event(f"cannot load saved step {self.commit.state.step}: {result}", "warning")
         self.stall.add_failure(self._host.now)
-        self._problem, self._retry_at = result, self._host.now + self._context.plan.heartbeat_seconds
+        self.problem, self._retry_at = result, self._host.now + self._context.plan.heartbeat_seconds

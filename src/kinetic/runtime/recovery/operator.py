@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, JobNotStartedError
+from kinetic.protocol.recovery.common_cut import INEXACT_RISK
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -35,7 +36,9 @@ _NO_WORKER = "no worker is coordinating it; start the workers on their data dire
 
 class RecoveryReport(Struct, frozen=True):
     is_recovered: bool  # whether the store is in use again, or needed no recovery
-    risks: tuple[str, ...] = ()  # why saved steps may be lost; if `is_recovered`, this call has accepted them
+    risks: tuple[
+        str, ...
+    ] = ()  # why saved steps or exactness may be lost; if `is_recovered`, this call has accepted them
     obstacles: tuple[str, ...] = ()  # why the recovery cannot continue even with `accept_loss`
     saved_steps: tuple[int | None, ...] = ()  # by stage, the newest on the disks that have reported
 
@@ -43,7 +46,8 @@ class RecoveryReport(Struct, frozen=True):
         lines = ["The store is up to date." if self.is_recovered else "The store must be rebuilt from the disks."]
         lines += [f"It waits, since {obstacle}." for obstacle in self.obstacles]
         if self.risks:
-            lines += ["Saved steps may have been lost:" if self.is_recovered else "Saved steps may be lost:"]
+            subject = "Exactness" if self.risks == (INEXACT_RISK,) else "Saved steps"
+            lines += [f"{subject} may have been lost:" if self.is_recovered else f"{subject} may be lost:"]
             lines += [f"  {risk[0].upper()}{risk[1:]}." for risk in self.risks]
         if self.saved_steps and not self.obstacles:
             steps = ", ".join("none" if step is None else str(step) for step in self.saved_steps)
