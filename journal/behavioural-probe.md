@@ -93,4 +93,29 @@ The probe keeps a stage's buffers and frozen parameters, so builds were not comp
 | Draw those values too | Rejected: a layer may cache what it derives from frozen values, and would then train with the drawn ones. |
 | **Also record a build without the file, and compare a separate such build** | Chosen. It costs one more build in the validation of such a job, and one in each process that lacks the file. |
 
-A checksum of that build's buffers and frozen parameters is part of the record, because a factory may leave them uninitialized.
+That left out cached factories, and those whose buffers or frozen parameters differ between calls. The separate build is discarded, so
+its caches do not matter, and it now gets drawn buffers and frozen parameters through `load_state_dict`. A cached factory has only one
+build. That first makes a pass in each mode with the job's values, which fills its caches, and then gets the drawn ones.
+A child process would isolate it better, but a fork cannot use CUDA, and a new process costs an import of PyTorch for each stage.
+
+## Reduced precision
+
+The tolerances of 0.02 to 0.08 hid small edits of a stage under autocast (bug 535). A pass that returns a float of under 32 bits, or
+runs on a GPU, is now repeated under a dispatch mode that turns such casts into float32 and computes products in float64.
+
+| Option | Result |
+|---|---|
+| Disable autocast | Rejected: it misses explicit casts. |
+| Disable TF32 by PyTorch's flags | Rejected: they are global, and the older and the newer interface raise when they are mixed. |
+| Only the float32 pass | Rejected: it would fill a layer's caches with float32 tensors, and has no fallback for a kernel that needs half precision. |
+| **Both passes, the stage's own precision first** | Chosen. The second takes 1 to 3 times as long as the first, 0.03 to 0.7 s a stage. |
+
+All models ran under autocast, with their own and with drawn fixed tensors. Every tolerance was 1e-4, and the cells are shares of it.
+"Edit" multiplies the outputs by 1.001, and is the lowest of all stages and modes. No GPU was used.
+
+| Model | All AVX2 | ATen scalar | 3 threads | Edit |
+|---|---|---|---|---|
+| examples/ctc | 0.003 | 0.001 | 0.002 | 10 |
+| wav2vec2, three of its stages | 0.010 | 0.009 | 0.013 | 10 |
+| Whisper: two encoder layers and the decoder | 0.010 | 0.012 | 0.000 | 10 |
+| An LSTM and a Transformer layer | PyTorch has no such LSTM kernel | 0.001 | 0.000 | 17 |

@@ -14,7 +14,7 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import partial
+from functools import cache, partial
 from importlib.util import module_from_spec, spec_from_file_location
 from operator import methodcaller
 from pathlib import Path
@@ -575,19 +575,103 @@ def test_new_build_is_refused_after_a_change_although_the_initial_weights_are_go
         model.evaluate(parameters, chain.dataset.iterate_validation())
 
 
+class FixedTensorStage(nn.Module):
+    def __init__(self, slope):
+        super().__init__()
+        self.frozen = nn.Linear(FEATURE_COUNT, 16).requires_grad_(False)
+        self.norm, self.slope, self.kernel = nn.BatchNorm1d(16), slope, None
+        self.register_buffer("order", torch.randperm(16))
+
+    def forward(self, features):
+        self.kernel = self.frozen.weight.tanh() if self.kernel is None else self.kernel
+        return functional.leaky_relu(self.norm(self.frozen(features) + features @ self.kernel.T), self.slope)[
+            :, self.order
+        ]
+
+
 def build_pipeline_with_fixed_tensors(settings):
-    frozen = nn.Linear(FEATURE_COUNT, 16).requires_grad_(False)
-    stage = nn.Sequential(frozen, nn.BatchNorm1d(16), nn.LeakyReLU(settings["slope"]))
-    return Pipeline([stage, nn.Linear(16, CLASS_COUNT)])
+    if "seeds" in settings:
+        torch.manual_seed(next(settings["seeds"]))
+    return Pipeline([FixedTensorStage(settings["slope"]), nn.Linear(16, CLASS_COUNT)])
 
 
-def test_builds_without_the_initial_weights_are_compared_despite_other_buffers_and_frozen_parameters(tmp_path):
-    build_pipeline = partial(build_pipeline_with_fixed_tensors, settings := {"slope": 0.1})
-    save_file(nn.Sequential(*build_pipeline().stages).state_dict(), path := tmp_path / "initial.safetensors")
-    chain = Chain(build_pipeline, rule="backprop", model={"initial_weights": str(path)}).train_steps(range(3))
-    parameters, profile, expected_metrics = chain.get_parameters(), chain.model.profile, chain.evaluate_model()
+def start_without_initial_weights(factory, settings, directory):
+    """Return a chain after three steps, and a function that builds its model as a restarted process does."""
+    stages = build_pipeline_with_fixed_tensors(settings | {"seeds": itertools.count(100)}).stages
+    save_file(nn.Sequential(*stages).state_dict(), path := directory / "initial.safetensors")
+    chain = Chain(factory, rule="backprop", model={"initial_weights": str(path)}).train_steps(range(3))
+    chain.evaluate_model()  # The evaluator is built while the file exists.
     path.unlink()
-    reopen = partial(reopen_model, chain.model, is_validated=True, saved_parameters=parameters)
+    return chain, partial(reopen_model, chain.model, is_validated=True, saved_parameters=chain.get_parameters())
+
+
+def test_cached_factory_is_compared_without_the_initial_weights(tmp_path):
+    factory = cache(partial(build_pipeline_with_fixed_tensors, settings := {"slope": 0.1}))
+    chain, reopen = start_without_initial_weights(factory, settings, tmp_path)
+    parameters, profile, expected_metrics = chain.get_parameters(), chain.model.profile, chain.evaluate_model()
+
+    def restart_process(**options):
+        factory.cache_clear()
+        return reopen(profile, **options)
+
+    restart_process().create_stage(0)
+    model = restart_process(saved_parameters={})
+    assert model.evaluate(parameters, chain.dataset.iterate_validation()) == expected_metrics
+    settings["slope"] = 0.11
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        restart_process().create_stage(0)
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        restart_process(saved_parameters={}).evaluate(parameters, chain.dataset.iterate_validation())
+
+
+def test_builds_are_compared_although_each_has_other_buffers_and_frozen_parameters():
+    chain = Chain(partial(build_pipeline_with_fixed_tensors, settings := {"slope": 0.1, "seeds": itertools.count()}))
+    reopen = partial(reopen_model, chain.model, chain.model.profile, is_validated=True)
+    reopen().create_stage(0)
+    settings["slope"] = 0.11
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen().create_stage(0)
+
+
+class ReducedPrecisionStage(nn.Module):
+    def __init__(self, settings):
+        super().__init__()
+        self.first, self.second, self.settings = nn.Linear(FEATURE_COUNT, 64), nn.Linear(64, 64), dict(settings)
+        self.table = None
+
+    def forward(self, features):
+        dtype, gain = self.settings["dtype"], self.settings["gain"]
+        with torch.autocast("cpu", dtype, enabled=self.settings["is_autocast"]):
+            values = self.second(functional.gelu(self.first(features), approximate=self.settings["gelu"])).to(dtype)
+        self.table = torch.eye(64, dtype=dtype) if self.table is None else self.table
+        return gain * (values @ self.table).float()
+
+
+@pytest.mark.parametrize("is_autocast", [True, False])
+@pytest.mark.parametrize("edit", [{"gain": 1.001}, {"gelu": "tanh"}, {"dtype": torch.float16}], ids=str)
+def test_small_edit_of_a_stage_in_bfloat16_is_refused(is_autocast, edit):
+    settings = {"is_autocast": is_autocast, "dtype": torch.bfloat16, "gain": 1.0, "gelu": "none"}
+    chain = Chain(lambda: Pipeline([ReducedPrecisionStage(settings), nn.Linear(64, CLASS_COUNT)]))
+    reopen = partial(reopen_model, chain.model, chain.model.profile, is_validated=True)
+    chain.stages[0] = reopen().create_stage(0)
+    parameters = chain.train_steps(range(2)).get_parameters()
+    assert reopen().evaluate(parameters, chain.dataset.iterate_validation()) == chain.evaluate_model()
+    settings |= edit
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen().create_stage(0)
+    with pytest.raises(ModelChangedError, match="stage 0 that computes other outputs"):
+        reopen().evaluate(parameters, chain.dataset.iterate_validation())
+
+
+@pytest.mark.parametrize("is_seeded", [True, False])
+def test_builds_without_the_initial_weights_are_compared_despite_other_buffers_and_frozen_parameters(
+    tmp_path, is_seeded
+):
+    settings = {"slope": 0.1} | ({} if is_seeded else {"seeds": itertools.count()})
+    chain, reopen = start_without_initial_weights(
+        partial(build_pipeline_with_fixed_tensors, settings), settings, tmp_path
+    )
+    parameters, profile, expected_metrics = chain.get_parameters(), chain.model.profile, chain.evaluate_model()
     reopen(profile).create_stage(0)
     assert reopen(profile).evaluate(parameters, chain.dataset.iterate_validation()) == expected_metrics
     settings["slope"] = 0.2

@@ -36,6 +36,7 @@ class StageInputs(Struct, frozen=True, array_like=True):
     targets: dict[str, InputSpec] = {}  # of the last stage: the fields of `Targets`, and "extras/NAME"
     input_time: int = 0
     label_count: float = 0.0
+    buffers: dict[str, InputSpec] = {}  # only `ChainProfile.factory_probes` have them
 
 
 class ModeRecord(Struct, frozen=True, array_like=True):
@@ -45,6 +46,8 @@ class ModeRecord(Struct, frozen=True, array_like=True):
     tolerance: float  # it is above `CPU_FLOAT32_TOLERANCE` if the results are sensitive to rounding errors
     device: str  # the type, the model and the version of PyTorch
     is_random: bool  # whether the pass draws random numbers, which depend on `device`
+    reduced_dtypes: list[str] = []  # the floats of less than 32 bits that it uses
+    precise: "ModeRecord | None" = None  # the same pass in full precision, if this one is not float32 on a CPU
 
     def measure_distance(self, other: "ModeRecord") -> float:
         return measure_distance(np.array(self.fingerprints), np.array(other.fingerprints))
@@ -53,17 +56,18 @@ class ModeRecord(Struct, frozen=True, array_like=True):
         """Return False if the two cannot be compared."""
         if self.is_random and self.device != other.device:
             return False
-        return self.measure_distance(other) > max(self.tolerance, other.tolerance)
+        if self.device == other.device and self.reduced_dtypes != other.reduced_dtypes:
+            return True
+        pairs = [(self, other), (self.precise or self, other.precise or other)]
+        return any(first.measure_distance(second) > max(first.tolerance, second.tolerance) for first, second in pairs)
 
 
 class ProbeRecord(Struct, frozen=True, array_like=True):
     inputs: StageInputs
     modes: dict[bool, ModeRecord]  # by `is_training`; it lacks a mode in which the drawn values are invalid
-    fixed_checksum: int = 0  # of the saved buffers and frozen parameters; only `ChainProfile.factory_probes` have it
 
     def is_mismatch(self, other: "ProbeRecord") -> bool:
-        is_comparable = (self.inputs, self.fixed_checksum) == (other.inputs, other.fixed_checksum)
-        modes = self.modes.keys() & other.modes.keys() if is_comparable else ()
+        modes = self.modes.keys() & other.modes.keys() if self.inputs == other.inputs else ()
         return any(self.modes[is_training].is_mismatch(other.modes[is_training]) for is_training in modes)
 
 
@@ -81,13 +85,15 @@ def decode_probes(profile: ModelProfile, field_name: str = "probes") -> dict[int
 
 def decode_any_probes(profile: ModelProfile) -> dict[int, ProbeRecord]:
     """A job that was resumed without the file `model.initial_weights` has only `factory_probes`."""
-    return decode_probes(profile) or decode_probes(profile, "factory_probes")
+    return decode_probes(profile, "factory_probes") | decode_probes(profile)
 
 
 def list_changed_stages(saved: ModelProfile, current: ModelProfile) -> list[int]:
-    field_name = "probes" if decode_probes(saved) and decode_probes(current) else "factory_probes"
-    previous, records = decode_probes(saved, field_name), decode_probes(current, field_name)
-    return [stage for stage, old in previous.items() if stage in records and old.is_mismatch(records[stage])]
+    stages: set[int] = set()
+    for field_name in ("probes", "factory_probes"):
+        previous, records = decode_probes(saved, field_name), decode_probes(current, field_name)
+        stages |= {stage for stage, old in previous.items() if stage in records and old.is_mismatch(records[stage])}
+    return sorted(stages)
 
 
 def describe_changed_stage(stage: int, difference: str = "computes other outputs") -> str:

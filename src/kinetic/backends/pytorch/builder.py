@@ -71,10 +71,6 @@ class PipelineBuilder:
         """Return a model with the initial weights. It has at least `stages`, or all."""
         return self.complete_pipeline(self.call_factory(seed), seed, stages)
 
-    def build_factory_pipeline(self, stages: Container[int] | None = None) -> Pipeline:
-        """Return a model with the factory's own values, as if the job had no `model.initial_weights`."""
-        return dataclasses.replace(self, saved_parameters={}).build_pipeline(self.training.seed, stages)
-
     def call_factory(self, seed: int) -> Pipeline:
         with seed_generators(self.training.seed, None):  # for the values that the module draws when it is imported
             return call_factory(self.model, self.dataset, seed)

@@ -13,13 +13,13 @@ from kinetic.backends.pytorch.cached_modules import list_running_tensor_ids, pre
 from kinetic.backends.pytorch.checks import limit_threads, run_chain
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
-from kinetic.backends.pytorch.factory import is_lazy
+from kinetic.backends.pytorch.factory import is_lazy, load_saved_parameters
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.optimizer_factory import read_optimizer_options
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
-from kinetic.backends.pytorch.rebuild_probe import RebuildProbe, compute_fixed_checksum
+from kinetic.backends.pytorch.rebuild_probe import RebuildProbe
 from kinetic.backends.pytorch.seeding import CPU
 from kinetic.backends.pytorch.stage import PytorchStage
 from kinetic.backends.pytorch.validation import ModelValidator, has_own_loss
@@ -94,7 +94,7 @@ class PytorchModel:
     @convert_memory_errors()
     @torch.inference_mode(False)
     def create_stage(self, stage: int) -> PytorchStage:
-        pipeline, chain = self._take_pipeline({stage}, is_training=True), self._builder.chain
+        pipeline, chain = self._take_pipeline({stage}), self._builder.chain
         if chain.uses_stage_tensors:
             # The heads and the class weights call the loss too. For them, the stored tensors are constants.
             run_chain(pipeline, self._dataset.read_microbatches(range(1)), self._devices)
@@ -139,37 +139,50 @@ class PytorchModel:
     ) -> dict[str, float]:
         chain = self._builder.chain
         if self._evaluator is None:
-            pipeline = self._take_pipeline(range(self.stage_count), is_training=False)
+            pipeline = self._take_pipeline(range(self.stage_count), parameters)
             self._evaluator = PipelineEvaluator(pipeline, chain, self._dataset, self._devices)
         with preserve_state(get_unsplit_model(self._evaluator.pipeline)) if chain.has_cached_modules else nullcontext():
             return self._evaluator.evaluate_parameters(parameters, batches, predictions)
 
-    def _take_pipeline(self, stages: Container[int], *, is_training: bool) -> Pipeline:
+    def _take_pipeline(
+        self, stages: Container[int], evaluated_parameters: Mapping[str, Array] | None = None
+    ) -> Pipeline:
         """Return a model with the initial weights, which the caller may modify. It has at least `stages`."""
         builder, pipeline, self._unused = self._builder, self._unused, None
-        is_probed = pipeline is not None and not self._is_validated
+        is_probed, is_training = pipeline is not None and not self._is_validated, evaluated_parameters is None
         is_whole = builder.chain.uses_stage_tensors or all(stage in stages for stage in range(self.stage_count))
-        pipeline = pipeline or builder.build_pipeline(self._training.seed, None if is_whole else stages)
+        build_pipeline = partial(builder.build_pipeline, self._training.seed, None if is_whole else stages)
+        pipeline = pipeline or build_pipeline()
         if not pipeline.verify_passes or is_probed:
             return pipeline
-        if builder.saved_parameters is None and (records := decode_probes(self.profile)):
-            for stage, record in records.items():
-                # The buffers of a cached stage that has run are not the recorded ones.
-                if stage in stages and not list_running_tensor_ids(pipeline.stages[stage]):
-                    self._require_same_results(pipeline, stage, record, is_training)
-        elif not builder.chain.has_cached_modules and (records := decode_probes(self.profile, "factory_probes")):
-            # Saved buffers have changed, and a probe with other values than these could fill a cache of `pipeline`.
-            probed = builder.build_factory_pipeline(None if is_whole else stages)
-            for stage, record in records.items():
-                if stage in stages and compute_fixed_checksum(probed.stages[stage]) == record.fixed_checksum:
-                    self._require_same_results(probed, stage, record, is_training)
+        # A cached stage that has run was compared before, and its buffers are no longer the recorded ones.
+        unchecked = {
+            index for index, item in enumerate(pipeline.stages) if index in stages and not list_running_tensor_ids(item)
+        }
+        if builder.saved_parameters is None:
+            for stage, record in decode_probes(self.profile).items():
+                if stage in unchecked:
+                    self._require_same_results(pipeline, stage, record, is_training, draws_fixed_tensors=False)
+                    unchecked.remove(stage)
+        records = decode_probes(self.profile, "factory_probes")
+        if unchecked := unchecked & records.keys():
+            is_cached = builder.chain.has_cached_modules
+            probed = pipeline if is_cached else build_pipeline()
+            with preserve_state(get_unsplit_model(probed)) if is_cached and not is_training else nullcontext():
+                if is_cached and evaluated_parameters:
+                    load_saved_parameters(probed, dict(evaluated_parameters))
+                for stage in sorted(unchecked):
+                    self._require_same_results(probed, stage, records[stage], is_training, draws_fixed_tensors=True)
         return pipeline
 
-    def _require_same_results(self, pipeline: Pipeline, stage: int, record: ProbeRecord, is_training: bool) -> None:
+    def _require_same_results(
+        self, pipeline: Pipeline, stage: int, record: ProbeRecord, is_training: bool, *, draws_fixed_tensors: bool
+    ) -> None:
         """An evaluation accepts another training mode, such as another dropout rate, but that pass may fill a cache."""
-        loss = Loss(pipeline, self._builder.chain)
-        probe = RebuildProbe(pipeline.stages[stage], loss, record.inputs, self._devices[stage])
-        changes = {mode: probe.is_changed(mode, expected) for mode, expected in record.modes.items()}
+        chain = self._builder.chain
+        probe = RebuildProbe(pipeline.stages[stage], Loss(pipeline, chain), record.inputs, self._devices[stage])
+        with probe.draw_fixed_tensors(is_cached=chain.has_cached_modules) if draws_fixed_tensors else nullcontext():
+            changes = {mode: probe.is_changed(mode, expected) for mode, expected in record.modes.items()}
         if changes.get(False) or (is_training and changes.get(True)):
             self._create_definition(pipeline, stage)  # It names any tensor that differs.
             raise ModelChangedError(describe_changed_stage(stage))

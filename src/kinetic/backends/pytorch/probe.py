@@ -65,7 +65,7 @@ def draw_values(key: str, shape: Sequence[int], low: float, high: float) -> Tens
     return torch.from_numpy(np.resize(period * np.float32(high - low) + np.float32(low), count)).view(tuple(shape))
 
 
-def _draw_parameter(key: str, shape: torch.Size) -> Tensor:
+def draw_parameter(key: str, shape: torch.Size) -> Tensor:
     """A matrix keeps the variance of its inputs. A vector is positive, because it may be a scale or a frequency."""
     if sum(size > 1 for size in shape) < 2:
         return draw_values(key, shape, 0.1, 0.9)
@@ -90,7 +90,7 @@ def _draw_parameters(module: nn.Module, variant: int) -> Iterator[None]:
         for name, parameter, is_trainable, values in originals:
             if parameter.is_cpu:
                 parameter.data = torch.empty_like(values)
-            parameter.data.copy_(_draw_parameter(f"{variant} {name}", values.shape) if is_trainable else values)
+            parameter.data.copy_(draw_parameter(f"{variant} {name}", values.shape) if is_trainable else values)
         yield
     finally:
         for _, parameter, is_trainable, values in originals:

@@ -72,5 +72,5 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
     optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
-    factory_probes: bytes = b""  # those of a build without `model.initial_weights`, for when that file is gone
+    factory_probes: bytes = b""  # those with drawn buffers and frozen parameters, for a build that lacks the job's
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

@@ -3,25 +3,27 @@
 import logging
 import re
 import zlib
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
-from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.probe_record import CPU_FLOAT32_TOLERANCE, DEFAULT_TOLERANCE, InputSpec, ModeRecord, StageInputs
 from kinetic.backends.pytorch.boundary import Targets
+from kinetic.backends.pytorch.cached_modules import preserve_state
 from kinetic.backends.pytorch.checks import borrow_module
+from kinetic.backends.pytorch.loading import load_module_state
 from kinetic.backends.pytorch.losses import Loss
-from kinetic.backends.pytorch.probe import ProbeInputs, draw_values, run_probe
+from kinetic.backends.pytorch.precision import FullPrecisionMode, PrecisionMeter
+from kinetic.backends.pytorch.probe import ProbeInputs, draw_parameter, draw_values, run_probe
 from kinetic.backends.pytorch.seeding import CPU
+from kinetic.backends.pytorch.torch_internals import EXTRA_STATE_NAME
 
 _DATA_BYTES_MAX = 2048  # of one input; the job record must fit one request to etcd
 # A stage is also probed with inputs that have this relative noise, which is far above the errors between processors.
@@ -43,6 +45,12 @@ def describe_inputs(inputs: ProbeInputs, targets: Targets | None, device: torch.
     fields |= {_EXTRA_PREFIX + name: item for name, item in targets.extras.items()}
     specs = {name: _describe_input(item, CPU) for name, item in fields.items() if item is not None}
     return StageInputs(tensors, named_tensors, specs, targets.input_time, targets.label_count)
+
+
+def describe_buffers(module: nn.Module) -> dict[str, InputSpec]:
+    """An extra state is left out, because drawn bytes cannot be decoded."""
+    names = {name for name in module.state_dict() if not name.endswith(EXTRA_STATE_NAME)}
+    return {name: _describe_input(buffer, CPU) for name, buffer in module.named_buffers() if name in names}
 
 
 def _describe_input(tensor: Tensor, device: torch.device) -> InputSpec:
@@ -105,17 +113,59 @@ class RebuildProbe:
     inputs: StageInputs
     device: torch.device
 
-    def record_mode(self, is_training: bool, *, variant: int = 0, noise: float = 0.0) -> ModeRecord:
+    def record_mode(self, is_training: bool) -> ModeRecord:
+        """The pass in the stage's own precision is first, so that it fills the caches that real passes use."""
+        record = self.record_pass(is_training)
+        if record.tolerance == CPU_FLOAT32_TOLERANCE:
+            return record
+        try:
+            return replace(record, precise=self.record_pass(is_training, is_precise=True))
+        except Exception as error:
+            logger.warning("A stage is compared only in its own precision, because float32 raises %r", error)
+            return record
+
+    def record_pass(
+        self, is_training: bool, *, variant: int = 0, noise: float = 0.0, is_precise: bool = False
+    ) -> ModeRecord:
         specs, device = self.inputs, self.device
-        inputs = ProbeInputs(
-            [_draw_input(f"input {index}", spec, device, noise) for index, spec in enumerate(specs.tensors)],
-            {name: _draw_input(name, spec, device, noise) for name, spec in specs.named_tensors.items()},
-            partial(self.loss.compute_sum, targets=_draw_targets(specs)) if specs.targets else None,
-        )
-        with borrow_module(self.module, device):
+        precision = FullPrecisionMode() if is_precise else nullcontext()  # type: ignore[no-untyped-call]
+        with borrow_module(self.module, device), precision, PrecisionMeter() as meter:
+            inputs = ProbeInputs(
+                [_draw_input(f"input {index}", spec, device, noise) for index, spec in enumerate(specs.tensors)],
+                {name: _draw_input(name, spec, device, noise) for name, spec in specs.named_tensors.items()},
+                partial(self.loss.compute_sum, targets=_draw_targets(specs)) if specs.targets else None,
+            )
             result = run_probe(self.module, inputs, device, is_training=is_training, variant=variant)
-        tolerance = CPU_FLOAT32_TOLERANCE if device.type == "cpu" else DEFAULT_TOLERANCE
-        return ModeRecord(result.fingerprints.tolist(), tolerance, _describe_device(device), result.is_random)
+        is_precise |= device.type == "cpu" and not meter.reduced_dtypes
+        tolerance = CPU_FLOAT32_TOLERANCE if is_precise else DEFAULT_TOLERANCE
+        return ModeRecord(
+            result.fingerprints.tolist(),
+            tolerance,
+            _describe_device(device),
+            result.is_random,
+            sorted(meter.reduced_dtypes),
+        )
+
+    @contextmanager
+    def draw_fixed_tensors(self, *, is_cached: bool) -> Iterator[None]:
+        """Give the block drawn frozen parameters and buffers, so that its probes do not depend on loaded values.
+
+        A layer may cache what it derives from them. So `module` must be discarded afterwards, unless it `is_cached`
+        by the factory: then it must have the job's values, with which its caches are filled first.
+        """
+        for is_training in (True, False) if is_cached else ():
+            with suppress(Exception):  # The probes in the block report it.
+                self.record_pass(is_training)
+        state = self.module.state_dict(keep_vars=True)
+        drawn = {}  # by id, because a tied tensor has several names
+        for name, item in sorted(state.items()):
+            if isinstance(item, nn.Parameter) and not item.requires_grad:
+                drawn[id(item)] = draw_parameter(name, item.shape)
+            elif (spec := self.inputs.buffers.get(name)) and spec.shape == item.shape:
+                drawn[id(item)] = _draw_input(name, spec, CPU, 0.0)
+        with preserve_state(self.module):
+            load_module_state(self.module, {name: drawn.get(id(item), item.detach()) for name, item in state.items()})
+            yield
 
     def is_changed(self, is_training: bool, expected: ModeRecord) -> bool:
         """An exception is no change: a real pass reports it with its cause, unless only drawn values raise it."""
@@ -125,25 +175,11 @@ class RebuildProbe:
             logger.warning("A stage is not compared with the job record, because its probe raises %r", error)
             return False
 
-    def calibrate_tolerance(self, is_training: bool, record: ModeRecord, *, is_float32: bool) -> ModeRecord:
+    def calibrate_tolerance(self, is_training: bool, record: ModeRecord, *, is_precise: bool = False) -> ModeRecord:
         """Raise the tolerance for a stage that amplifies rounding errors, as a quantizer or a router does."""
-        is_precise = is_float32 and self.device.type == "cpu"
-        tolerance = CPU_FLOAT32_TOLERANCE if is_precise else DEFAULT_TOLERANCE
+        noise = _FLOAT32_NOISE if record.tolerance == CPU_FLOAT32_TOLERANCE else _DEFAULT_NOISE
         with suppress(Exception):  # The noise may make an input invalid.
-            noisy = self.record_mode(is_training, noise=_FLOAT32_NOISE if is_precise else _DEFAULT_NOISE)
-            return replace(record, tolerance=max(tolerance, _NOISE_MARGIN * record.measure_distance(noisy)))
-        return record
-
-
-class PrecisionMeter(TorchFunctionMode):
-    """Observes whether an operation returns floats of less than 32 bits, as under `torch.autocast`."""
-
-    is_float32 = True
-
-    def __torch_function__(
-        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        result = func(*args, **kwargs or {})
-        if isinstance(result, Tensor) and result.is_floating_point() and result.element_size() < 4:
-            self.is_float32 = False
-        return result
+            noisy = self.record_pass(is_training, noise=noise, is_precise=is_precise)
+            record = replace(record, tolerance=max(record.tolerance, _NOISE_MARGIN * record.measure_distance(noisy)))
+        precise = record.precise and self.calibrate_tolerance(is_training, record.precise, is_precise=True)
+        return replace(record, precise=precise)

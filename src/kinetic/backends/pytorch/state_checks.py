@@ -7,13 +7,13 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from kinetic.backends.probe_record import ModeRecord, ProbeRecord, StageInputs
+from kinetic.backends.probe_record import InputSpec, ModeRecord, ProbeRecord, StageInputs
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.checks import DryRun, borrow_module, run_chain
 from kinetic.backends.pytorch.fingerprint import measure_distance
@@ -24,7 +24,12 @@ from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_nam
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.probe import STATE_REMEDY, ProbeInputs, run_probe, select_tolerance
 from kinetic.backends.pytorch.profile import ChainProfile
-from kinetic.backends.pytorch.rebuild_probe import PrecisionMeter, RebuildProbe, compute_fixed_checksum, describe_inputs
+from kinetic.backends.pytorch.rebuild_probe import (
+    RebuildProbe,
+    compute_fixed_checksum,
+    describe_buffers,
+    describe_inputs,
+)
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Array
@@ -40,7 +45,6 @@ class _Baseline(NamedTuple):
 
     training: Array | Exception
     evaluation: ModeRecord | Exception
-    is_float32: bool
     fixed_checksum: int
 
 
@@ -59,21 +63,19 @@ class StateChecker:
         for stage in self._stages:
             targets = self._run.targets if stage == self._stages[0] else None
             inputs = describe_inputs(self._create_inputs(pipeline, stage), targets, self._devices[stage])
-            is_kept = stage in previous and _list_shapes(previous[stage].inputs) == _list_shapes(inputs)
-            self._inputs[stage] = previous[stage].inputs if is_kept else inputs
-            with PrecisionMeter() as meter:  # Other weights fill each cache, as an earlier evaluation does.
-                if isinstance(self._evaluate_stage(pipeline, stage, 1), Exception) and targets:
-                    self._inputs[stage] = replace(self._inputs[stage], targets={})  # The loss may reject drawn ones.
-                    self._evaluate_stage(pipeline, stage, 1)
+            is_kept = stage in previous and _list_input_shapes(previous[stage].inputs) == _list_input_shapes(inputs)
+            self._inputs[stage] = replace(previous[stage].inputs, buffers={}) if is_kept else inputs
+            # Other weights fill each cache, as an earlier evaluation does.
+            if isinstance(self._evaluate_stage(pipeline, stage, 1), Exception) and targets:
+                self._inputs[stage] = replace(self._inputs[stage], targets={})  # The loss may reject drawn ones.
+                self._evaluate_stage(pipeline, stage, 1)
             counts = read_counts(pipeline.stages[stage])
             training, checksum = self._probe_gradients(pipeline, stage), compute_fixed_checksum(pipeline.stages[stage])
-            self._baselines[stage] = _Baseline(
-                training, self._evaluate_stage(pipeline, stage, 0), meter.is_float32, checksum
-            )
+            self._baselines[stage] = _Baseline(training, self._evaluate_stage(pipeline, stage, 0), checksum)
             self._check_counters(pipeline, stage, counts, pass_count)
 
     def _evaluate_stage(self, pipeline: Pipeline, stage: int, variant: int) -> ModeRecord | Exception:
-        return _capture_error(partial(self._create_probe(pipeline, stage).record_mode, False, variant=variant))
+        return _capture_error(partial(self._create_probe(pipeline, stage).record_pass, False, variant=variant))
 
     def _check_counters(self, pipeline: Pipeline, stage: int, earlier_counts: Counts, pass_count: int) -> None:
         """Refuse the counters that change a result once they have advanced by the job's `pass_count` passes."""
@@ -102,49 +104,41 @@ class StateChecker:
         """Return each stage's record. `pipeline` has made no pass, like that of a worker or an evaluator."""
         return [self._check_stage(pipeline, stage) for stage in self._stages][::-1]
 
-    def record_factory_build(self, build_pipeline: Callable[[], Pipeline]) -> Sequence[ProbeRecord | None]:
-        """Return each stage's record. The factory's own values may be invalid, so an exception only skips a record."""
-        if isinstance(pipeline := _capture_error(build_pipeline), Exception):
-            return []
-        return [self._record_factory_stage(pipeline, stage) for stage in self._stages][::-1]
-
-    def _record_factory_stage(self, pipeline: Pipeline, stage: int) -> ProbeRecord:
-        probe, modes = self._create_probe(pipeline, stage), {}
-        checksum, is_float32 = compute_fixed_checksum(probe.module), self._baselines[stage].is_float32
-        results = {mode: _capture_error(partial(probe.record_mode, mode)) for mode in (True, False)}
-        for is_training, result in results.items():
-            if isinstance(result, ModeRecord):
-                modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=is_float32)
-        return ProbeRecord(probe.inputs, modes, checksum)
+    def record_factory_build(
+        self, pipeline: Pipeline, previous: Mapping[int, ProbeRecord], *, is_cached: bool
+    ) -> list[ProbeRecord | None]:
+        """Return each stage's record with drawn buffers and frozen parameters. `previous` has those of the job."""
+        records: list[ProbeRecord | None] = []
+        for stage, module in enumerate(pipeline.stages):
+            buffers, old_buffers = describe_buffers(module), previous[stage].inputs.buffers if stage in previous else {}
+            # The job's are kept if they still fit, because without the initial weights `module` lacks its values.
+            buffers = old_buffers if _list_shapes(old_buffers) == _list_shapes(buffers) else buffers
+            inputs = replace(self._inputs[stage], buffers=buffers)
+            probe = RebuildProbe(module, Loss(pipeline, self._chain), inputs, self._devices[stage])
+            record = _capture_error(partial(_record_drawn_stage, probe, stage, is_cached))
+            if isinstance(record, Exception):
+                logger.warning("Builds of stage %d may not be compared: loading drawn values raises %r", stage, record)
+            records.append(None if isinstance(record, Exception) else record)
+        return records
 
     def _check_stage(self, pipeline: Pipeline, stage: int) -> ProbeRecord | None:
-        probe, baseline, modes = self._create_probe(pipeline, stage), self._baselines[stage], {}
+        probe, baseline = self._create_probe(pipeline, stage), self._baselines[stage]
         if compute_fixed_checksum(probe.module) != baseline.fixed_checksum:
-            logger.warning("Builds of stage %d are not compared: their buffers or frozen parameters differ.", stage)
-            return None
-        results = {
-            is_training: _capture_error(partial(probe.record_mode, is_training)) for is_training in (True, False)
-        }
+            return None  # Only `record_factory_build` gives comparable results.
+        results = _record_modes(probe)
         self._require_same_gradients(pipeline, stage, "earlier passes, another stage or unseeded random numbers")
-        for is_training, result in results.items():
-            if isinstance(result, Exception):
-                mode = "training" if is_training else "evaluation"
-                logger.warning(
-                    "Builds of stage %d are not compared in %s mode: drawn inputs raise %r", stage, mode, result
-                )
-                continue
-            modes[is_training] = probe.calibrate_tolerance(is_training, result, is_float32=baseline.is_float32)
+        record = _calibrate_modes(probe, stage, results)
         if (
-            False in modes
+            False in record.modes
             and isinstance(baseline.evaluation, ModeRecord)
-            and modes[False].is_mismatch(baseline.evaluation)
+            and record.modes[False].is_mismatch(baseline.evaluation)
         ):
             raise ConfigError(
                 f"stage {stage} returns other values in evaluation mode after an evaluation of other weights, so it "
                 "keeps a cache or other state that is not saved. Clear a cache in train() or in each training pass. "
                 f"As for other state: {STATE_REMEDY}"
             )
-        return ProbeRecord(probe.inputs, modes)
+        return record
 
     def _create_probe(self, pipeline: Pipeline, stage: int) -> RebuildProbe:
         loss = Loss(pipeline, self._chain)
@@ -189,6 +183,26 @@ class StateChecker:
         return ProbeInputs(tensors, copy_named_inputs(run.input_names[stage], run.targets, device), compute_loss)
 
 
+def _record_drawn_stage(probe: RebuildProbe, stage: int, is_cached: bool) -> ProbeRecord:
+    with probe.draw_fixed_tensors(is_cached=is_cached):
+        return _calibrate_modes(probe, stage, _record_modes(probe))
+
+
+def _record_modes(probe: RebuildProbe) -> dict[bool, ModeRecord | Exception]:
+    return {is_training: _capture_error(partial(probe.record_mode, is_training)) for is_training in (True, False)}
+
+
+def _calibrate_modes(probe: RebuildProbe, stage: int, results: Mapping[bool, ModeRecord | Exception]) -> ProbeRecord:
+    modes = {}
+    for is_training, result in results.items():
+        if isinstance(result, Exception):
+            mode = "training" if is_training else "evaluation"
+            logger.warning("Builds of stage %d are not compared in %s mode: drawn inputs raise %r", stage, mode, result)
+        else:
+            modes[is_training] = probe.calibrate_tolerance(is_training, result)
+    return ProbeRecord(probe.inputs, modes)
+
+
 def _capture_error(function: Callable[[], T]) -> T | Exception:
     """Drawn values may be invalid for the user's code."""
     try:
@@ -199,9 +213,12 @@ def _capture_error(function: Callable[[], T]) -> T | Exception:
         return error.with_traceback(None)
 
 
-def _list_shapes(inputs: StageInputs) -> list[object]:
-    specs = (*enumerate(inputs.tensors), *inputs.named_tensors.items(), *inputs.targets.items())
-    return [(name, spec.dtype, spec.shape) for name, spec in specs]
+def _list_input_shapes(inputs: StageInputs) -> list[object]:
+    return [_list_shapes(specs) for specs in (dict(enumerate(inputs.tensors)), inputs.named_tensors, inputs.targets)]
+
+
+def _list_shapes(specs: Mapping[Any, InputSpec]) -> list[object]:
+    return [(name, spec.dtype, spec.shape) for name, spec in specs.items()]
 
 
 def list_recomputed_stages(

@@ -9,6 +9,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.optim import Optimizer
+from torch.utils._python_dispatch import TorchDispatchMode as TorchDispatchMode
 from torch.utils._pytree import tree_leaves as tree_leaves
 from torch.utils._pytree import tree_map_only as tree_map_only
 from torch.utils.hooks import RemovableHandle
@@ -19,6 +20,11 @@ STEP_FLAG_NAME = "_opt_called"  # an optimizer's attribute; a scheduler warns if
 # Each takes lists of tensors, and starts one kernel for all of them on a GPU.
 add_tensors, copy_tensors, multiply_tensors = torch._foreach_add_, torch._foreach_copy_, torch._foreach_mul_
 compute_norms = torch._foreach_norm
+
+
+def is_functional(operator: Any) -> bool:
+    """Return whether an operator of `torch.ops` leaves its arguments unchanged."""
+    return not operator._schema.is_mutable
 
 
 def is_batch_norm(layer: nn.Module) -> bool:

@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from kinetic.backends.probe_record import decode_any_probes, encode_probes
+from kinetic.backends.probe_record import decode_any_probes, decode_probes, encode_probes
 from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.buffers import FixedState
@@ -104,9 +104,6 @@ class ModelValidator:
         builder, seed, other_samples = self._builder, self._training.seed, None
         if self._training.rule == "synthetic" and builder.model.initial_weights is None:
             other_samples = sample_matrices(get_unsplit_model(builder.build_pipeline(seed ^ 1)))
-        if self._state_checker and builder.model.initial_weights is not None:
-            factory_records = self._state_checker.record_factory_build(builder.build_factory_pipeline)
-            builder.update_chain(factory_probes=encode_probes(factory_records))
         model = get_unsplit_model(pipeline := builder.build_pipeline(seed))
         is_random = other_samples is not None and has_random_weights(model, other_samples)
         is_trained = builder.model.initial_weights is not None or (
@@ -128,6 +125,14 @@ class ModelValidator:
             records = self._state_checker.check_new_build(pipeline)
             if builder.saved_parameters is None:  # Otherwise the buffers and frozen parameters are not the job's.
                 builder.update_chain(probes=encode_probes(records))
+            if builder.model.initial_weights is not None or None in records:
+                is_cached = builder.chain.has_cached_modules
+                records = self._state_checker.record_factory_build(
+                    pipeline if is_cached else builder.build_pipeline(seed),
+                    decode_probes(self._previous or ModelProfile(), "factory_probes"),
+                    is_cached=is_cached,
+                )
+                builder.update_chain(factory_probes=encode_probes(records))
             pairs = zip(self._optimizer_settings, self._describe_optimizers(pipeline), strict=True)
             builder.update_chain(optimizer_settings=[first if first == second else None for first, second in pairs])
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
