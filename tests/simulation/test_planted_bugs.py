@@ -363,7 +363,7 @@ def restart_a_late_batch(monkeypatch):
 
 def refuse_sums_while_leaving(monkeypatch):
     def handle_contribution(original, leader, subscription, message):
-        if leader._is_leaving and message.kind != Kind.UPDATE:
+        if leader._handover.is_leaving and message.kind != Kind.UPDATE:
             subscription.return_credit(count_bytes(message))
             subscription.link.send(Refusal(message.kind, message.batches, leader._encode_ledgers()[message.kind]))
         else:

@@ -9,15 +9,12 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
-from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
+from kinetic.protocol.records import ReplicaReport
 
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
 _RELAY_SLOWDOWN_RATIO = 4.0
-# A handover and its return each pause the stage, which only a loan that outlasts both of these repays.
-_GUEST_HANDOVER_TIMEOUTS, _GUEST_HANDOVER_STEPS = 2, 50
-_SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
 @dataclass(slots=True, eq=False)
@@ -42,9 +39,6 @@ class Followers:
         self._context = context
         self.leader = context.member
         self.members: list[Follower] = []  # in the order of the routing table
-        self._handover_at = self._stepped_at = context.host.now
-        self._step = self._handover_step = self._long_step_count = 0
-        self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
 
     def get_reports(self) -> tuple[ReplicaReport, ...]:
         return tuple(follower.report for follower in self.members)
@@ -85,42 +79,3 @@ class Followers:
         for index in group:
             self.members[index].is_relay = index == relay
         return sorted(group, key=lambda index: index != relay)
-
-    def select_successor(self) -> Follower | None:
-        """Return the best leader among the others: one of the stage's own, which is not lent, and the fastest."""
-        return max(
-            self.list_others(),
-            key=lambda item: (
-                item.is_present and not item.report.load.is_leaving,
-                not self._context.plan.is_guest(item.rank),
-                item.report.time_share,
-                item.report.capacity,
-            ),
-            default=None,
-        )
-
-    def find_faster_leader(self, step: int) -> Follower | None:
-        """Return the follower to which a slow leader should hand over. Call it at every tick."""
-        own = next((report for report in self.get_reports() if report.member == self.leader), None)
-        plan, now, best = self._context.plan, self._context.host.now, self.select_successor()
-        if not (own and best and best.is_present):
-            return None
-        if step != self._step:
-            self._long_step_count += now - self._stepped_at > plan.heartbeat_seconds
-            self._step, self._stepped_at = step, now
-        guests = [item for item in self.list_others() if plan.is_guest(item.rank) and item.report.time_share]
-        guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity), default=None)
-        if not (self._handover_step and guest) or plan.is_guest(self.leader.slot):
-            self._handover_at = now + _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
-            self._handover_step = step + _GUEST_HANDOVER_STEPS
-        elif now > self._handover_at and step > self._handover_step:
-            capacities = [item.report.capacity for item in self.members if not plan.is_guest(item.rank)]
-            if guest.report.capacity > LAG_SLOWDOWN * statistics.median_high(capacities):
-                return guest
-        # Where the job's workers share cores, the busiest process waits longest for one, and so would its successor.
-        slowdown_min = max(SLOWDOWN_RATIO * best.report.load.slowdown, plan.workers_per_core)
-        if own.load.slowdown >= slowdown_min and own.capacity <= best.report.capacity:
-            self._slow_counts.add(own.forward_count + self._long_step_count)
-        else:
-            self._slow_counts.clear()
-        return best if len(self._slow_counts) >= _SLOW_REPORT_COUNT and best.report.forward_count else None

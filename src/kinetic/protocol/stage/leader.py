@@ -1,31 +1,26 @@
 """One term of a stage's leader: loads the commit record, then steps, publishes and commits until it is fenced."""
 
 import math
-import statistics
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageOptimizer, Tensors
 from kinetic.protocol.context import Context, ignore_event
-from kinetic.protocol.host import Link, Records
+from kinetic.protocol.host import Link
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.locations import merge_locations
-from kinetic.protocol.messages import Contribution, Handover, Join, Kind, Refusal, Report, Sync, Weights
+from kinetic.protocol.messages import Contribution, Join, Kind, Refusal, Report, Sync, Weights
 from kinetic.protocol.records import (
-    CONTROL_KEY,
-    LAG_SLOWDOWN,
     UNCOMMITTED_TERMS_MAX,
     Commit,
     CommitRecord,
     Control,
     Sample,
     StageState,
-    get_commit_record_key,
 )
 from kinetic.protocol.replica.history import WeightsHistory
 from kinetic.protocol.replica.speed import has_speed_changed
@@ -35,7 +30,7 @@ from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers
-from kinetic.protocol.stage.leaderless_repairer import LeaderlessRepairer
+from kinetic.protocol.stage.handover import HandoverCoordinator
 from kinetic.protocol.stage.loader import Loader
 from kinetic.protocol.stage.pins import release_unrequested_pins
 from kinetic.protocol.stage.recomputation import Recomputation, find_common_cut, select_start_pin
@@ -43,6 +38,7 @@ from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
+from kinetic.protocol.stage.store_poller import StorePoller, is_stall
 from kinetic.protocol.stage.timekeeper import Timekeeper
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
@@ -52,7 +48,6 @@ ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
 _COMMITS_PER_HORIZON = 4
 _STALL_TIMEOUTS = 4  # the failure timeouts without a tick from which a stall of this process can look like a hung step
 _SYNC_SECONDS_PER_FOLLOWER = 0.005
-_SCANNED_STAGE_COUNT = 16  # further commit records that each poll reads while a repair needs a disk
 _DISK_TEST_PERIODS = 20  # between an idle stage's test commits, since a nearly full disk accepts some writes
 _IDLE_COMMIT_PERIODS = 2  # a version that differs only in its feedback waits this long for a step to join it
 _BACKPROP_COMMIT_PERIODS = 1.5  # so that the cut of each period is usually its only commit
@@ -72,7 +67,6 @@ class Leader:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._create_optimizer, self._keeper, self._history = create_optimizer, keeper, history
         self.term = commit_record.term
-        self.control = Control()
         self.on_speed_change: Callable[[], None] = ignore_event
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = CommitRecordWriter(
@@ -82,11 +76,6 @@ class Leader:
         self._repairer = Repairer(
             context, context.stage, lambda: self._writer.confirmed, self._committer.get_disks, self._set_locations
         )
-        self._leaderless_repairers: dict[int, LeaderlessRepairer] = {}  # by stage
-        self._scan_offset = 0
-        self._downstream_heartbeat = 0, math.inf  # the revision of the next stage's record, and when it was first read
-        self._is_downstream_stalled = False
-        self._low_disk_stages: list[int] = []  # the others whose commit records had `has_low_disk` at the last poll
         self._failed_disk_ids: frozenset[str] = frozenset()  # as other stages list them
         self._tested_disk_ids = self._failed_disk_ids  # those that were already listed at the newest commit
         self._saved_id = commit_record.commit.id if commit_record.commit else None
@@ -100,16 +89,18 @@ class Leader:
         self._allocator: Allocator | None = None
         self._base = commit_record.commit.state if commit_record.commit else StageState(step=-1)
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
-        self._commit_records: dict[int, CommitRecord] = {}
-        self._first_record: CommitRecord | None = None
-        self._upstream_id = self._base.upstream_id
+        self._handover = handover = HandoverCoordinator(context, self.followers)
+        self._poller = StorePoller(
+            context,
+            self._base.upstream_id,
+            self._committer.get_disks,
+            lambda: not handover.is_leaving,
+            self._handle_poll,
+        )
         self._started_at = self._synced_at = self._ticked_at = self._host.now
-        self._sync_due_at = self._upstream_contention = math.inf
-        self._polled_at = self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
-        self._polled_cut = 0  # the newest pinned cut at the start of the last successful poll
-        self._is_polling = self._is_leaving = self._has_unsaved_completion = self._has_unsynced_follower = False
-        self._successor: Follower | None = None
-        self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
+        self._sync_due_at = math.inf
+        self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
+        self._has_unsaved_completion = self._has_unsynced_follower = False
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {
             member.worker_id for member in commit_record.get_members() if not self._plan.is_guest(member.slot)
@@ -129,6 +120,10 @@ class Leader:
             self._host.run_step(read_initial_state, self._start_initial_state)
 
     @property
+    def control(self) -> Control:
+        return self._poller.control
+
+    @property
     def is_fenced(self) -> bool:
         return self._writer.is_fenced
 
@@ -142,7 +137,7 @@ class Leader:
         """Whether the stage is slow, or cannot step for a reason of its own."""
         if self._router.is_lagging or not self._stepper or self._is_paused(self._stepper):
             return True
-        return self._is_stall(self._stepper.running_seconds, self._router.step_seconds)
+        return is_stall(self._plan, self._stepper.running_seconds, self._router.step_seconds)
 
     @property
     def routing(self) -> Routing:
@@ -163,8 +158,7 @@ class Leader:
         self._writer.is_fenced = self._repairer.is_closed = True
         if self._writer.has_removed_disk:
             self._keeper.forget_disks()
-        for repairer in self._leaderless_repairers.values():
-            repairer.close()
+        self._poller.close()
         self._stepper = self._allocator = self._recomputation = None
         self._contributions.clear()
         self._committer.close()
@@ -181,19 +175,16 @@ class Leader:
 
     def prepare_exit(self) -> bool:
         """Stop making steps. Once all are saved, ask a follower to take over and return True."""
-        self._is_leaving = True
+        self._handover.is_leaving = True
         stepper = None if self._recomputation else self._stepper
         if stepper and not (self._committer.is_idle and self._snapshot.sequence == stepper.sequence):
             return False
-        self._successor = self._successor or self.followers.select_successor()
-        if self._successor:
-            self._successor.link.send(Handover())
-        self._offered_at = min(self._offered_at, self._host.now)
+        self._handover.offer_term()
         return True
 
     def should_resign(self) -> bool:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
-        if self._committer.has_lost_snapshot or self._host.now - self._offered_at > self._plan.failure_timeout_seconds:
+        if self._committer.has_lost_snapshot or self._handover.is_overdue:
             return True
         if self._stepper and self._stepper.is_hung and self._has_candidate() and not self._has_recent_stall():
             return True
@@ -241,21 +232,20 @@ class Leader:
         self._writer.handle_tick()
         self._keeper.handle_tick(self._writer.confirmed.epoch, self._committer.list_candidates())
         self._committer.request_copies()
-        if not self._is_leaving:
+        if not self._handover.is_leaving:
             self._repairer.handle_tick()
-        self._poll_store()
+        is_stalled = self._committer.describe_stall() is not None
+        needs_all_stages = is_stalled or (self._plan.rule == "backprop" and not self._context.stage)
+        self._poller.poll_store(
+            self._snapshot.pinned_cut, needs_all_stages=needs_all_stages, needs_disks=self._repairer.needs_disks
+        )
         if self._allocator and self._plan.rule == "delayed" and self.term > 1:
             self._allocator.release_overdue_cut(now)
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        if (
-            not self._successor
-            and self._stepper
-            and (successor := self.followers.find_faster_leader(self._stepper.step))
-        ):
-            self._successor = successor
-            self._host.log_event(f"this leader is slow and hands over to {successor.report.member.address}")
-        if self._successor:
+        if self._stepper:
+            self._handover.update_successor(self._stepper.step)
+        if self._handover.successor:
             self.prepare_exit()
         elif self._allocator and self._can_place_advance_cut():
             seconds = self._committer.period_seconds_min
@@ -274,7 +264,7 @@ class Leader:
         if not (stepper := self._stepper):
             return
         committer, recomputation = self._committer, self._recomputation
-        while not (self._is_leaving or self._is_paused(stepper)):
+        while not (self._handover.is_leaving or self._is_paused(stepper)):
             can_pin = not stepper.cuts or committer.is_idle or (self._can_save() and committer.can_queue)
             if not (can_pin or self._can_save()):
                 stepper.discard_reached_cut()
@@ -286,7 +276,9 @@ class Leader:
             else:
                 break
         # Until its first sync, a follower would run its batches with the previous term's weights.
-        is_deferred = self._is_leaving or self._has_unsynced_follower or self._host.now < self._assignment_due_at
+        is_deferred = (
+            self._handover.is_leaving or self._has_unsynced_follower or self._host.now < self._assignment_due_at
+        )
         if self._allocator and self.has_members and not is_deferred:
             self._allocator.assign_batches(self.followers.members, self._router.routing)
         if recomputation:
@@ -313,7 +305,9 @@ class Leader:
 
     def _has_candidate(self) -> bool:
         """Return whether a follower would claim the term. One that is exiting too no longer sends reports."""
-        timeout_seconds = STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds if self._is_leaving else math.inf
+        timeout_seconds = (
+            STORE_SILENCE_TIMEOUTS * self._plan.failure_timeout_seconds if self._handover.is_leaving else math.inf
+        )
         return not self.control.is_stopped and any(
             self._host.now - follower.reported_at < timeout_seconds for follower in self.followers.list_others()
         )
@@ -368,9 +362,7 @@ class Leader:
             self._allocator.take_back_batches(follower)
         # After a pause it may have left for a later term, which the next heartbeat detects before passes are repeated.
         self._assignment_due_at = self._get_resume_time() + self._plan.heartbeat_seconds
-        if follower is self._successor and self._offered_at == math.inf:
-            self._successor, self._is_leaving = None, False
-        elif follower is self._successor:  # it has taken over, and the others learn that once their links close
+        if self._handover.remove_follower(follower):  # The others learn of the new term once their links close.
             self._writer.is_fenced = True
         self._update_disks()
         self._update_routing()
@@ -408,18 +400,6 @@ class Leader:
     def _is_paused(self, stepper: Stepper) -> bool:
         return stepper.step - max(0, self.saved_step) >= self._plan.max_unsaved_steps
 
-    def _is_stall(self, seconds: float, step_seconds: float) -> bool:
-        """Return whether a delay of `seconds` is lag for a stage that usually takes `step_seconds` (0 if unknown)."""
-        return step_seconds > 0 and seconds > self._plan.failure_timeout_seconds + LAG_SLOWDOWN * step_seconds
-
-    def _detect_downstream_stall(self, records: Records) -> None:
-        stage = self._context.stage + 1
-        _, revision = records.get(get_commit_record_key(stage), (None, 0))
-        if revision != self._downstream_heartbeat[0]:
-            self._downstream_heartbeat = revision, self._host.now
-        step_seconds = self._commit_records[stage].step_seconds if revision else 0.0
-        self._is_downstream_stalled = self._is_stall(self._polled_at - self._downstream_heartbeat[1], step_seconds)
-
     def _can_save(self) -> bool:
         is_store_silent = self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds
         return not (is_store_silent or self._committer.describe_stall())
@@ -430,18 +410,18 @@ class Leader:
 
     def _has_low_disk(self) -> bool:
         """Return `has_low_disk`, which passes from stage to stage up to the first, whose record every stage reads."""
-        has_later_stage = any(stage > self._context.stage for stage in self._low_disk_stages)
+        has_later_stage = any(stage > self._context.stage for stage in self._poller.low_disk_stages)
         return has_later_stage or any(follower.report.load.is_disk_low for follower in self.followers.members)
 
     def _is_space_low(self) -> bool:
         """Return whether any disk of the job is low on space. Each of them can hold pins of this stage."""
-        return bool(self._low_disk_stages) or self._has_low_disk()
+        return bool(self._poller.low_disk_stages) or self._has_low_disk()
 
     def _release_unrequested_pins(self) -> None:
         record = self._writer.proposed
-        if first_record := self._first_record if self._context.stage else record:
+        if first_record := self._poller.first_record if self._context.stage else record:
             request, cut = self.control.checkpoint_request, self._snapshot.requested_cut
-            released = release_unrequested_pins(record, first_record, request, cut, self._polled_cut)
+            released = release_unrequested_pins(record, first_record, request, cut, self._poller.polled_cut)
             if pin_count := len(record.pins) - len(released.pins):
                 self._host.log_event(f"a disk is low on space, so {pin_count} unrequested pins are released")
                 self._writer.propose_commit_record(released)
@@ -451,10 +431,10 @@ class Leader:
         if unsaved_count := stepper.step - snapshot.step:
             is_awaited = unsaved_count * _COMMITS_PER_HORIZON >= plan.max_unsaved_steps or stepper.is_finished
             is_periodic = periods >= (_BACKPROP_COMMIT_PERIODS if plan.rule == "backprop" else 1)
-            return is_awaited or is_periodic or self._is_leaving
+            return is_awaited or is_periodic or self._handover.is_leaving
         if stepper.sequence != snapshot.sequence:
             is_awaited = len(stepper.accepted[Kind.FEEDBACK]) == plan.batch_count
-            return is_awaited or periods >= _IDLE_COMMIT_PERIODS or self._is_leaving
+            return is_awaited or periods >= _IDLE_COMMIT_PERIODS or self._handover.is_leaving
         if self._allocator and self._has_unsaved_completion:
             return len(self._allocator.complete) == plan.batch_count or periods >= _IDLE_COMMIT_PERIODS
         commit = self._writer.confirmed.commit
@@ -465,17 +445,13 @@ class Leader:
             return True
         return self._repairer.is_lost(commit) or not self._failed_disk_ids <= self._tested_disk_ids
 
-    def _has_settled(self) -> bool:
-        """Return whether the replicas and the other stages' disks have had time to become known."""
-        return self._host.now - self._started_at > 2 * self._plan.failure_timeout_seconds
-
     def _commit_changes(self, stepper: Stepper) -> None:
         state, records = stepper.take_snapshot(self._snapshot)
         if self._allocator:
             # A commit that waits serves no request with an earlier pin, which might be released before it.
             cuts = self._list_pinned_cuts() if self._committer.is_idle else []
             state, self._has_unsaved_completion = self._allocator.update_state(state, cuts), False
-        state = replace(state, upstream_id=self._upstream_id)
+        state = replace(state, upstream_id=self._poller.upstream_id)
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
 
@@ -490,7 +466,7 @@ class Leader:
             self._loader.commit = commit
         self._committer.request_copies()
         self._send_syncs()
-        if self._is_leaving:
+        if self._handover.is_leaving:
             self.prepare_exit()
 
     def _update_routing(self) -> bool:
@@ -504,11 +480,7 @@ class Leader:
         return has_changed
 
     def _update_disks(self) -> None:
-        stage, count = self._context.stage, self._plan.stage_count
-        commit_records = [
-            self._commit_records[other]
-            for other in sorted(self._commit_records, key=lambda other: (other - stage) % count)
-        ]
+        commit_records = self._poller.list_following_records()
         self._failed_disk_ids = frozenset(name for record in commit_records for name in record.failed_disks)
         self._tested_disk_ids &= self._failed_disk_ids
         self._committer.set_disks(
@@ -516,11 +488,6 @@ class Leader:
             (report for commit_record in commit_records for report in commit_record.replicas),
             is_stopped=self.control.is_stopped,
         )
-
-    def _update_upstream_contention(self, upstream: CommitRecord) -> None:
-        """Short passes are rarely preempted, so they do not show the contention among the job's own workers."""
-        if values := [report.usual_contention for report in upstream.replicas]:
-            self._upstream_contention = max(statistics.median_high(values), self._plan.workers_per_core)
 
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
@@ -534,13 +501,13 @@ class Leader:
 
     def _get_first_record(self) -> CommitRecord | None:
         """Return the newest known commit record of the first stage."""
-        return self._first_record if self._context.stage else self._writer.confirmed
+        return self._poller.first_record if self._context.stage else self._writer.confirmed
 
     def _update_common_cut(self) -> None:
         """The first stage finds it, and the others copy it."""
-        record, others = self._writer.proposed, [self._commit_records[stage] for stage in sorted(self._commit_records)]
+        record, others = self._writer.proposed, self._poller.list_following_records()
         if self._context.stage:
-            cut = self._first_record.common_cut if self._first_record else None
+            cut = self._poller.first_record.common_cut if self._poller.first_record else None
         elif len(others) == self._plan.stage_count - 1:
             pins = tuple(pin for pin in self._writer.confirmed.pins if record.find_pin(pin.state.pinned_cut))
             cut = find_common_cut(self._plan, [replace(self._writer.confirmed, pins=pins), *others])
@@ -575,7 +542,8 @@ class Leader:
 
     def _send_syncs(self) -> None:
         self._synced_at, self._has_unsynced_follower = self._host.now, False
-        commit, next_commit_record = self._writer.confirmed.commit, self._commit_records.get(self._context.stage + 1)
+        commit = self._writer.confirmed.commit
+        next_commit_record = self._poller.commit_records.get(self._context.stage + 1)
         saved = self._base if self._recomputation else commit.state if commit else StageState()
         reports = self.followers.get_reports()
         self._history.allows_inexact_replays = self._writer.confirmed.allows_inexact_replays
@@ -592,10 +560,10 @@ class Leader:
             routing=self._router.routing,
             is_lagging=self.is_lagging,
             may_shed=self._router.lacks_capacity or not self._stepper or self._is_paused(self._stepper),
-            upstream_contention=self._upstream_contention,
+            upstream_contention=self._poller.upstream_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
-            is_downstream_stalled=self._is_downstream_stalled,
+            is_downstream_stalled=self._poller.is_downstream_stalled,
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
             children=[],
@@ -624,7 +592,7 @@ class Leader:
         reason = self._committer.describe_stall()
         if self._recomputation:
             reason = self._recomputation.describe_wait()
-        elif not reason and self._is_leaving:
+        elif not reason and self._handover.is_leaving:
             reason = "the leader is handing over"
         elif not reason and self._is_paused(stepper):
             reason = f"max_unsaved_steps={self._plan.max_unsaved_steps} steps are not yet saved"
@@ -633,71 +601,9 @@ class Leader:
         failed_disks = self._committer.list_failed_disks()
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning, failed_disks=failed_disks)
 
-    def _list_watched_stages(self) -> list[int]:
-        """Return the following stages up to the first that has a leader. The first stage follows the last."""
-        stages = []
-        for offset in range(1, self._plan.stage_count):
-            stages.append(stage := (self._context.stage + offset) % self._plan.stage_count)
-            if stage not in self._leaderless_repairers or not self._leaderless_repairers[stage].is_silent:
-                break
-        return stages
-
-    def _repair_leaderless_stages(self, records: Records) -> None:
-        repairers, stages = self._leaderless_repairers, self._list_watched_stages()
-        for stage in repairers.keys() - stages:
-            repairers.pop(stage).close()
-        for stage in stages:
-            if record := records.get(get_commit_record_key(stage)):
-                commit_record = msgspec.msgpack.decode(record[0], type=CommitRecord)
-                if stage not in repairers:
-                    get_disks = self._committer.get_disks
-                    repairers[stage] = LeaderlessRepairer(self._context, stage, commit_record, get_disks)
-                repairers[stage].handle_read(commit_record, record[1], self._polled_at)
-
-    def _poll_store(self) -> None:
-        """Read the control record, and the commit records of the first stage, the neighbours and other disks."""
-        plan, now, stage = self._plan, self._host.now, self._context.stage
-        if self._is_polling or now - self._polled_at < plan.heartbeat_seconds * (2 if self._has_settled() else 0.5):
-            return
-        self._is_polling, self._polled_at = True, now
-        count = plan.disk_stage_count
-        needs_all_stages = self._committer.describe_stall() or (plan.rule == "backprop" and not stage)
-        count = plan.stage_count if needs_all_stages else max(count, len(self._list_watched_stages()))
-        offsets = list(range(1, count + 1))
-        if self._repairer.needs_disks or any(item.needs_disks for item in self._leaderless_repairers.values()):
-            offsets += range(self._scan_offset, self._scan_offset + _SCANNED_STAGE_COUNT)
-            self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count
-        stages = {(stage + offset) % plan.stage_count for offset in offsets} - {stage}
-        keys = map(get_commit_record_key, sorted(stages | {0, stage - 1} if stage else stages))
-        handle_records = partial(self._handle_records, stages, self._snapshot.pinned_cut)
-        self._host.read_records([CONTROL_KEY, *keys], handle_records)
-
-    def _handle_records(self, stages: Iterable[int], pinned_cut: int, records: Records | None) -> None:
-        self._is_polling = False
-        if records is None or self.is_fenced:
-            self._detect_downstream_stall({})  # An outage of the store stops every heartbeat.
-            return
-        self._polled_cut = pinned_cut
-        if CONTROL_KEY in records:
-            self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
-        polled_records = {
-            stage: msgspec.msgpack.decode(record[0], type=CommitRecord)
-            for stage in stages
-            if (record := records.get(get_commit_record_key(stage)))
-        }
-        self._commit_records |= polled_records
-        self._detect_downstream_stall(records)
-        if record := records.get(get_commit_record_key(0)):
-            self._first_record = polled_records[0] = msgspec.msgpack.decode(record[0], type=CommitRecord)
-        self._timekeeper.handle_poll(self.control, polled_records.values())
-        self._low_disk_stages = [
-            stage for stage, item in polled_records.items() if item.has_low_disk and stage != self._context.stage
-        ]
-        if record := records.get(get_commit_record_key(self._context.stage - 1)):
-            upstream = msgspec.msgpack.decode(record[0], type=CommitRecord)
-            self._upstream_id = upstream.commit_id
-            self._update_upstream_contention(upstream)
-            self._router.upstream_step_seconds = upstream.step_seconds or self._router.upstream_step_seconds
+    def _handle_poll(self, records: Iterable[CommitRecord]) -> None:
+        self._timekeeper.handle_poll(self.control, records)
+        self._router.upstream_step_seconds = self._poller.upstream_step_seconds
         self._update_disks()
         if self._stepper:
             self._stepper.update_metrics()
@@ -708,5 +614,3 @@ class Leader:
                 self.control, self.followers.members, self._list_pinned_cuts(), can_save=self._can_save()
             )
             self._update_sample(self._allocator, self._stepper)
-        if not self._is_leaving:
-            self._repair_leaderless_stages(records)
