@@ -17,6 +17,14 @@ def start_spare(job, name):
     return spare
 
 
+def list_own_members(job, record):
+    return {member for member in record.get_members() if not job.run.plan.is_guest(member.slot)}
+
+
+def wait_for_own_members(job):
+    return {stage: list_own_members(job, record) for stage, record in job.wait_for_replicas().items()}
+
+
 def remove_machines(job, machines, *, is_signalled=False):
     """Send SIGTERM to `machines`, which are by name, and delete their disks once they have exited."""
     for machine in () if is_signalled else machines.values():
@@ -55,7 +63,7 @@ def test_spares_get_the_result_of_a_job_whose_machines_all_leave_together(create
 def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_back(create_job, cluster_settings):
     job = create_job(cluster_settings | THROTTLED | {"model.stages": 2})
     machines = [job.start_worker(name) for name in "abcd"]
-    expected = {stage: set(record.get_members()) for stage, record in job.wait_for_replicas().items()}
+    expected = wait_for_own_members(job)
     for machine in machines:
         machine.process.terminate()
     for machine in machines:
@@ -63,15 +71,18 @@ def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_b
     for name in "dcba":
         job.start_worker(name)
     job.wait_for_progress()
-    assert {stage: set(record.get_members()) for stage, record in job.wait_for_replicas().items()} == expected
+    assert wait_for_own_members(job) == expected
 
 
 def test_stage_without_a_worker_gets_one_from_another_stage(create_job, cluster_settings):
     settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
     job = create_job(cluster_settings | THROTTLED | settings)
     machines = {name: job.start_worker(name) for name in "abcd"}
-    members = [item for item in job.wait_for_replicas()[1].get_members() if not job.run.plan.is_guest(item.slot)]
-    remove_machines(job, {member.host: machines[member.host] for member in members})
+    remove_machines(job, {member.host: machines.pop(member.host) for member in wait_for_own_members(job)[1]})
+    # A guest alone could make the progress.
+    job.wait_for_commit_records(
+        lambda records: any(item.host in machines for item in list_own_members(job, records[1]))
+    )
     job.wait_for_progress()
     job.assert_audit_passes()
 

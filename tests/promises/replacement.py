@@ -22,11 +22,13 @@ from kinetic.errors import KineticError
 from kinetic.protocol.ledger import decode_ids
 from tests.cluster.support import Job, wait_until
 from tests.etcd import EtcdCluster
+from tests.hooks import rate_limit
 from tests.promises.check import Limits, create_report
 from tests.promises.observe import Observer
 from tests.promises.samplers import read_commit_records
 
 NOTICE_SECONDS = 30
+LEAD_SHARE = 0.1  # of the steps; at any speed, the job trains at most this far past the share at which a fault is due
 OBSERVER_PERIODS_S = {"commit_records": 0.1, "status": 10.0, "versions": 2.0, "checkpoints": 20.0, "blocks": 20.0}
 SETTINGS = {
     "model.stages": 4,
@@ -39,8 +41,11 @@ SETTINGS = {
 
 
 class Trial:
-    def __init__(self, job, etcd):
-        self._job, self._etcd = job, etcd
+    def __init__(self, job, etcd, *, has_faults):
+        self._job, self._etcd, self._limit_path = job, etcd, job.directory / "share-limit"
+        if has_faults:
+            rate_limit.set_fraction_limit(self._limit_path, 0.05 + LEAD_SHARE)
+            job.environment |= rate_limit.create_environment(self._limit_path)
         self._machine_count = job.settings["model.stages"] * job.settings["cluster.replicas"]
         self._machines = {name: job.start_worker(name) for name in map("old{}".format, range(self._machine_count))}
         self.figures = {}
@@ -66,11 +71,13 @@ class Trial:
     def inject_fault(self, name, share, inject):
         """Call `inject` once `share` of the job is complete, and time the first completion of a new batch after it."""
         batch_count = self._job.run.plan.batch_count
+        rate_limit.set_fraction_limit(self._limit_path, share + LEAD_SHARE)
         self.wait_for_batches(share * batch_count)
         started_at = time.monotonic()
         inject()
         applied_count = max(len(decode_ids(commit.state.applied)) for commit in wait_until(self.read_commits))
-        assert applied_count < batch_count, f"the job ended before the fault {name!r}; raise training.total_frames"
+        assert applied_count < batch_count, f"the job ended before the fault {name!r}"
+        rate_limit.set_fraction_limit(self._limit_path, share + 2 * LEAD_SHARE)
         self.wait_for_batches(applied_count + 1)
         self.figures[f"{name}_seconds"] = round(time.monotonic() - started_at, 1)
 
@@ -92,11 +99,12 @@ class Trial:
         self._machines |= {name: self._job.start_worker(name) for name in map("new{}".format, range(len(names)))}
 
     def inject_faults(self):
-        self.wait_for_batches(0.1 * self._job.run.plan.batch_count)
+        self.wait_for_batches(0.05 * self._job.run.plan.batch_count)
         snapshot = self._etcd.save_data(self._job.directory.parent / "backup")
         self.inject_fault("restore", 0.2, lambda: self._etcd.replace_data(snapshot))
         self.inject_fault("deletion", 0.4, lambda: self._etcd.replace_data(None))
         self.inject_fault("sigterm", 0.6, self.remove_third)
+        self._limit_path.unlink()
 
 
 def run_trial(directory, settings, *, has_faults):
@@ -105,7 +113,7 @@ def run_trial(directory, settings, *, has_faults):
     with EtcdCluster(directory / "etcd") as etcd:
         access = {"cluster.store": etcd.build_url(), "cluster.credentials": directory / "credentials"}
         with closing(Job(directory / "job", SETTINGS | settings | access, microbatch_count=None)) as job:
-            trial, started_at = Trial(job, etcd), time.monotonic()
+            trial, started_at = Trial(job, etcd, has_faults=has_faults), time.monotonic()
             job.wait_for_replicas()
             with Observer(job.location, directory / "record", OBSERVER_PERIODS_S):
                 if has_faults:
