@@ -94,3 +94,18 @@ Those runs had four overloaded cores. Three later pairs had 14 cores and 4 milli
 ## The supervisor
 
 It scanned the process table on each SIGCHLD, which SIGSTOP and SIGCONT raise too: 55,000 reads for 40 stops. It now scans only after it has reaped a child.
+
+## SIGTERM at any point of a worker's life
+
+A test of SIGTERM during an outage of the store failed in about 1 run of 8 under load: the signal arrived as a worker exited to restart, and the machine exited 0
+with the only copy. `Popen.wait` delays a `KeyboardInterrupt` by 0.25 s, which moved the signal into that restart. The cause was general: the command printed
+"The workers have left the job" after any interrupt, whatever its workers had done.
+
+| Option | Result |
+|---|---|
+| Restart a worker that exits with one of two codes after SIGTERM | Tried first. It passed that test 20 times in 20, but failed 7 of the 9 tests that send the signal at a breakpoint. |
+| Block SIGTERM until the worker has its handler | Not built. It misses a worker that has already chosen to restart, a crash, and the command's own checks. |
+| **Exit 0 only if every worker has returned `STOPPED`; replace any other by a process that only evacuates** | Chosen. The command starts such processes itself if it had no supervisor yet. |
+
+The breakpoints found a second cause. On SIGTERM the supervisor started a thread that marked the slots, and that thread's first request imports the etcd client.
+A worker that was forked meanwhile inherited the held locks, and hung silently until it was killed. The supervisor now forks for that request, and has one thread.

@@ -37,7 +37,7 @@ from kinetic.runtime.code_allowlist import (
 from kinetic.runtime.job import list_import_paths, read_job
 from kinetic.runtime.model_sources import require_same_sources
 from kinetic.runtime.network import credentials
-from kinetic.runtime.process.launcher import launch_local_run, run_cluster_workers
+from kinetic.runtime.process.launcher import Machine, launch_local_run
 from kinetic.runtime.recovery import operator
 from kinetic.runtime.recovery.operator import RecoveryReport, read_stored_job
 from kinetic.runtime.registration import require_finished_job, resolve_job, resume_job, verify_signatures
@@ -145,19 +145,10 @@ def run_workers(
 ) -> None:
     """Run this machine's workers of a cluster's job until `stop_run` is called."""
     config, import_paths = load_config(Path(job_file)), list_import_paths(Path(job_file))
-    with _activate_functions(list_factories(config), import_paths):
+    machine = Machine(config, Path(data_directory), process_count, stage, port, advertised_host, failure_domain)
+    with machine.evacuate_on_interrupt(), _activate_functions(list_factories(config), import_paths):
         allow_functions(config, import_paths, import_paths)
-        run_cluster_workers(
-            config,
-            import_paths,
-            Path(data_directory),
-            process_count=process_count,
-            stage=stage,
-            open_checkpoint=lambda: _open_checkpoint(from_checkpoint, job_file),
-            port=port,
-            advertised_host=advertised_host,
-            failure_domain=failure_domain,
-        )
+        machine.run_workers(import_paths, lambda: _open_checkpoint(from_checkpoint, job_file))
 
 
 @guard_paths

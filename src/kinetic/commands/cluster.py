@@ -36,6 +36,7 @@ def worker_command(
 ) -> None:
     """Run this machine's workers of a cluster's job."""
     from kinetic import api
+    from kinetic.runtime.process.launcher import DepartureInterrupt
 
     try:
         api.run_workers(
@@ -48,7 +49,7 @@ def worker_command(
             advertised_host=advertised_host,
             failure_domain=failure_domain,
         )
-    except KeyboardInterrupt:
+    except DepartureInterrupt:
         typer.echo("The workers have left the job.", err=True)
 
 

@@ -39,7 +39,7 @@ class Departure(ServiceHost):
     async def wait_for_copies(self, record_repair: RecordRepair) -> None:
         """Return once disks that stay have this disk's versions and step records, or no further disk can be found.
 
-        Raise `FencedError` if the store has been replaced, or needs a recovery.
+        Raise `FencedError` if the store has been replaced or needs a recovery, and `TimeoutError` without progress.
         """
         started_at, is_finished = time.monotonic(), False
         while not self._evacuation.has_timed_out(started_at):
@@ -60,7 +60,7 @@ class Departure(ServiceHost):
                 await self._leave_roster()
                 is_finished = True
         if stages := self._evacuation.list_unsettled_stages(started_at):
-            logger.warning("the saved versions of stages %s could not be moved; keep this data directory", stages)
+            raise TimeoutError(f"the evacuation of stages {stages} has timed out")
 
     def get_newest_ids(self) -> Mapping[int, CommitId]:
         return self._disk.get_newest_ids()

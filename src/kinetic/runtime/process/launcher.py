@@ -2,9 +2,13 @@
 
 import logging
 import secrets
+import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,13 +17,14 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
+from kinetic.protocol.evacuation import STORE_TIMEOUTS
 from kinetic.runtime.access import SECRET_NAME, Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
-from kinetic.runtime.job import read_job, require_same_credentials
+from kinetic.runtime.job import Job, read_job, require_same_credentials
 from kinetic.runtime.network.addresses import find_advertised_host, find_failure_domain
 from kinetic.runtime.process.slots import SlotFinder, renew_slots
 from kinetic.runtime.process.supervisor import start_supervisor
-from kinetic.runtime.process.worker import WorkerSpec
+from kinetic.runtime.process.worker import ExitCode, WorkerSpec
 from kinetic.runtime.process.worker_records import prune_worker_records
 from kinetic.runtime.recovery.job_copies import restore_job_record
 from kinetic.runtime.recovery.local import assign_directories, list_used_directories
@@ -35,7 +40,7 @@ from kinetic.runtime.registration import (
 )
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.disk import read_identity
+from kinetic.runtime.storage.disk import DiskReader, read_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, write_file
 from kinetic.runtime.storage.store import GuardedStore, Store
 from kinetic.runtime.user_process import get_user_process
@@ -106,67 +111,119 @@ def launch_local_run(
             update_control(store, lambda control: replace(control, is_stopped=True))
 
 
-def run_cluster_workers(
-    config: JobConfig,
-    import_paths: list[str],
-    data_directory: Path,
-    *,
-    process_count: int,
-    stage: int | None,
-    open_checkpoint: Callable[[], Checkpoint | None],
-    port: int,
-    advertised_host: str | None,
-    failure_domain: str | None,
-) -> None:
-    """Run workers until the job is stopped. Process i uses `data_directory/i`, and `port + i` if `port` is set."""
-    if not config.cluster.store:
-        raise ConfigError("`kinetic worker` needs cluster.store; on one machine, use `kinetic train`")
-    if not config.model.stages and not config.model.factory:
-        raise ConfigError("a cluster's job needs model.stages")
-    access = Access(config.cluster)
-    access.load_tls()
-    checkpoint = _retry_store(open_checkpoint)
-    directories = [data_directory.absolute() / str(index) for index in range(process_count)]
-    with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
-        had_outage = _wait_for_store(unfenced_store)
-        _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
-        if had_outage:
-            _wait_for_job_record(unfenced_store, config)
-        startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
-        can_train = True
-        try:
-            job = _retry_store(lambda: join_job(unfenced_store, config, import_paths, checkpoint, directories))
-        except DataError as error:
-            job = replace(require_finished_job(unfenced_store, error), config=config, import_paths=import_paths)
-            can_train = False
-        store = FencedStore(unfenced_store, job, is_worker=True)
-        if stage is not None and not 0 <= stage < job.plan.stage_count:
-            raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
-        if _retry_store(lambda: read_control(store))[0].is_stopped:
-            _raise_failure(store)
-            logger.warning("The job is stopped, so no worker was started. To continue it, run `kinetic resume` first.")
-            return
-        if not all(map(read_identity, directories)):  # Each new directory adds a record.
-            with suppress(StoreUnavailableError):
-                prune_worker_records(store, job.plan)
-        host = advertised_host or find_advertised_host(config.cluster.store)
-        bind_host = host if not advertised_host else "::" if ":" in host else "0.0.0.0"
-        domain = failure_domain or find_failure_domain(config.cluster.store)
-        specs = [
-            WorkerSpec(
-                index, str(path), domain, bind_host, host, port + index if port else 0, stage=stage, can_train=can_train
-            )
-            for index, path in enumerate(directories)
-        ]
-        with start_supervisor(access, job, specs) as supervisor:
-            if user_process := get_user_process():
-                user_process.close()  # The workers need its memory.
-            while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
-                time.sleep(job.plan.heartbeat_seconds)
-            startup.close()  # From now on, each worker renews its own slot.
-            if exit_code := supervisor.wait():
+class DepartureInterrupt(KeyboardInterrupt):
+    """Ctrl-C or SIGTERM has ended a machine's workers, and each of them has confirmed the evacuation of its disk."""
+
+
+@dataclass
+class Machine:
+    """This machine's share of a cluster's job. Process i uses `data_directory/i`, and `port + i` if `port` is set."""
+
+    config: JobConfig
+    data_directory: Path
+    process_count: int
+    stage: int | None
+    port: int
+    advertised_host: str | None
+    failure_domain: str | None
+    _supervisor: "subprocess.Popen[bytes] | None" = field(default=None, init=False)
+
+    def run_workers(self, import_paths: list[str], open_checkpoint: Callable[[], Checkpoint | None]) -> None:
+        """Run the workers until the job is stopped."""
+        config, stage, directories = self.config, self.stage, self._list_directories()
+        if not config.cluster.store:
+            raise ConfigError("`kinetic worker` needs cluster.store; on one machine, use `kinetic train`")
+        if not config.model.stages and not config.model.factory:
+            raise ConfigError("a cluster's job needs model.stages")
+        access = Access(config.cluster)
+        access.load_tls()
+        checkpoint = _retry_store(open_checkpoint)
+        with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
+            had_outage = _wait_for_store(unfenced_store)
+            _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
+            if had_outage:
+                _wait_for_job_record(unfenced_store, config)
+            startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
+            can_train = True
+            try:
+                job = _retry_store(lambda: join_job(unfenced_store, config, import_paths, checkpoint, directories))
+            except DataError as error:
+                job = replace(require_finished_job(unfenced_store, error), config=config, import_paths=import_paths)
+                can_train = False
+            store = FencedStore(unfenced_store, job, is_worker=True)
+            if stage is not None and not 0 <= stage < job.plan.stage_count:
+                raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
+            if _retry_store(lambda: read_control(store))[0].is_stopped:
                 _raise_failure(store)
-                raise KineticError(f"the workers exited with code {exit_code}")
+                logger.warning(
+                    "The job is stopped, so no worker was started. To continue it, run `kinetic resume` first."
+                )
+                return
+            if not all(map(read_identity, directories)):  # Each new directory adds a record.
+                with suppress(StoreUnavailableError):
+                    prune_worker_records(store, job.plan)
+            with start_supervisor(access, job, self._create_specs(can_train=can_train)) as supervisor:
+                self._supervisor = supervisor
+                if user_process := get_user_process():
+                    user_process.close()  # The workers need its memory.
+                while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
+                    time.sleep(job.plan.heartbeat_seconds)
+                startup.close()  # From now on, each worker renews its own slot.
+                if exit_code := supervisor.wait():
+                    _raise_failure(store)
+                    raise KineticError(f"the workers exited with code {exit_code}")
+
+    @contextmanager
+    def evacuate_on_interrupt(self) -> Iterator[None]:
+        """Turn a `KeyboardInterrupt` into `DepartureInterrupt`, or into `KineticError` if a disk is not evacuated."""
+        try:
+            yield
+        except KeyboardInterrupt:
+            exit_code = self._supervisor.returncode if self._supervisor else None
+            reason = "a worker has not confirmed it"
+            # SIGKILL follows a second interrupt. In the remaining cases, no worker has tried to evacuate its disk.
+            if exit_code not in (ExitCode.STOPPED, ExitCode.NOT_EVACUATED, -signal.SIGKILL):
+                try:
+                    exit_code = self._evacuate_disks()
+                except (KineticError, KeyboardInterrupt) as error:
+                    reason = str(error) or reason
+            if exit_code == ExitCode.STOPPED:
+                raise DepartureInterrupt from None
+            message = f"the saved versions in {self.data_directory} may not have been moved ({reason})"
+            raise KineticError(f"{message}; keep this data directory") from None
+
+    def _evacuate_disks(self) -> int:
+        """Return the exit code of workers that only leave. They run no user code, so the job needs no check."""
+        disks = map(DiskReader, self._list_directories())
+        if not any(disk.list_version_ids() or disk.list_segments() for disk in disks):
+            return ExitCode.STOPPED
+        access = Access(self.config.cluster)
+        with closing(access.open_store()) as store:
+
+            def restore_job() -> Job | None:
+                restore_job_record(store, self._list_directories(), self.config.cluster.store)
+                return read_job(store)[0]
+
+            job = _retry_store(restore_job, STORE_TIMEOUTS * _get_failure_timeout(self.config))
+        if not job:
+            raise ConfigError("the store has no job")
+        require_same_credentials(job, self.config)
+        with start_supervisor(access, job, self._create_specs(is_leaving=True)) as supervisor:
+            return supervisor.wait()
+
+    def _list_directories(self) -> list[Path]:
+        return [self.data_directory.absolute() / str(index) for index in range(self.process_count)]
+
+    def _create_specs(self, *, can_train: bool = True, is_leaving: bool = False) -> list[WorkerSpec]:
+        store_url = self.config.cluster.store or ""
+        host = self.advertised_host or find_advertised_host(store_url)
+        bind_host = host if not self.advertised_host else "::" if ":" in host else "0.0.0.0"
+        domain = self.failure_domain or find_failure_domain(store_url)
+        create_spec = partial(WorkerSpec, stage=self.stage, can_train=can_train, is_leaving=is_leaving)
+        return [
+            create_spec(index, str(path), domain, bind_host, host, self.port + index if self.port else 0)
+            for index, path in enumerate(self._list_directories())
+        ]
 
 
 def _announce_start(
@@ -185,9 +242,9 @@ def _announce_start(
     return renew_slots(job.plan, slots, START_TIMEOUTS * job.plan.failure_timeout_seconds)
 
 
-def _retry_store(function: Callable[[], T]) -> T:
+def _retry_store(function: Callable[[], T], timeout_seconds: float = _JOIN_TIMEOUT_SECONDS) -> T:
     """Wait for a store that starts at the same time as the workers."""
-    deadline = time.monotonic() + _JOIN_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while True:
         try:
             return function()
@@ -211,11 +268,16 @@ def _wait_for_job_record(store: Store, config: JobConfig) -> None:
     """A store may return empty from an outage. Let running workers restore their job before this one creates a run."""
     if _retry_store(lambda: read_job(store))[0]:
         return
-    seconds = _JOB_RECORD_TIMEOUTS * max(config.cluster.failure_timeout_seconds or 0.0, 1.5)
+    seconds = _JOB_RECORD_TIMEOUTS * _get_failure_timeout(config)
     logger.warning("The store has no job. A new run starts in %.0f s, unless running workers restore theirs.", seconds)
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline and not _retry_store(lambda: read_job(store))[0]:
         time.sleep(0.2)
+
+
+def _get_failure_timeout(config: JobConfig) -> float:
+    """Return a lower bound in seconds for a process that has not read the job's plan."""
+    return max(config.cluster.failure_timeout_seconds or 0.0, 1.5)
 
 
 def _raise_failure(store: Store) -> None:

@@ -2,6 +2,10 @@
 
 The supervisor is a fresh interpreter, so that thread limits are set before NumPy loads. It forks the workers, which
 therefore start at once and share its pages. The kernel kills it when its launcher dies, and the workers when it dies.
+It must have no second thread, whose locks would stay held in a forked worker.
+
+After SIGTERM, a cluster's supervisor exits 0 only if every worker has returned `ExitCode.STOPPED`. A worker that ends
+in any other way, before or after it got the signal, is replaced by a process that only evacuates its disk.
 """
 
 import ctypes
@@ -14,7 +18,6 @@ import resource
 import signal
 import subprocess
 import sys
-import threading
 import time
 import traceback
 from collections.abc import Iterator
@@ -88,7 +91,7 @@ class _Child:
 def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
     sources = user_process.sources if (user_process := get_user_process()) else {}
-    shared_modules = ["torch"] if job.config.model.factory else []
+    shared_modules = ["torch"] if job.config.model.factory and not workers[0].is_leaving else []
     if shared_modules and job.config.model.device == "cpu" and user_process:  # An import might initialize CUDA.
         shared_modules += [name for name in _SLOW_TORCH_MODULES if name in user_process.module_names]
     threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
@@ -171,13 +174,11 @@ def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> No
             os.kill(pid, signal.SIGKILL)
 
 
-def _abandon_late_workers(workers: dict[int, _Child], job: Job) -> None:
-    """Kill the workers whose exit has timed out. They are not awaited, since one may be blocked on a hung disk."""
+def _list_late_workers(workers: dict[int, _Child], job: Job) -> list[int]:
+    """Count one more failure timeout of the exit, and return the process ids of the workers that have timed out."""
     period_seconds = job.plan.failure_timeout_seconds
-    for pid, child in list(workers.items()):
-        if child.watchdog.add_exit_time(period_seconds) > 5 + period_seconds + compute_stop_seconds(job):
-            os.kill(pid, signal.SIGKILL)
-            del workers[pid]
+    timeout_seconds = 5 + period_seconds + compute_stop_seconds(job)
+    return [pid for pid, child in workers.items() if child.watchdog.add_exit_time(period_seconds) > timeout_seconds]
 
 
 def _open_store(assignment: Assignment) -> "closing[FencedStore]":
@@ -190,12 +191,20 @@ def _is_run_stopped(assignment: Assignment) -> bool:
     return False
 
 
-def _announce_exit(assignment: Assignment) -> None:
+def _fork_exit_announcement(assignment: Assignment) -> None:
     """Make other leaving machines wait for a leader here whose step holds the interpreter lock."""
-    with suppress(KineticError, OSError), _open_store(assignment) as store:
-        for spec in assignment.workers:
-            if identity := read_identity(Path(spec.data_directory)):
-                SlotFinder(store, assignment.job.plan, identity.worker_id, spec.stage).announce_exit(is_released=False)
+    parent_pid = os.getpid()
+    if os.fork():
+        return
+    try:
+        die_with_parent(parent_pid)
+        with _open_store(assignment) as store:
+            for spec in assignment.workers:
+                if identity := read_identity(Path(spec.data_directory)):
+                    finder = SlotFinder(store, assignment.job.plan, identity.worker_id, spec.stage)
+                    finder.announce_exit(is_released=False)
+    finally:  # The workers report an unavailable store.
+        os._exit(0)
 
 
 def _record_failure(assignment: Assignment, failure: str) -> None:
@@ -216,6 +225,7 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
     workers: dict[int, _Child] = {}  # by process id
     result: ExitCode | None = None  # set once the workers have been told to stop
     failure: str | None = None
+    is_cluster, is_evacuated = not assignment.access.run_directory, True
 
     def start_worker(spec: WorkerSpec, crash_count: int) -> None:
         spec, activity = replace(spec, started_at=time.monotonic()), Activity()
@@ -231,18 +241,33 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             os.kill(pid, signal.SIGCONT)
         return exit_code
 
+    def require_evacuation(child: _Child, exit_code: int) -> None:
+        """Handle the end of a worker that was told to stop."""
+        nonlocal is_evacuated
+        if not is_cluster or result != ExitCode.STOPPED or exit_code == ExitCode.STOPPED:
+            return
+        crash_count = child.crash_count + 1 if child.spec.is_leaving else 0
+        is_permanent = exit_code == ExitCode.NOT_EVACUATED or (child.spec.is_leaving and exit_code == ExitCode.FAILED)
+        if is_permanent or crash_count >= _CRASH_COUNT_MAX:
+            is_evacuated = False
+        else:
+            start_worker(replace(child.spec, is_leaving=True), crash_count)
+
     for spec in assignment.workers:
         start_worker(replace(spec, can_lend=_has_guest_memory(assignment)), 0)
+    if assignment.workers[0].is_leaving:
+        result = ExitCode.STOPPED
     while workers:
         number = signal.sigwait(signals)
         if number == signal.SIGTERM and result is None:
             result = stop_workers(ExitCode.STOPPED)
-            if not assignment.access.run_directory:
-                threading.Thread(target=_announce_exit, args=(assignment,), daemon=True).start()
+            if is_cluster:
+                _fork_exit_announcement(assignment)
         elif number == signal.SIGALRM:
             _kill_hung_workers(workers, plan.failure_timeout_seconds)
-            if result is not None:
-                _abandon_late_workers(workers, assignment.job)
+            for pid in _list_late_workers(workers, assignment.job) if result is not None else ():
+                os.kill(pid, signal.SIGKILL)  # It is not awaited, since it may be blocked on a hung disk.
+                require_evacuation(workers.pop(pid), ExitCode.FAILED)
         has_reaped_child = False  # SIGSTOP and SIGCONT also cause SIGCHLD, but leave no orphan.
         while workers and (status := os.waitpid(-1, os.WNOHANG))[0]:
             has_reaped_child = True
@@ -253,15 +278,13 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             if exit_code >= 0 and not child.activity.has_returned:
                 exit_code = ExitCode.CRASHED
             if result is not None:
-                # SIGTERM has missed a worker that was restarting, so its copies have not moved.
-                is_missed = exit_code in (ExitCode.EVICTED, -signal.SIGTERM) and not child.spec.is_leaving
-                if is_missed and result == ExitCode.STOPPED and not assignment.access.run_directory:
-                    start_worker(replace(child.spec, is_leaving=True), child.crash_count)
-                continue
-            if exit_code == ExitCode.FAILED:
+                require_evacuation(child, exit_code)
+            elif exit_code == ExitCode.NOT_EVACUATED:  # Only this worker has got SIGTERM.
+                is_evacuated = False
+            elif exit_code == ExitCode.FAILED:
                 failure = f"{_describe_worker(child.spec)} has failed: {cause}"
                 result = stop_workers(ExitCode.FAILED)
-            elif exit_code != ExitCode.STOPPED or (assignment.access.run_directory and not _is_run_stopped(assignment)):
+            elif exit_code != ExitCode.STOPPED or not (is_cluster or _is_run_stopped(assignment)):
                 crash_count = 0 if child.activity.has_progressed else child.crash_count
                 # SIGKILL counts, since the kernel sends it to a process that has run out of memory.
                 crash_count += exit_code not in (-signal.SIGTERM, ExitCode.STOPPED, ExitCode.EVICTED)
@@ -279,7 +302,7 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
     terminate_orphans(workers)
     if failure:  # Only now, so that the other workers have saved their steps.
         _record_failure(assignment, failure)
-    return result or ExitCode.STOPPED
+    return result or (ExitCode.STOPPED if is_evacuated else ExitCode.NOT_EVACUATED)
 
 
 def main() -> ExitCode:

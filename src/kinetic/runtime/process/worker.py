@@ -69,10 +69,11 @@ logger = logging.getLogger(__name__)
 
 
 class ExitCode(IntEnum):
-    STOPPED = 0
+    STOPPED = 0  # the job is stopped, or the worker has left it and evacuated its disk
     CRASHED = 1  # a restart may help
     FAILED = 3  # a restart would fail again
     EVICTED = 4  # a spare took the slot, the worker moves to another stage, or a recovery has begun; restart it
+    NOT_EVACUATED = 5  # the worker has left a cluster's job, and other disks may lack its saved versions
 
 
 class WorkerSpec(Struct, frozen=True):
@@ -97,7 +98,8 @@ def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -
         read_control(store)
     create_directory(directory)
     with open_directory(directory) as opened_directory, lock_directory(directory, timeout_seconds=5):
-        worker = Worker(access, assign_gpu(job, spec.process_index), spec, activity, store, opened_directory)
+        job = job if spec.is_leaving else assign_gpu(job, spec.process_index)
+        worker = Worker(access, job, spec, activity, store, opened_directory)
         configure_logging(opened_directory, uses_stderr=not access.run_directory)
         loop = uvloop.new_event_loop()  # never closed: the process exits without waiting for blocked threads
         try:
@@ -142,7 +144,7 @@ class Worker:
             with suppress(asyncio.CancelledError):
                 await stopping
         if training.cancelled() and not self._access.run_directory:
-            await self._leave_cluster(driver, disk, record_repair)
+            exit_code = await self._leave_cluster(driver, disk, record_repair)
         else:
             await self._leave_job(driver, disk, releases_slot=False)
         await driver.network.close()
@@ -227,18 +229,20 @@ class Worker:
         self._store.require_epoch(epoch)
         driver.network.set_epoch(epoch)
 
+    def _create_epoch_error(self) -> KineticError:
+        return KineticError(
+            f"{self._directory} has taken part in a later recovery than the store knows, so the store may lack "
+            "saved steps. Run `kinetic recover --force` and `kinetic resume`, or empty that directory "
+            "if it is obsolete."
+        )
+
     async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
         try:
             epoch = await self._await_epoch(driver)
         except JobEndedError as error:
             return _get_exit_code(error.control) or ExitCode.STOPPED
         if disk.epoch > epoch:
-            message = (
-                f"{self._directory} has taken part in a later recovery than the store knows, so the store may lack "
-                "saved steps. Run `kinetic recover --force` and `kinetic resume`, or empty that directory "
-                "if it is obsolete."
-            )
-            return await self._report_failure([], KineticError(message))
+            return await self._report_failure([], self._create_epoch_error())
         if self._access.cluster.store:
             driver.start_background_task(share_trust_periodically(self._access, self._job, driver.versions.is_leading))
         return await self._serve_slot(driver)
@@ -426,7 +430,7 @@ class Worker:
             stages |= {(self._slot.stage - offset) % plan.stage_count for offset in range(plan.disk_stage_count + 1)}
         return sorted(stages)
 
-    async def _leave_cluster(self, driver: Driver, disk: Disk, record_repair: RecordRepair) -> None:
+    async def _leave_cluster(self, driver: Driver, disk: Disk, record_repair: RecordRepair) -> ExitCode:
         """Handle SIGTERM. The copies move while the steps are saved, or else once the store has been rebuilt."""
         member = Member(disk.worker_id, driver.network.address, disk.host, 0)
         start_departure = partial(Departure, self._plan, member, self._store, driver.versions, disk, self._activity)
@@ -439,24 +443,32 @@ class Worker:
                     self._store.delete_record, WORKER_PREFIX + disk.worker_id, self._registered_revision
                 )
         try:
-            while departure or disk.get_newest_ids():
+            while departure or disk.get_newest_ids() or disk.list_segments():
                 with suppress(RecoveryStartedError):
                     if not departure:
-                        await self._await_epoch_in_exit(driver)
+                        await self._rejoin_in_exit(driver, disk)
                     await (departure or start_departure()).wait_for_copies(record_repair)
-                    return
+                    break
                 departure = None
         except JobEndedError:
             pass
         except (KineticError, TimeoutError) as error:
             reason = str(error) or "the store has not been rebuilt"
             logger.warning("the saved versions could not be moved (%s); keep this data directory", reason)
+            return ExitCode.NOT_EVACUATED
+        return ExitCode.STOPPED
 
-    async def _await_epoch_in_exit(self, driver: Driver) -> None:
+    async def _rejoin_in_exit(self, driver: Driver, disk: Disk) -> None:
+        """Get the store's epoch, which may take a recovery, and release the slot of this worker's earlier process."""
+
+        async def rejoin_job() -> None:
+            if await self._await_epoch(driver) < disk.epoch:
+                raise self._create_epoch_error()
+            await self._register_worker(driver)
+            await self._call_store(partial(self._slot_finder.announce_exit, is_released=True))
+
         self._set_epoch(driver, None)
-        task = asyncio.create_task(
-            asyncio.wait_for(self._await_epoch(driver), STORE_TIMEOUTS * self._plan.failure_timeout_seconds)
-        )
+        task = asyncio.create_task(asyncio.wait_for(rejoin_job(), STORE_TIMEOUTS * self._plan.failure_timeout_seconds))
         while not task.done():
             self._activity.extend_exit()
             await asyncio.wait([task], timeout=self._plan.heartbeat_seconds)
