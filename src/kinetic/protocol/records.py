@@ -131,6 +131,7 @@ class ProcessLoad(Struct, frozen=True, array_like=True):
     numerics_share: float = 0.0  # of all threads' processor time, spent in the model and the optimizer
     is_disk_low: bool = False  # the data directory has no space for advance pins
     is_leaving: bool = False  # the process is exiting, and its disk may not return
+    has_unsent_records: bool = False  # a holder of a stage's newest version may lack step records that this disk has
 
 
 class ReplicaReport(Struct, frozen=True, array_like=True):

@@ -134,7 +134,9 @@ class Observer:
             for stage, item in commit_records.items()
         )
         reports_unchecked = self._keeps_result or (has_workers and bool(stale_commit_records or has_inherited_version))
-        copy_warning = describe_missing_copies(plan, stages, reports_unchecked=reports_unchecked)
+        serving_stages = live_commit_records.keys() - stale_commit_records.keys() if has_workers else set()
+        replicas = (replica for index in serving_stages for replica in commit_records[index].replicas)
+        copy_warning = describe_missing_copies(plan, stages, replicas, reports_unchecked=reports_unchecked)
         if not is_live:
             self._reset_meters()
         goodput = self._goodput_meter.measure_rate(started_at, saved_count)

@@ -1,11 +1,11 @@
 """Reads the figures of stages, replicas and checkpoints from one reading of the store."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from kinetic.monitor.status.schema import ReplicaStatus, StageStatus, WorkerStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import Commit, CommitRecord, Control, StageState, WorkerRecord
+from kinetic.protocol.records import Commit, CommitRecord, Control, ReplicaReport, StageState, WorkerRecord
 
 _PREFETCH_BATCHES = 32
 
@@ -51,7 +51,10 @@ def create_stage_status(
     )
 
 
-def describe_missing_copies(plan: Plan, stages: Sequence[StageStatus], *, reports_unchecked: bool) -> str | None:
+def describe_missing_copies(
+    plan: Plan, stages: Sequence[StageStatus], replicas: Iterable[ReplicaReport], *, reports_unchecked: bool
+) -> str | None:
+    """`replicas` are the running workers whose step records count."""
     counts = [
         (stage.copy_count, stage.stage)
         for stage in stages
@@ -63,6 +66,8 @@ def describe_missing_copies(plan: Plan, stages: Sequence[StageStatus], *, report
         problem += f" ({len(counts)} stages lack copies)" if len(counts) > 1 else ""
     elif reports_unchecked and (unchecked := [stage.stage for stage in stages if stage.copy_count is None]):
         problem = f"no running leader has verified the copies of stage {unchecked[0]}"
+    elif hosts := [replica.member.host for replica in replicas if replica.load.has_unsent_records]:
+        problem = f"step records in failure domain {min(hosts)} lack copies"
     else:
         return None
     return f"{problem}; remove no further disk until they are repaired"

@@ -134,7 +134,7 @@ class RunStatus(Struct, kw_only=True):
     round_trip_p99_ms: float | None
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # running workers without a stage
-    copy_warning: str | None = None  # set while a saved version has fewer verified copies than `durable_copies`
+    copy_warning: str | None = None  # set while a saved version or step records lack verified copies
     lost_time: LostTime | None = None  # None until the lag-free rate is measured
 
     @property

@@ -45,8 +45,10 @@ logger = logging.getLogger(__name__)
 class _Peer:
     """A holder of one stage's newest version."""
 
+    is_behind: bool  # its last exchange has failed, or it has replaced a peer that was behind
     channel: Channel | None = None
     task: asyncio.Task[None] | None = None  # while an exchange runs, so that a slow peer delays no other
+    started_at: float = 0.0  # of `task`
     requested_at: float = 0.0
     log_id: str = ""
     ids: BitMap64 = field(default_factory=BitMap64)  # the blocks that this log is known not to need
@@ -75,6 +77,17 @@ class RecordRepair:
         self._tasks = {asyncio.create_task(self._send_periodically())}
         network.services[OfferBlocks] = self._accept_link
 
+    @property
+    def has_unsent_blocks(self) -> bool:
+        """True from the loss of a holder, or a failed or slow exchange, until all holders have this disk's blocks."""
+        late_at = time.monotonic() - self._plan.failure_timeout_seconds
+        return any(
+            peer.is_behind
+            or (peer.channel and peer.channel.link.is_closed)
+            or (peer.task and peer.started_at < late_at)
+            for peer in self._peers.values()
+        )
+
     async def send_blocks(self, on_wait: Callable[[], None]) -> None:
         """Return once each holder has this disk's blocks, has failed, or is too slow to reply."""
         timeout_seconds = _EXIT_TIMEOUTS * self._plan.failure_timeout_seconds
@@ -102,20 +115,22 @@ class RecordRepair:
             for stage, ids in own_ids.items()
             if stage in held_stages or ids != self._delivered_ids.get(stage)
         }
+        records = await asyncio.to_thread(self._store.get_records, list(stages))
         peers: dict[tuple[int, str], _Peer] = {}
-        for key, record in (await asyncio.to_thread(self._store.get_records, list(stages))).items():
+        is_behind = self.has_unsent_blocks
+        for key, record in records.items():
             if not (commit := msgspec.msgpack.decode(record.value, type=CommitRecord).commit):
                 continue
             stage, ids = stages[key], own_ids[stages[key]]
             ids.remove_range(pack_id(commit.id) + 1, 2**64 - 1)  # These are still being written.
             self._delivered_ids[stage] = ids
             for worker_id in set(commit.locations) - {self._disk.worker_id}:
-                peer = peers[stage, worker_id] = self._peers.pop((stage, worker_id), _Peer())
+                peer = peers[stage, worker_id] = self._peers.pop((stage, worker_id), _Peer(is_behind))
                 if peer.ids != ids:
                     self._delivered_ids.pop(stage, None)
                 if not peer.task:
                     peer.task = asyncio.create_task(self._update_peer(stage, worker_id, peer, ids))
-                    peer.requested_at = time.monotonic()
+                    peer.started_at = peer.requested_at = time.monotonic()
         for peer in self._peers.values():
             peer.close()
         self._peers = peers
@@ -123,6 +138,7 @@ class RecordRepair:
     async def _update_peer(self, stage: int, worker_id: str, peer: _Peer, ids: BitMap64) -> None:
         try:
             if not peer.channel or peer.channel.link.is_closed:
+                peer.is_behind |= peer.channel is not None
                 peer.channel = open_channel(self._network, await asyncio.to_thread(self._read_address, worker_id))
             reply = await peer.send_request(OfferBlocks(stage, (ids - peer.ids).serialize()))
             if not reply.log_id.startswith(worker_id):
@@ -135,9 +151,10 @@ class RecordRepair:
                     self._index.read_blocks, stage, missing_ids
                 )
                 await peer.send_request(WriteBlocks(stage, format_version, blocks))
-            peer.log_id, peer.ids = reply.log_id, ids
+            peer.log_id, peer.ids, peer.is_behind = reply.log_id, ids, False
         except (KineticError, OSError) as error:
             logger.debug("cannot send step records of stage %d to worker %s: %s", stage, worker_id, error)
+            peer.is_behind = True
             if peer.channel:
                 peer.channel.link.close()
         finally:
