@@ -67,3 +67,19 @@ nothing to confuse, so the simulator no longer injects it.
 | Process identity on etcd 3.4.23 | Works plainly, with TLS and a login without the root role, and behind a TCP proxy |
 
 Not measured: etcd 3.5 and 3.6, and a recovery of many real machines, in which each report carries the roster.
+
+## Rollbacks that keep their identity (bug 501)
+
+A data directory from a backup counted as complete, and an etcd that was restored with its memory as running.
+
+| Option | Result |
+|---|---|
+| Distrust every disk whose process has restarted, unless the whole roster answers | It also covers volume snapshots. But after a power failure with D = 2, one lost machine would need `--accept-loss`, and so would every local run with one lost directory. Not built. |
+| Give a copied directory a new worker id | No new state, but the commit records list the old id, so a directory that is moved with D = 1 would lose its stage. Not built. |
+| Record an inode number | A file system reuses it after `rm -r` and `cp -r`, and some do not keep it across mounts. Not built. |
+| Record the change time of an empty file | Built. It misses `rsync -a` in place, which skips an unchanged file. Rewriting the file at each commit would cost an fsync. |
+| Compare the modify and change times of each stage's directory | Built. Every write of a worker sets both alike, and `rsync -a` sets the first back. It costs nothing. |
+| Workers remember the saved step, and write it to their disk when a recovery begins | Built. It covers volume snapshots while any replica of the stage runs, and it is the evidence for a store with a memory snapshot. |
+
+The first design had a leader fail the job when a trusted store went back, since a recovery might select the stale branch. The advice in that
+error was `kinetic recover --force`, which selects the same branch. Now the recovery starts at once, and waits if that branch is behind a step that a worker has seen.

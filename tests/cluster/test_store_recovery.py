@@ -8,6 +8,7 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import KineticError
+from kinetic.protocol.records import get_commit_record_key
 from kinetic.protocol.roster import ROSTER_KEY
 from kinetic.runtime.fenced_store import get_trust_prefix
 from tests.cluster.support import THROTTLED, run_command, stop_processes, wait_until
@@ -81,6 +82,17 @@ def test_running_job_outlasts_a_restore(create_cluster_job, etcd, tmp_path):
     etcd.replace_data(snapshot)
     assert_job_continues(job, saved_records)
     assert api.recover_run(job.job_file).is_recovered
+
+
+def test_running_job_outlasts_an_old_record_in_a_running_etcd(create_cluster_job):
+    """Bug 501. A memory snapshot has the same effect."""
+    job, key = create_cluster_job(), get_commit_record_key(1)
+    wait_for_roster(job, start_machines(job, "abcd"))
+    old_value = job.run.store.get_records([key])[key].value
+    for _ in range(3):
+        saved_records = job.wait_for_progress()
+    wait_until(lambda: job.run.store.swap_record(key, job.run.store.get_records([key])[key].revision, old_value))
+    assert_job_continues(job, saved_records)
 
 
 def test_running_job_outlasts_the_deletion_of_etcd_and_exports_every_batch(create_cluster_job, etcd, tmp_path):

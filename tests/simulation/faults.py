@@ -4,6 +4,8 @@ import typing
 from collections import Counter
 from functools import partial
 
+from msgspec.structs import replace
+
 from kinetic.protocol import messages
 from tests.simulation.departures import Departure
 from tests.simulation.network import RESET
@@ -153,12 +155,12 @@ class Faults:
     def inject_stale_disk(self, seconds):
         """Copy a disk now, and restart its machine from the copy later."""
         machine = self._choose_machine()
-        disk, files = machine.disk, dict(machine.disk.files)
+        disk, files, state = machine.disk, dict(machine.disk.files), machine.disk.state
 
         def restore_copy():
             if machine.disk is disk and self._reserve_damage([k for k, v in disk.files.items() if files.get(k) != v]):
                 self.restart_machine(machine, self._random.random(), is_power_loss=True)
-                disk.files = files
+                disk.files, disk.state = files, replace(state, is_restored=True)
 
         self._call_at_end(seconds, restore_copy)
 

@@ -8,10 +8,12 @@ from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.procedures import Procedure
 from kinetic.protocol.records import WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
 from kinetic.protocol.recovery.coordinator import Coordinator
+from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
+from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
-from tests.simulation.recovery import RecoveryHost
+from tests.simulation.recovery import RecoveryHost, read_roster
 from tests.simulation.slots import SlotCheck, claim_slot
 from tests.simulation.transfers import FileService
 
@@ -111,6 +113,9 @@ class Process:
             Procedure(coordinator.await_epoch(), self._start_node)
 
     def restart(self):
+        saved_steps = {host.stage: host.node.context.witness.progress.step for host in self.hosts}
+        if not self.disk.is_full:
+            self.disk.state = self.disk.state.add_saved_steps(self.epoch, saved_steps)
         self._cluster.stop_process(self.machine, is_power_loss=False)
         self.scheduler.call_later(0.2 * self._random.random(), self._cluster.start_process, self.machine)
 
@@ -229,11 +234,26 @@ class Process:
         while events and self.is_alive and not self.is_blocked:
             while events and self.is_alive:
                 function, arguments = events.popleft()
-                function(*arguments)
+                try:
+                    function(*arguments)
+                except StoreRollbackError:
+                    self._force_recovery()
             function = arguments = None
             if self._group and self.is_alive:
                 self._group.advance(can_start_pass=self._can_start_pass)
         self._is_scheduled = False
+
+    def _force_recovery(self):
+        store, value = self._cluster.store, msgspec.json.encode(RecoveryState(self.epoch, "a witness"))
+        if (server := store.get_server(self.address)).serves_epoch(self.epoch):
+            store.write_record(STATE_KEY, value, server)
+        self.restart()
+
+    def _catch_up_disk(self):
+        server, disk = self._cluster.store.get_server(self.address), self.disk
+        if server.serves_epoch(self.epoch) and has_listed_versions(disk.worker_id, disk.files, server.commit_records):
+            record = read_roster(server)
+            disk.state = disk.state.add_roster(record.pending or record.active, is_caught_up=True) or disk.state
 
     def _tick(self):
         if self.is_alive:
@@ -245,6 +265,8 @@ class Process:
     def _handle_tick(self):
         self._is_tick_queued = False
         self._tick_count += 1
+        if self.disk.state.is_restored and self.epoch is not None:
+            self._catch_up_disk()
         if not self._group:
             if self._cluster.store.is_reachable(self.address):
                 self._register_worker()

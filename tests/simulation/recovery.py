@@ -157,5 +157,9 @@ class Operator:
             return True
         roster = max(rosters, key=lambda roster: roster.id)
         is_damaged = self._cluster.checkers.durability.has_damaged_file
-        lost_hosts = {host for name, host in roster.hosts.items() if name not in disks or is_damaged(disks[name])}
+        lost_hosts = {
+            host
+            for name, host in roster.hosts.items()
+            if name not in disks or is_damaged(disks[name]) or disks[name].state.is_restored
+        }
         return len(lost_hosts) >= count_quorum(roster, self._cluster.plan.durable_copies)

@@ -67,8 +67,7 @@ def run_with_faults(cluster):
     random, faults = cluster.random, StoreFaults(cluster)
     names = random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES))) + ["crash"] * random.randint(0, 2)
     names += ["loan"] * random.randint(0, 2) * cluster.plan.lends_workers
-    if random.random() < 0.5:  # A recovery takes a data directory from an old backup for complete.
-        names = [name for name in names if name != "stale_disk"]
+    if random.random() < 0.5:
         names += random.choices(STORE_FAULT_NAMES, k=1 + len(names) // random.choice([2, 5]))
     scale = max(1.0, cluster.scenario.estimate_step_seconds())
     mean_gap_seconds, checkpoint_share = scale * random.choice([0.2, 0.6, 1.5]), random.choice([0, 0.3, 0.6])

@@ -85,13 +85,16 @@ def test_recovery_waits_for_any_time_and_changes_no_disk():
     expected = [(dict(disk.files), disk.state) for disk in cluster.disks.values()]
     cluster.scheduler.run_for(100)
     assert [(disk.files, disk.state) for disk in cluster.disks.values()] == expected
-    assert [risk.split()[2] for risk in read_risks(cluster)] == [machine.disk.host for machine in late_machines]
+    *domain_risks, witness_risk = read_risks(cluster)
+    assert [risk.split()[2] for risk in domain_risks] == [machine.disk.host for machine in late_machines]
+    assert "a worker has seen step" in witness_risk
     cluster.start_process(late_machines[0])
     await_commits(cluster)
 
 
 def test_checkers_notice_a_recovery_that_does_not_wait(monkeypatch):
     monkeypatch.setattr(selection, "compute_quorum", lambda *_: 3)
+    monkeypatch.setattr(DiskState, "add_saved_steps", lambda state, *_: state)
     with pytest.raises(Violation, match="rolled back saved step"):
         restore_without_the_newest_holders()[0].scheduler.run_for(10)
 
@@ -123,13 +126,13 @@ def test_leader_of_a_replaced_store_saves_nothing_after_the_recovery(monkeypatch
             run_for(cluster, 5)
 
 
-def test_leader_fails_the_job_if_a_trusted_store_goes_back_in_time():
+def test_leader_starts_a_recovery_if_a_trusted_store_goes_back_in_time():
     cluster = start_training(create_cluster(microbatch_count=10**4))
     snapshot = dict(cluster.store.records)
     await_commits(cluster)
     cluster.store.server.records = snapshot
-    with pytest.raises(KineticError, match="kinetic recover --force"):
-        cluster.scheduler.run_for(1)
+    run_until(cluster, lambda: cluster.statistics["recoveries"] == 1)
+    await_commits(cluster)
 
 
 def test_coordinator_that_dies_at_any_moment_is_replaced():

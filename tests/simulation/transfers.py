@@ -65,7 +65,16 @@ class FileService:
         ]
         pins = tuple(file for file in versions if lists_pins and file.can_be_pin)
         files = list(disk.files), list({file.stage: file for file in versions}.values()), pins
-        report = DiskReport(disk.worker_id, disk.host, previous.epoch, previous.roster, False, *files)
+        report = DiskReport(
+            disk.worker_id,
+            disk.host,
+            previous.epoch,
+            previous.roster,
+            False,
+            *files,
+            previous.is_restored,
+            previous.saved_steps,
+        )
         self._call_later(self._process.machine.read_seconds, on_result, report)
 
     def write_roster(self, address, roster, on_result):

@@ -1,5 +1,6 @@
 """The recovery procedure on real data directories, which hold versions without a model."""
 
+import os
 import shutil
 
 import msgspec
@@ -24,11 +25,14 @@ from kinetic.protocol.records import (
     StageState,
     get_commit_record_key,
 )
+from kinetic.protocol.recovery.witness import StoreRollbackError
+from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 from kinetic.protocol.tensor_format import encode_tensors
 from kinetic.protocol.version_format import compute_checksum, encode_block, encode_version, verify_version
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import create_job, encode_job
 from kinetic.runtime.recovery.operator import recover_local_run
+from kinetic.runtime.recovery.rollback import check_disk
 from kinetic.runtime.storage.disk import Disk, DiskReader, Identity
 from kinetic.runtime.storage.embedded_store import open_embedded_store
 from tests.cluster.support import corrupt_file, hash_files
@@ -223,3 +227,73 @@ def test_every_changed_byte_and_every_truncation_of_a_version_is_noticed():
     for index in range(len(data)):
         for damaged in (data[:index], data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]):
             assert not (verify_version(damaged) or (None, False))[1]
+
+
+def replace_directory(backup, directory):
+    shutil.rmtree(directory)
+    shutil.copytree(backup, directory, copy_function=shutil.copyfile)
+    for path in directory.glob("versions/*/"):  # as `cp -r` leaves them
+        os.utime(path)
+
+
+def restore_in_place(backup, directory):
+    """Like `rsync -a --delete`, which leaves unchanged files alone."""
+    for path in directory.glob("versions/*/*"):
+        if not (backup / path.relative_to(directory)).exists():
+            path.unlink()
+    for path in backup.glob("versions/*/"):
+        shutil.copystat(path, directory / path.relative_to(backup))
+
+
+@pytest.mark.parametrize("restore_directory", [replace_directory, restore_in_place])
+def test_restored_directory_counts_as_missing_until_it_has_caught_up(run, tmp_path, restore_directory):
+    """Bug 501."""
+    run.write_version(0, (1, 1), 10, "ab")
+    shutil.copytree(run.get_directory("a"), tmp_path / "backup")
+    commit = run.write_version(0, (1, 2), 20, "ab")
+    restore_directory(tmp_path / "backup", run.get_directory("a"))
+    run.get_directory("b").rename(tmp_path / "absent")
+    for _ in range(2):
+        report = run.recover()
+        assert not report.is_recovered and "0000-00 has a data directory that was copied or restored" in report.risks[0]
+    (tmp_path / "absent").rename(run.get_directory("b"))
+    run.assert_recovers(0, commit)
+    shutil.rmtree(run.get_directory("b"))
+    run.assert_recovers(0, commit)
+
+
+def test_copy_of_the_whole_run_continues_although_a_directory_is_missing(run, tmp_path):
+    commit = run.write_version(0, (1, 1), 10, "ab")
+    (run.path / "workers").rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", run.path / "workers", ignore=shutil.ignore_patterns(NAMES["b"]))
+    run.assert_recovers(0, commit)
+
+
+def test_restored_directory_catches_up_with_a_running_store(run):
+    commit = run.write_version(0, (1, 1), 10, "b")
+    run.write_record(0, msgspec.structs.replace(commit, locations=("a", "b")))
+    roster = Roster(0, 2, NAMES)
+    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(1, roster)))
+    (run.get_directory("a") / "origin").unlink()
+    check_disk(run.open_disk("a"), run.store, run.job.plan)
+    assert run.open_disk("a").create_report(0).is_restored
+    run.write_version(0, (1, 1), 10, "a")
+    check_disk(run.open_disk("a"), run.store, run.job.plan)
+    report = run.open_disk("a").create_report(0)
+    assert not report.is_restored and report.roster == roster
+
+
+def test_disk_notices_a_trusted_store_that_lacks_an_acknowledged_commit(run):
+    run.write_record(0, run.write_version(0, (1, 1), 10, "ab"))
+    run.write_version(0, (1, 2), 20, "cd")
+    check_disk(run.open_disk("c"), run.store, run.job.plan)  # That commit may never have been acknowledged.
+    run.write_version(0, (1, 3), 30, "cd")
+    with pytest.raises(StoreRollbackError, match="lacks commit 1-2 of stage 0"):
+        check_disk(run.open_disk("c"), run.store, run.job.plan)
+
+
+def test_step_that_a_worker_has_seen_is_required_until_its_loss_is_accepted(run):
+    run.write_version(0, (1, 1), 10, "ab")
+    run.open_disk("c").state_file.record_saved_steps(0, {0: 20})
+    assert run.recover().risks == ("stage 0's newest valid version has step 10, but a worker has seen step 20 saved",)
+    assert run.recover(accepts_loss=True).is_recovered and run.recover().is_recovered

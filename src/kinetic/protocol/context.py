@@ -2,13 +2,14 @@
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from kinetic.protocol.host import Host, Link
 from kinetic.protocol.messages import Message
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Member
+from kinetic.protocol.recovery.witness import Witness
 
 
 def ignore_event(*_: object) -> None:
@@ -22,6 +23,7 @@ class Context:
     member: Member
     host: Host
     open_link: Callable[[str], Link]  # also to `member.address`
+    witness: Witness = field(default_factory=Witness)
 
 
 class Stall:

@@ -38,6 +38,7 @@ class FencedStore:
         self._trust_prefix = get_trust_prefix(job.run_id)
         self._guards: tuple[Guard, ...] = ()
         self._state: RecoveryState | None = None
+        self.on_recovery: Callable[[int], None] = ignore_event  # gets the ended epoch before `RecoveryStartedError`
 
     @property
     def has_epoch(self) -> bool:
@@ -81,9 +82,13 @@ class FencedStore:
 
     def _send_request(self, request: Callable[..., T]) -> T:
         while True:
-            guards = self._guards = self._guards or self._read_guards()
             try:
+                guards = self._guards = self._guards or self._read_guards()
                 return request(*guards)
+            except RecoveryStartedError:
+                if state := self._state:
+                    self.on_recovery(state.epoch)
+                raise
             except GuardError:
                 self._guards = ()
 

@@ -45,13 +45,16 @@ def select_versions(
     roster = max(rosters, key=lambda roster: roster.id, default=stored_roster)
     versions = _find_newest_versions(plan, reports, stored)
     quorum = plan.durable_copies if is_exclusive else compute_quorum(roster, plan.durable_copies)
-    risks = _describe_missing_domains(roster, reports, versions, quorum, plan.durable_copies)
+    risks = _describe_missing_domains(
+        roster, _trust_whole_copy(roster, reports, is_exclusive), versions, quorum, plan.durable_copies
+    )
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
     empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
     risks += [f"stage {stage} would start from its initial weights" for stage in empty_stages]
+    witnesses = [item for item in reports if item.saved_steps and item.roster and item.roster.epoch == roster.epoch]
     lost_stages = []
-    for stage, evidence in _find_lost_commits(plan, versions, stored, has_checkpoint):
+    for stage, evidence in _find_lost_commits(plan, versions, stored, witnesses, has_checkpoint):
         if stage in versions:
             risks.append(f"stage {stage}'s newest valid version has step {versions[stage].state.step}, but {evidence}")
         else:
@@ -91,6 +94,15 @@ def _find_newest_versions(
     }
 
 
+def _trust_whole_copy(roster: Roster, reports: Sequence[DiskReport], is_exclusive: bool) -> Sequence[DiskReport]:
+    """If every disk is a copy, the user has moved or rolled back the whole job, and no disk can be later than these."""
+    restored_ids = {report.worker_id for report in reports if report.is_restored}
+    expected_ids = (
+        roster.hosts.keys() & {report.worker_id for report in reports} if is_exclusive else roster.hosts.keys()
+    )
+    return [replace(report, is_restored=False) for report in reports] if expected_ids <= restored_ids else reports
+
+
 def _describe_missing_domains(
     roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], quorum: int, durable_copies: int
 ) -> list[str]:
@@ -103,6 +115,8 @@ def _describe_missing_domains(
             continue
         if report.is_damaged:
             reasons.setdefault(host, "has a damaged file")
+        elif report.is_restored:
+            reasons.setdefault(host, "has a data directory that was copied or restored, and may be out of date")
         for stage, file_id in report.file_ids:
             if file_id > (versions[stage].id if stage in versions else NO_COMMIT_ID):
                 holders[stage, file_id].add(host)
@@ -115,17 +129,24 @@ def _describe_missing_domains(
 
 
 def _find_lost_commits(
-    plan: Plan, versions: Mapping[int, Commit], stored: Mapping[int, CommitRecord], has_checkpoint: bool
+    plan: Plan,
+    versions: Mapping[int, Commit],
+    stored: Mapping[int, CommitRecord],
+    witnesses: Sequence[DiskReport],
+    has_checkpoint: bool,
 ) -> Iterator[tuple[int, str]]:
     """Yield each stage that provably had a later acknowledged commit, as after a partial rollback, with the proof."""
     complete = decode_ids(versions[0].state.complete) if 0 in versions else None
     for stage in range(plan.stage_count):
         version, stored_commit = versions.get(stage), stored[stage].commit if stage in stored else None
         commit_id = version.id if version else NO_COMMIT_ID
+        witnessed_step = max((report.saved_steps.get(stage, -1) for report in witnesses), default=-1)
         if stored_commit and stored_commit.id > commit_id:
             yield stage, f"the store names a later one of step {stored_commit.state.step}"
         elif stage + 1 in versions and versions[stage + 1].state.upstream_id > commit_id:
             yield stage, f"stage {stage + 1} has seen a later one"
+        elif witnessed_step > (version.state.step if version else -1):
+            yield stage, f"a worker has seen step {witnessed_step} saved"
         elif version and complete and versions[0].id.number == 0 and commit_id >= versions[0].id:
             continue  # An earlier recovery has limited `complete`, but only in the commit record.
         elif complete and not (complete <= decode_ids(version.state.applied) if version else has_checkpoint):

@@ -5,6 +5,7 @@ from typing import Protocol
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kinetic.protocol.host import CopyRequest, Guard, Records, StoreHost
 from kinetic.protocol.ledger import contains_prefix, decode_ids
@@ -44,15 +45,33 @@ class DiskState(Struct, frozen=True):
 
     epoch: int = 0  # the highest that it has seen
     roster: Roster | None = None  # the newest that it was sent
+    is_restored: bool = False  # it is a copy that may lack later writes, and has not caught up since
+    saved_steps: dict[int, int] = {}  # by stage, what its worker knew to be saved when the roster's epoch ended
+    origin_ns: int = 0  # see `DiskStateFile`
 
     def raise_epoch(self, epoch: int) -> "DiskState":
-        return DiskState(max(self.epoch, epoch), self.roster)
+        return replace(self, epoch=max(self.epoch, epoch))
 
-    def add_roster(self, roster: Roster) -> "DiskState | None":
+    def add_roster(self, roster: Roster, *, is_caught_up: bool = False) -> "DiskState | None":
         """Return None if a later recovery has fenced the roster's writer."""
         if roster.epoch < self.epoch:
             return None
-        return DiskState(roster.epoch, self.roster if self.roster and self.roster.id > roster.id else roster)
+        previous = self.roster or roster
+        is_new_epoch = previous.epoch < roster.epoch
+        is_caught_up |= is_new_epoch and roster.id == (self.epoch, 0)  # It has taken part in that recovery.
+        return replace(
+            self,
+            epoch=roster.epoch,
+            roster=previous if previous.id > roster.id else roster,
+            is_restored=self.is_restored and not is_caught_up,
+            saved_steps={} if is_new_epoch else self.saved_steps,
+        )
+
+    def add_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> "DiskState":
+        """Only the roster's `epoch` counts, since a later recovery may have accepted the loss of those steps."""
+        if not (self.roster and self.roster.epoch == epoch):
+            return self
+        return replace(self, saved_steps=self.saved_steps | saved_steps)
 
     def is_fenced(self, request: CopyRequest) -> bool:
         """A disk also asks this after the write. So a file is either in its next report, or never acknowledged."""
@@ -82,6 +101,8 @@ class DiskReport(Struct, frozen=True, array_like=True):
     file_ids: list[tuple[int, CommitId]]  # the stage and id of every version file
     versions: list[VersionFile]  # each stage's readable files, down to the newest that is verified
     pins: tuple[VersionFile, ...] = ()  # with `lists_pins`, every file that `can_be_pin`
+    is_restored: bool = False  # see `DiskState` for these two
+    saved_steps: dict[int, int] = {}
 
 
 class RecoveryHost(StoreHost, Protocol):

@@ -10,11 +10,11 @@ from functools import partial
 
 import msgspec
 
-from kinetic.errors import KineticError
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.locations import adopt_locations
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.roster import DISK_PREFIX, list_location_guards
 
 
@@ -28,7 +28,7 @@ class CommitRecordWriter:
         on_saved: Callable[[], None],
     ) -> None:
         self._plan, self._host, self._key = context.plan, context.host, get_commit_record_key(context.stage)
-        self._describe_commit_record, self._on_saved = describe_commit_record, on_saved
+        self._describe_commit_record, self._on_saved, self._witness = describe_commit_record, on_saved, context.witness
         self.confirmed = self.proposed = commit_record  # the newest that is known to be in the store, and the next
         self._stored = commit_record  # the store's record at `_revision`
         self._revision: int | None = revision
@@ -67,6 +67,8 @@ class CommitRecordWriter:
             else:
                 previous, self.confirmed, self._silent_ticks = self.confirmed, commit_record, 0
                 self._stored = commit_record
+                if commit_record.commit:
+                    self._witness.record_progress(commit_record.term, commit_record.commit.state.step)
                 if commit_record.commit is not previous.commit and not self.is_fenced:
                     self._on_saved()
             self.write_due_commit_record()
@@ -84,9 +86,8 @@ class CommitRecordWriter:
         value, self._revision = records.get(self._key, (None, 0))
         stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
         if not stored or stored.term < self.confirmed.term or stored.commit_id < self.confirmed.commit_id:
-            raise KineticError(
-                "the store has lost an acknowledged commit record without a restart, as after a memory snapshot. "
-                "On a cluster, run `kinetic recover --force` before you resume."
+            raise StoreRollbackError(
+                f"the store lacks the acknowledged record {self._key} of term {self.confirmed.term}"
             )
         is_own = (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
         if not is_own or stored.commit_id > self.proposed.commit_id:

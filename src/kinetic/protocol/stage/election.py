@@ -23,6 +23,7 @@ from kinetic.protocol.records import (
     Control,
     get_commit_record_key,
 )
+from kinetic.protocol.recovery.witness import SavedProgress
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
@@ -60,6 +61,7 @@ class Election:
 
     def record_sync(self, sync: Sync) -> None:
         self._progress = None
+        self._context.witness.record_progress(sync.term, sync.saved_step)
         if (step_count := sync.saved_step - self._synced_saved_step) > 0:
             step_seconds, self._saved_at = (self._host.now - self._saved_at) / step_count, self._host.now
             self._isolation_timeout = max(self._isolation_timeout_min, min(self._isolation_timeout, 2 * step_seconds))
@@ -79,9 +81,10 @@ class Election:
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
-        self._host.read_records([self._key, CONTROL_KEY], partial(self._handle_records, timeout))
+        on_records = partial(self._handle_records, timeout, self._context.witness.progress)
+        self._host.read_records([self._key, CONTROL_KEY], on_records)
 
-    def _handle_records(self, timeout: float, records: Records | None) -> None:
+    def _handle_records(self, timeout: float, known: SavedProgress, records: Records | None) -> None:
         member, now = self._context.member, self._host.now
         self._is_busy = False
         if records is None or self.is_closed:
@@ -93,6 +96,7 @@ class Election:
         may_claim &= not self.control.is_stopped  # a new term would discard the steps that the leader is saving
         value, revision = records.get(self._key, (None, 0))
         commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
+        known.require_current_record(commit_record)
         if not commit_record:
             if may_claim and not is_guest:
                 self._claim_term(CommitRecord(1, member), 0)

@@ -2,19 +2,24 @@
 
 import asyncio
 import gc
+import logging
 import math
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
+from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import JobLabel, Link
 from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
+from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.runtime.access import Access
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
@@ -23,8 +28,8 @@ from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.service_host import ServiceHost
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
+from kinetic.runtime.recovery.rollback import check_disk_periodically, force_recovery
 from kinetic.runtime.storage.disk import Disk
-from kinetic.runtime.storage.pruning import prune_periodically
 from kinetic.runtime.storage.snapshot import Snapshot
 from kinetic.runtime.storage.versions import VersionService
 
@@ -32,6 +37,7 @@ from kinetic.runtime.storage.versions import VersionService
 _RECOVERY_SHARE = 0.02
 
 T = TypeVar("T")
+logger = logging.getLogger(__name__)
 
 
 class Driver(ServiceHost):
@@ -50,9 +56,8 @@ class Driver(ServiceHost):
         self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._deliver_event, self._handle_error)
-        pruning = prune_periodically(disk, store, job.plan.failure_timeout_seconds)
-        self._tasks.add(self._loop.create_task(pruning))
-        self._space = disk.space
+        self.start_background_task(check_disk_periodically(disk, store, job.plan, self._handle_error))
+        self._space, self._state_file = disk.space, disk.state_file
         self._tasks.add(self._loop.create_task(disk.space.measure_periodically(job.plan.heartbeat_seconds)))
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.
         self._passes: deque[job_thread.Job] = deque()
@@ -69,6 +74,9 @@ class Driver(ServiceHost):
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._deliver_event, self._handle_error)
             self._submit_step = step_thread.submit_job
         self.group, self._is_brief = group, is_brief
+        self._store.on_recovery = lambda epoch: self._state_file.record_saved_steps(
+            epoch, {node.context.stage: node.context.witness.progress.step for node in group.nodes}
+        )
         self._handle_tick()
 
     @property
@@ -144,8 +152,18 @@ class Driver(ServiceHost):
 
     def _handle_error(self, error: Exception) -> None:
         self.group = None
-        if not self.error.done():
+        if isinstance(error, StoreRollbackError):
+            logger.warning("The store was rolled back without a restart: %s.", error)
+            self._start_task(self._start_recovery(), ignore_event)
+        elif not self.error.done():
             self.error.set_result(error)
+
+    async def _start_recovery(self) -> None:
+        """Raise `RecoveryStartedError` once the store is marked."""
+        while True:
+            with suppress(StoreUnavailableError):
+                await asyncio.to_thread(force_recovery, self._store, f"the worker at {self.network.address}")
+            await asyncio.sleep(self._plan.tick_seconds)
 
     def _accept_link(self, link: Link, message: Message) -> None:
         if self.group:

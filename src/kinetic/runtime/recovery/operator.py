@@ -14,7 +14,6 @@ from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
     STATUS_KEY,
-    RecoveryState,
     RecoveryStatus,
     decode_state,
     decode_status,
@@ -24,6 +23,7 @@ from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, read_job
 from kinetic.runtime.recovery.job_copies import restore_job_record
 from kinetic.runtime.recovery.local import list_used_directories, recover_directory
+from kinetic.runtime.recovery.rollback import force_recovery
 from kinetic.runtime.run import Run
 from kinetic.runtime.storage.files import lock_directory
 from kinetic.runtime.store_checks import require_decodable_records
@@ -89,10 +89,8 @@ def recover_run(location: Path, *, accepts_loss: bool, is_forced: bool) -> Recov
     except JobNotStartedError:
         return RecoveryReport(False, obstacles=("the store has no job; start the workers on their data directories",))
     with run:
-        while is_forced:
-            state, revision = decode_state(run.store.get_records([STATE_KEY]))
-            value = msgspec.json.encode(RecoveryState(state.epoch, "the operator"))
-            is_forced = not run.store.swap_record(STATE_KEY, revision, value)
+        if is_forced:
+            force_recovery(run.store, "the operator")
         return _follow_recovery(run, accepts_loss)
 
 

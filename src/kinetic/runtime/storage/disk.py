@@ -3,6 +3,7 @@
 identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
+origin                           empty; its change time tells a copy of the directory
 roster                           the epoch and the roster; see `disk_state`
 job.json                         a copy of the job record
 records/SEGMENT.log              a header, then blocks, each preceded by its length
@@ -181,22 +182,23 @@ class Disk(DiskReader):
         self._epoch_lock = threading.Lock()  # so that no deletion of a fenced term follows the fence's report
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
+        self.state_file = DiskStateFile(directory)  # before any change of a stage's directory
         for pattern in ("*", "records/*", "versions/*", "versions/*/*"):
             for path in directory.glob(pattern + PARTIAL_SUFFIX):
                 path.unlink()
         for stage, commit_id in self.list_version_ids():
             self._files.setdefault(stage, set()).add(commit_id)
         self._acknowledged_ids = {stage: find_acknowledged_id(files) for stage, files in self._files.items()}
-        self._state_file = DiskStateFile(directory)
 
     @property
     def epoch(self) -> int:
-        return self._state_file.state.epoch
+        return self.state_file.state.epoch
 
     def save_identity(self, identity: Identity) -> None:
         """Write `identity`, and write it again before a version file if it has been deleted."""
         self._identity = identity
         write_identity(self._directory, identity)
+        self.state_file.record_origin()
 
     def get_acknowledged_id(self, stage: int) -> CommitId:
         """Return the newest commit of `stage` that this disk knows to be acknowledged. It does not block."""
@@ -207,20 +209,23 @@ class Disk(DiskReader):
         if commit_id < (newest_id := self.get_acknowledged_id(stage)):
             raise OSError(
                 f"the later commit {newest_id.term}-{newest_id.number} of stage {stage} was acknowledged, so the "
-                "leader was replaced, or the store has gone back in time and needs `kinetic recover --force`"
+                "leader was replaced, or the store was rolled back"
             )
 
     def create_report(self, epoch: int, lists_pins: bool = False) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
         with self._epoch_lock:
-            state, file_ids = self._state_file.raise_epoch(epoch), self.list_version_ids()
-        versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self._state_file.is_damaged
+            state, file_ids = self.state_file.raise_epoch(epoch), self.list_version_ids()
+        versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self.state_file.is_damaged
         pins = read_pins(file_ids, self.get_version_path) if lists_pins else ()
-        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, is_damaged, file_ids, versions, pins)
+        files = is_damaged, file_ids, versions, pins
+        return DiskReport(
+            self.worker_id, self.host, state.epoch, state.roster, *files, state.is_restored, state.saved_steps
+        )
 
     def write_roster(self, roster: Roster) -> str:
         """Return the worker's id."""
-        self._state_file.write_roster(roster)
+        self.state_file.write_roster(roster)
         return self.worker_id
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
@@ -304,7 +309,7 @@ class Disk(DiskReader):
         self._delete_files(stage, commit_ids, commit_record.term)
 
     def _require_current_epoch(self, request: CopyRequest) -> None:
-        if self._state_file.state.is_fenced(request):
+        if self.state_file.state.is_fenced(request):
             raise OSError(
                 f"a recovery has ended the terms below {self.epoch}; if the store shows none, it has gone back in time "
                 "and needs `kinetic recover --force`"
