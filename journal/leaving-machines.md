@@ -49,7 +49,15 @@ With versions of 41 MB, three holders that left together had put a first copy of
 | **Each disk offers its blocks to the holders of the newest version** | Chosen. It has no stored state, and follows repairs, evacuations and recoveries alike. |
 
 The cost is that a disk which has once held a stage's version keeps that stage's whole history, within `limits.record_bytes`. A full log would ask again for
-each block that it had displaced, so it refuses ids below the newest displaced one. `status` does not show whether the records have arrived.
+each block that it had displaced, so it refuses ids below the newest displaced one.
+
+At first `copy_warning` ended as soon as the version was repaired, so an operator who followed it could destroy the last disk with some records.
+
+| Option | Verdict |
+|---|---|
+| A disk counts as a copy only if its log is a complete chain | Not built. Records that were lost or displaced earlier would keep the warning forever. |
+| The leader compares the holders' logs, or records which holders it has verified | Not built. A running stage's holders change with every lag, and each change would warn although no disk is lost. |
+| **Each disk reports that a holder is behind, from a closed link or a failed exchange until all holders have its blocks** | Chosen. The link closes before the leader notices the loss, so the two warnings overlap. A spare's disk reports nothing. |
 
 ## Slots
 

@@ -6,6 +6,7 @@ from kinetic import api
 from kinetic.protocol.version_format import compute_checksum
 from tests.cluster.support import read_manifest, stop_processes, wait_until
 from tests.etcd import EtcdCluster
+from tests.hooks.breakpoints import Breakpoint
 
 
 def count_copies(job, stage, commit):
@@ -45,6 +46,29 @@ def test_finished_job_exports_the_same_model_after_every_copy_is_lost_in_turn(cr
         wait_for_copies(job)
         api.export_checkpoint(job.job_file, tmp_path / "final", is_final=True)
     assert read_manifest(tmp_path / "final")["files"] == read_manifest(tmp_path / "expected")["files"]
+
+
+def test_copy_warning_lasts_until_the_step_records_have_followed_the_version(create_job, cluster_settings):
+    job = create_job(cluster_settings | {"model.stages": 1, "cluster.durable_copies": 2}, microbatch_count=8)
+    transfer = Breakpoint(job.directory, "kinetic.runtime.storage.record_index:RecordIndex.read_blocks")
+    job.environment |= transfer.create_environment()
+    machines = {name: job.start_worker(name) for name in "ab"}
+    leader_name = job.wait_for_commit_records(job.run.is_complete)[0].leader.host
+    (follower_name,) = machines.keys() - {leader_name}
+    transfer.enable()
+    machines[follower_name].process.terminate()
+    machines[follower_name].wait_for_exit()
+    shutil.rmtree(job.directory / follower_name)
+    job.start_worker("c")
+    pid = wait_until(transfer.find_suspended_pid, job.describe_state)
+    job.wait_for_commit_records(lambda records: records[0].copy_count == 2)
+    assert api.get_status(job.location).copy_warning
+    wait_until(lambda: "step records" in str(api.get_status(job.location).copy_warning), job.describe_state)
+    transfer.resume(pid)
+    wait_until(lambda: api.get_status(job.location).copy_warning is None, job.describe_state)
+    machines[leader_name].kill_group()
+    shutil.rmtree(job.directory / leader_name)
+    job.assert_audit_passes()
 
 
 def test_former_holder_deletes_its_version_files(create_job):

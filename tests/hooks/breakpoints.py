@@ -1,4 +1,4 @@
-"""Suspends a supervisor or its worker at the start of one function, until the supervisor passes SIGTERM on."""
+"""Suspends a supervisor or its worker at the start of one function, until SIGTERM or `Breakpoint.resume`."""
 
 import os
 import pkgutil
@@ -25,6 +25,9 @@ class Breakpoint:
     def enable(self) -> None:
         self._request_path.touch()
 
+    def resume(self, pid: int) -> None:
+        self._request_path.with_suffix(f".{pid}").unlink()
+
     def find_suspended_pid(self) -> int | None:
         return next((int(path.suffix[1:]) for path in self._directory.glob("breakpoint.*")), None)
 
@@ -42,11 +45,10 @@ class Breakpoint:
             return function(*arguments, **options)
 
         def send_signal_and_resume(pid, number):
-            path = self._request_path.with_suffix(f".{pid}")
-            is_suspended = path.exists()
+            is_suspended = self.find_suspended_pid() == pid
             send_signal(pid, number)
             if is_suspended and number == signal.SIGTERM:
-                path.unlink()
+                self.resume(pid)
 
         setattr(owner, name, call_after_breakpoint)
         os.kill = send_signal_and_resume

@@ -30,6 +30,7 @@ from kinetic.runtime.process.service_host import ServiceHost
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.recovery.rollback import check_disk_periodically, force_recovery
 from kinetic.runtime.storage.disk import Disk
+from kinetic.runtime.storage.record_repair import RecordRepair
 from kinetic.runtime.storage.snapshot import Snapshot
 from kinetic.runtime.storage.versions import VersionService
 
@@ -52,6 +53,7 @@ class Driver(ServiceHost):
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
+        self.record_repair = RecordRepair(job.plan, store, self.network, disk)
         self._meter = LoadMeter()
         self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
@@ -81,7 +83,12 @@ class Driver(ServiceHost):
 
     @property
     def load(self) -> ProcessLoad:
-        return replace(self._meter.load, is_disk_low=self._space.is_low, is_leaving=self.versions.is_leaving)
+        return replace(
+            self._meter.load,
+            is_disk_low=self._space.is_low,
+            is_leaving=self.versions.is_leaving,
+            has_unsent_records=self.record_repair.has_unsent_blocks,
+        )
 
     @property
     def overhead_seconds(self) -> float:

@@ -57,7 +57,6 @@ from kinetic.runtime.registration import require_finished_job
 from kinetic.runtime.storage.clones import transfer_versions
 from kinetic.runtime.storage.disk import Disk, load_identity
 from kinetic.runtime.storage.files import create_directory, lock_directory, open_directory
-from kinetic.runtime.storage.record_repair import RecordRepair
 from kinetic.runtime.storage.spill import SpillFiles
 from kinetic.runtime.storage.transfer import fetch_worker_id
 from kinetic.text import escape_text
@@ -130,7 +129,6 @@ class Worker:
         driver.versions.is_leading = lambda: bool(driver.group and any(node.leader for node in driver.group.nodes))
         await self._open_port(driver)
         disk.save_identity(replace(self._identity, port=parse_address(driver.network.address)[1]))
-        record_repair = RecordRepair(self._plan, self._store, driver.network, disk)
         training = asyncio.create_task(self._join_job(driver, disk))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, training.cancel)
         if self._spec.is_leaving:
@@ -144,7 +142,7 @@ class Worker:
             with suppress(asyncio.CancelledError):
                 await stopping
         if training.cancelled() and not self._access.run_directory:
-            exit_code = await self._leave_cluster(driver, disk, record_repair)
+            exit_code = await self._leave_cluster(driver, disk)
         else:
             await self._leave_job(driver, disk, releases_slot=False)
         await driver.network.close()
@@ -430,7 +428,7 @@ class Worker:
             stages |= {(self._slot.stage - offset) % plan.stage_count for offset in range(plan.disk_stage_count + 1)}
         return sorted(stages)
 
-    async def _leave_cluster(self, driver: Driver, disk: Disk, record_repair: RecordRepair) -> ExitCode:
+    async def _leave_cluster(self, driver: Driver, disk: Disk) -> ExitCode:
         """Handle SIGTERM. The copies move while the steps are saved, or else once the store has been rebuilt."""
         member = Member(disk.worker_id, driver.network.address, disk.host, 0)
         start_departure = partial(Departure, self._plan, member, self._store, driver.versions, disk, self._activity)
@@ -447,7 +445,7 @@ class Worker:
                 with suppress(RecoveryStartedError):
                     if not departure:
                         await self._rejoin_in_exit(driver, disk)
-                    await (departure or start_departure()).wait_for_copies(record_repair)
+                    await (departure or start_departure()).wait_for_copies(driver.record_repair)
                     break
                 departure = None
         except JobEndedError:
