@@ -1,4 +1,4 @@
-"""Measure the share of its work that the lag injector leaves to a process, which the fluid bound takes as 1 / factor.
+"""Measure the share of its work that the lag injector leaves to a process. The pooled capacity assumes 1 / factor.
 
 python -m benchmarks.duty_cycle
 """

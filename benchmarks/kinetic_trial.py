@@ -4,16 +4,19 @@ The clock starts when every stage has saved its initial weights, which precedes 
 last microbatch's update is saved at every stage. Snapshots hold saved weights only. A failed audit fails the trial.
 """
 
+import json
 import os
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import psutil
 
+from benchmarks import worker_hooks
 from benchmarks.clips import write_pareto_clips
 from benchmarks.schedules import CLIP_SCHEDULE_NAMES, Slot
 from benchmarks.snapshots import SnapshotRecorder
@@ -21,13 +24,14 @@ from benchmarks.trial import (
     Result,
     Trial,
     build_job,
+    compute_step_metrics,
     evaluate_snapshots,
-    open_job,
     run_injector,
     run_trial_process,
     split_cores,
 )
 from kinetic import api
+from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, WorkerRecord
 from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.process.launcher import launch_local_run
@@ -55,8 +59,16 @@ def read_cpu_seconds(pids: Mapping[Slot, int]) -> dict[int, float]:
     return {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids.values() if psutil.pid_exists(pid)}
 
 
+def require_no_failure(run: Run) -> None:
+    if failure := run.read_control().failure:
+        raise KineticError(f"the job failed at {failure}")
+
+
 def wait_for_commit_records(
-    run: Run, check_health: Callable[[], None], predicate: Callable[[dict[int, CommitRecord]], bool]
+    run: Run,
+    check_health: Callable[[], None],
+    predicate: Callable[[dict[int, CommitRecord]], bool],
+    interval_s: float = POLL_INTERVAL_S / 4,
 ) -> float:
     """Return the last Unix time at which `predicate` is known to have been false, or else the time of the call."""
     false_at = time.time()
@@ -66,7 +78,7 @@ def wait_for_commit_records(
             return false_at
         false_at = read_at
         check_health()
-        time.sleep(POLL_INTERVAL_S / 4)
+        time.sleep(interval_s)
 
 
 def wait_for_start(run: Run, check_health: Callable[[], None]) -> float:
@@ -81,27 +93,16 @@ def wait_for_start(run: Run, check_health: Callable[[], None]) -> float:
     )
 
 
-def compute_window_frames(trial: Trial, run: Run) -> float:
-    """Return how many frames K and the buffer allow to await their true gradient at one stage."""
-    model, _, training = open_job(trial)
-    row_bytes = trial.width * (2 if training.wire_dtype == "bfloat16" else 4) + 4
-    # A replica holds the input, the output, space for the gradient and the weights of the forward pass.
-    step_bytes = 3 * row_bytes * trial.step_frames / trial.replicas + len(
-        model.create_optimizer(1, None).dump_weights()
-    )
-    return min(run.plan.max_staleness_steps, run.plan.buffer_bytes / step_bytes) * trial.step_frames
-
-
 def compute_metrics(commit_records: Mapping[int, CommitRecord]) -> dict[str, float]:
     """Round trips are the upper edges of the histogram buckets that hold the median and the 99th percentile."""
     counts = sum((Counter(replica.round_trips) for replica in commit_records[0].replicas), Counter())
-    buckets = np.percentile(list(counts.elements()), [50, 99], method="higher")
+    buckets = np.percentile(list(counts.elements()) or [0], [50, 99], method="higher")
     replicas = [replica for commit_record in commit_records.values() for replica in commit_record.replicas]
     return {
         "round_trip_p50_ms": round(2 ** ((buckets[0] + 1) / 8)),
         "round_trip_p99_ms": round(2 ** ((buckets[1] + 1) / 8)),
         "step_count_min": min(commit_record.step for commit_record in commit_records.values()),
-        "failover_count": sum(commit_record.term - 1 for commit_record in commit_records.values()),
+        "failover_count": sum(record.term - record.epoch - 1 for record in commit_records.values()),
         "restart_count": sum(replica.restart_count for replica in replicas),
         "interim_count": sum(replica.interim_count for replica in replicas),
     }
@@ -142,18 +143,26 @@ def build_result(trial: Trial, run: Run, recorder: SnapshotRecorder, metrics: di
     )
 
 
-def create_config(trial: Trial, directory: Path) -> api.JobConfig:
+def create_job(trial: Trial, directory: Path) -> dict[str, dict[str, Any]]:
+    """Return the tables of the job file. Write the clips of a schedule that has them to `directory`."""
     job = build_job(trial)
     if trial.lag in CLIP_SCHEDULE_NAMES:
         if trial.data_path is None:
             raise ValueError(f"lag={trial.lag} needs data_path, because the built-in generator has no clips")
         write_pareto_clips(Path(trial.data_path), directory / "clips", trial.microbatch_frames, trial.seed)
         job["data"] |= {"path": str(directory / "clips"), "unit": "clips"}
-    return msgspec.convert(job, api.JobConfig)
+    return job
+
+
+def write_job_file(tables: dict[str, dict[str, Any]], store: str, credentials: str, path: Path) -> None:
+    tables = tables | {"cluster": tables["cluster"] | {"store": store, "credentials": credentials}}
+    lines = [f"{table}.{key} = {json.dumps(value)}\n" for table in tables for key, value in tables[table].items()]
+    path.write_text("".join(lines), encoding="utf-8")
 
 
 def run_trial(trial: Trial, directory: Path) -> Result:
-    config, run_directory = create_config(trial, directory), directory / "run"
+    config, run_directory = msgspec.convert(create_job(trial, directory), api.JobConfig), directory / "run"
+    os.environ.update(worker_hooks.create_environment(directory, worker_hooks.install_step_log))
     all_cores, (system_cores, other_cores) = os.sched_getaffinity(0), split_cores(trial)
     os.sched_setaffinity(0, system_cores)  # inherited by the workers, including restarted ones
     with launch_local_run(config, run_directory, [], None) as (run, check_health):
@@ -168,12 +177,10 @@ def run_trial(trial: Trial, directory: Path) -> Result:
             pids = get_pids(run)
             end_cpu_s = read_cpu_seconds(pids)
         wait_for_commit_records(run, check_health, run.is_complete)
-        metrics = compute_metrics(run.read_commit_records())
+        metrics = compute_metrics(run.read_commit_records()) | compute_step_metrics(worker_hooks.read_steps(directory))
     os.sched_setaffinity(0, all_cores)
     with Run(run_directory) as run:
         result = build_result(trial, run, recorder, metrics)
-        if not result.error and trial.system == "synthetic":
-            result.metrics["window_frames"] = compute_window_frames(trial, run)
     cpu_s = np.array([end_cpu_s.get(pid, 0.0) - start_cpu_s.get(pid, 0.0) for _, pid in sorted(pids.items())])
     result.busy_fractions = (cpu_s.reshape(trial.stages, -1).mean(axis=1) / recorder.snapshots[-1][0]).round(3).tolist()
     return result

@@ -2,15 +2,28 @@
 
 import math
 import statistics
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 from matplotlib.figure import Figure
 
-from benchmarks.fluid import compute_fluid_bound
-from benchmarks.schedules import build_schedule
-from benchmarks.trial import Result, Trial
+from benchmarks.schedules import build_schedule, compute_lost_machines
+from benchmarks.trial import KINETIC_RULES, Result, Trial
+
+# The function that selects the worst value, and the format. See `measure_result` and `compute_step_metrics`.
+COLUMNS: dict[str, tuple[Callable[[Sequence[float]], float], str]] = {
+    "target_s": (max, ".1f"),
+    "ratio": (max, ".2f"),
+    "duration_s": (max, ".1f"),
+    "frames/s": (min, ".0f"),
+    "pooled": (min, ".0%"),
+    "loss": (max, ".4f"),
+    "step_ms": (max, ".1f"),
+    "slowest_ms": (max, ".0f"),
+    "gap_s": (max, ".2f"),
+    "stall_s": (max, ".2f"),
+}
 
 
 def read_results(path: Path) -> list[Result]:
@@ -31,28 +44,32 @@ def group_results(results: Sequence[Result]) -> dict[tuple[str, str], list[Resul
 
 
 def remove_lag(trial: Trial) -> Trial:
-    return msgspec.structs.replace(trial, lag="none", lag_method="signals", seed=0, total_frames=0)
+    return msgspec.structs.replace(trial, lag="none", lag_method="signals", spares=0)
 
 
-def compute_bound_frames_per_second(result: Result, results: Iterable[Result]) -> float | None:
-    """Return the fluid bound of a Kinetic run, or None if `results` has no run of the same trial without lag.
+def measure_result(result: Result, results: Sequence[Result], target_loss: float | None) -> dict[str, float]:
+    """Return the figures of `COLUMNS` that are known. `results` may have the same trial without lag and spares.
 
-    A stage's capacity is the lag-free goodput, scaled up by how much less CPU time it used than the busiest stage.
+    `ratio` is the time to the target over that trial's. `pooled` is the rate over the pooled capacity: that trial's
+    rate a machine, times all machines and spares less the capacity that the lag takes from them.
     """
     trial = result.trial
-    references = [item for item in results if item.trial.lag == "none" and remove_lag(item.trial) == remove_lag(trial)]
-    references = sorted((item for item in references if not item.error), key=lambda item: item.frames_per_second)
-    if not references or "window_frames" not in result.metrics or trial.lag == "none":
-        return None
-    reference = references[len(references) // 2]
-    rates = [reference.frames_per_second * max(reference.busy_fractions) / busy for busy in reference.busy_fractions]
-    schedule = build_schedule(trial.lag, trial.stages, trial.replicas, result.duration_s, trial.seed)
-    return compute_fluid_bound(schedule, rates, trial.replicas, result.metrics["window_frames"], result.duration_s)
+    figures = result.metrics | {"frames/s": result.frames_per_second, "loss": result.final_loss}
+    figures |= {"duration_s": result.duration_s}
+    if target_loss:
+        figures["target_s"] = result.compute_time_to_loss(target_loss)
+    reference = next((item for item in results if item.trial == remove_lag(trial) and not item.error), None)
+    if reference and reference is not result:
+        schedule = build_schedule(trial.lag, trial.stages, trial.replicas, result.duration_s, trial.seed)
+        machine_count = trial.process_count + trial.spares - compute_lost_machines(schedule, result.duration_s)
+        capacity = reference.frames_per_second * machine_count / trial.process_count
+        figures["pooled"] = result.frames_per_second / capacity
+        if target_loss and math.isfinite(reference_s := reference.compute_time_to_loss(target_loss)):
+            figures["ratio"] = figures["target_s"] / reference_s
+    return figures
 
 
 def format_summary(values: Sequence[float], select_worst: Callable[[Sequence[float]], float], spec: str) -> str:
-    if not values:
-        return ""
     texts = [
         "never" if math.isinf(value) else f"{value:{spec}}"
         for value in (statistics.median(values), select_worst(values))
@@ -60,26 +77,33 @@ def format_summary(values: Sequence[float], select_worst: Callable[[Sequence[flo
     return f"{texts[0]} ({texts[1]})" if len(values) > 1 else texts[0]
 
 
-def format_table(results: Sequence[Result], target_loss: float | None) -> str:
-    """Return a Markdown table whose cells are the median and, in parentheses, the worst of a trial's repeats."""
-    header = ["System", "Lag", "Runs", "Seconds to target", "Frames/s", "Held-out loss", "Of fluid bound"]
-    rows = [[*header, "Round trip p99, ms"], ["---"] * (len(header) + 1)]
+def summarize_results(results: Sequence[Result], target_loss: float | None) -> dict[str, dict[str, str]]:
+    """Return each trial's cells: the median of its repeats and, in parentheses, the worst."""
+    rows = {}
     for (name, lag), group in group_results(results).items():
-        runs = [result for result in group if result.error is None]
-        bounds = [(run, compute_bound_frames_per_second(run, results)) for run in runs]
-        rows.append(
-            [
-                name,
-                lag,
-                str(len(runs)) + (f" (+{len(group) - len(runs)} failed)" if len(runs) < len(group) else ""),
-                format_summary([run.compute_time_to_loss(target_loss) for run in runs if target_loss], max, ".1f"),
-                format_summary([run.frames_per_second for run in runs], min, ",.0f"),
-                format_summary([run.final_loss for run in runs], max, ".3f"),
-                format_summary([run.frames_per_second / bound for run, bound in bounds if bound], min, ".0%"),
-                format_summary([run.metrics["round_trip_p99_ms"] for run in runs if run.metrics], max, ",.0f"),
-            ]
-        )
-    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+        runs = [measure_result(result, results, target_loss) for result in group if result.error is None]
+        cells = {
+            key: format_summary(values, select_worst, spec)
+            for key, (select_worst, spec) in COLUMNS.items()
+            if (values := [run[key] for run in runs if key in run])
+        }
+        if len(runs) < len(group):  # A failed audit is an error too.
+            cells["failed"] = f"{len(group) - len(runs)} of {len(group)}"
+        elif group[0].trial.system in KINETIC_RULES:
+            cells["audit"] = "passed"
+        rows[name if name.startswith(lag) else f"{name}, lag {lag}"] = cells
+    return rows
+
+
+def format_lines(rows: dict[str, dict[str, str]]) -> str:
+    return "\n".join(" ".join([f"{name}:", *map("=".join, cells.items())]) for name, cells in rows.items())
+
+
+def format_table(rows: dict[str, dict[str, str]]) -> str:
+    keys = [key for key in (*COLUMNS, "audit", "failed") if any(key in cells for cells in rows.values())]
+    lines = [["trial", *keys], ["---"] * (len(keys) + 1)]
+    lines += [[name, *(cells.get(key, "") for key in keys)] for name, cells in rows.items()]
+    return "\n".join(f"| {' | '.join(line)} |" for line in lines)
 
 
 def plot_curves(results: Sequence[Result], target_loss: float | None, path: Path) -> None:

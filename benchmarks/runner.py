@@ -40,6 +40,7 @@ def run_trial(trial: Trial, timeout_s: float = TRIAL_TIMEOUT_S, placement: Place
     With `placement`, run this machine's part. Only the observer's result has figures.
     """
     system = "kinetic" if trial.system in KINETIC_RULES else "diloco" if trial.system == "diloco" else "torch"
+    system = "etcd" if trial.uses_etcd else system
     module = f"benchmarks.multi_machine.{system}_rank" if placement else f"benchmarks.{system}_trial"
     arguments = [msgspec.json.encode(placement).decode()] if placement else []
     with tempfile.TemporaryDirectory(prefix="kinetic-benchmark-", ignore_cleanup_errors=True) as name:

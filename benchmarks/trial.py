@@ -12,10 +12,11 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.lag import DEFAULT_PERIOD_S, LagMethod
-from benchmarks.schedules import Slot, build_schedule
+from benchmarks.schedules import MACHINE_SCHEDULE_NAMES, Slot, build_schedule
 from kinetic.backends.models import create_model
 from kinetic.data.datasets import open_dataset
 from kinetic.data.settings import DataSettings
@@ -37,6 +38,8 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     system: Literal["synthetic", "backprop", "delayed", "pipeline", "data_parallel", "diloco", "single_process"]
     stages: int = 24
     replicas: int = 1
+    spares: int = 0  # further machines, each with a core of its own
+    uses_etcd: bool = False  # see `benchmarks.etcd_trial`
     width: int = 64
     microbatch_frames: int = 64
     step_frames: int = 512  # frames in one optimizer step, summed over the replicas
@@ -58,6 +61,10 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     def __post_init__(self) -> None:
         build_schedule(self.lag, self.stages, self.replicas, 0, self.seed)
+        if self.lag in (*MACHINE_SCHEDULE_NAMES, "field") and not self.uses_etcd:
+            raise ValueError(f"lag={self.lag} needs uses_etcd=true")
+        if self.uses_etcd and self.system not in KINETIC_RULES:
+            raise ValueError(f"uses_etcd=true needs a rule of Kinetic, not system={self.system}")
         if self.step_frames % self.microbatch_frames:
             raise ValueError(f"step_frames {self.step_frames} is not a multiple of {self.microbatch_frames}")
 
@@ -137,6 +144,8 @@ def build_job(trial: Trial) -> dict[str, dict[str, Any]]:
         },
         "cluster": {"replicas": trial.replicas},
     }
+    if trial.spares and not trial.uses_etcd:
+        job["cluster"]["spares"] = trial.spares
     for key, value in trial.overrides.items():
         table, _, name = key.partition(".")
         job.setdefault(table, {})[name] = value
@@ -155,8 +164,8 @@ def open_job(trial: Trial) -> tuple[Model, Dataset, TrainingSettings]:
 
 def split_cores(trial: Trial) -> tuple[list[int], list[int]]:
     """Return one core for each process of the system, and the other cores for the injector and the observer."""
-    cores = sorted(os.sched_getaffinity(0))
-    return cores[: trial.process_count], cores[trial.process_count :] or cores
+    cores, count = sorted(os.sched_getaffinity(0)), trial.process_count + trial.spares
+    return cores[:count], cores[count:] or cores
 
 
 @contextlib.contextmanager
@@ -185,6 +194,27 @@ def evaluate_snapshots(trial: Trial, snapshots: Sequence[Snapshot]) -> list[tupl
     with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         losses = pool.map(lambda snapshot: model.evaluate(snapshot[1], batches)["loss"], snapshots)
         return [(round(time_s, 3), round(loss, 4)) for (time_s, _), loss in zip(snapshots, losses, strict=True)]
+
+
+def summarize_step_times(durations_s: np.ndarray) -> dict[str, float]:
+    """`slowest_ms` is the mean of the slowest 1% of the steps, and `stall_s` the slowest."""
+    ordered = np.sort(durations_s) if len(durations_s) else np.zeros(1)
+    slowest_s = ordered[-max(1, len(ordered) // 100) :].mean()
+    values = {"step_ms": 1000 * np.median(ordered), "slowest_ms": 1000 * slowest_s, "stall_s": ordered[-1]}
+    return {name: round(float(value), 3) for name, value in values.items()}
+
+
+def compute_step_metrics(steps: np.ndarray) -> dict[str, float]:
+    """`steps` is from `worker_hooks.read_steps`. The job's last step waits for all feedback, and is left out.
+
+    A step lasts until its stage first exceeds its highest step so far, so it includes the repetition of lost steps.
+    `gap_s` does not: it is the longest time without any step at the middle stage, whose leader some schedules stop.
+    """
+    stages = [steps[steps["stage"] == stage] for stage in range(steps["stage"].max() + 1)]
+    stages = [items[items["step"] < items["step"].max()] for items in stages]
+    durations_s = [np.diff(items["time"][np.unique(items["step"], return_index=True)[1]]) for items in stages]
+    gap_s = np.diff(stages[len(stages) // 2]["time"]).max(initial=0.0)
+    return summarize_step_times(np.concatenate(durations_s)) | {"gap_s": round(float(gap_s), 3)}
 
 
 def run_trial_process(run_trial: Callable[..., Result | None]) -> None:

@@ -4,10 +4,10 @@ Each rank runs `kinetic worker`. No batch is issued until every stage has saved 
 stage's workers start last, once the observer has seen all others. The clock is that of `benchmarks.kinetic_trial`.
 """
 
-import json
 import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from benchmarks.kinetic_trial import (
@@ -15,25 +15,19 @@ from benchmarks.kinetic_trial import (
     compute_metrics,
     get_workers,
     record_snapshots,
+    require_no_failure,
     wait_for_commit_records,
     wait_for_start,
+    write_job_file,
 )
 from benchmarks.multi_machine.timeline import open_run
 from benchmarks.trial import Placement, Result, Trial, build_job, run_injector, run_trial_process
 from kinetic import api
-from kinetic.errors import KineticError
 from kinetic.runtime.run import Run
 
 READY_KEY = "benchmark/ready"
 START_TIME_KEY = "benchmark/start_time"
 POLL_INTERVAL_S = 0.1
-
-
-def write_job_file(trial: Trial, placement: Placement, path: Path) -> None:
-    tables = build_job(trial)
-    tables["cluster"] |= {"store": placement.store, "credentials": placement.credentials}
-    lines = [f"{table}.{key} = {json.dumps(value)}\n" for table in tables for key, value in tables[table].items()]
-    path.write_text("".join(lines), encoding="utf-8")
 
 
 def wait_for_value(run: Run, key: str) -> bytes:
@@ -62,11 +56,7 @@ def serve_rank(trial: Trial, rank: int, job_file: Path) -> None:
 
 def observe_job(trial: Trial, job_file: Path) -> Result:
     with open_run(job_file) as run:
-
-        def check_health() -> None:
-            if failure := run.read_control().failure:
-                raise KineticError(f"the job failed at {failure}")
-
+        check_health = partial(require_no_failure, run)
         try:
             replica_count = trial.process_count - trial.replicas
             wait_for_commit_records(
@@ -90,7 +80,7 @@ def run_trial(trial: Trial, directory: Path, placement: Placement) -> Result | N
     if trial.stages < 2:
         raise ValueError(f"a trial on a cluster needs stages >= 2, got {trial.stages}")
     job_file = directory / "job.toml"
-    write_job_file(trial, placement, job_file)
+    write_job_file(build_job(trial), placement.store, placement.credentials, job_file)
     if placement.rank < trial.process_count:
         return serve_rank(trial, placement.rank, job_file)
     return observe_job(trial, job_file)

@@ -38,7 +38,7 @@ def create_case(module, arguments, expected_pattern, marks=()):
 CASES = [
     create_case("audit_speed", ["run", "--microbatches=8000", "--steps=100", "--processes=1"], "verified: True"),
     create_case(
-        "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline \| none \| 1 "
+        "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline, lag none: duration_s="
     ),
     create_case("data_checks", ["recordings", "--seconds=0.01", "--scale=0.01"], r"files, 150, augmented \| [\d.]+-"),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),

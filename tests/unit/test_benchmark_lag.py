@@ -1,3 +1,4 @@
+import itertools
 import math
 import signal
 import subprocess
@@ -7,9 +8,17 @@ import time
 import psutil
 import pytest
 
-from benchmarks.fluid import compute_fluid_bound
 from benchmarks.lag import generate_signals, inject_lag
-from benchmarks.schedules import SCHEDULE_NAMES, LagInterval, build_schedule
+from benchmarks.schedules import (
+    MACHINE_SCHEDULE_NAMES,
+    SCHEDULE_NAMES,
+    TIME_COMPRESSION,
+    LagInterval,
+    build_schedule,
+    compute_lost_machines,
+    draw_slow_link,
+    generate_removals,
+)
 
 
 @pytest.fixture
@@ -30,7 +39,7 @@ def wait_until(predicate, timeout_s=60):
 def test_longer_schedule_extends_shorter_schedule(name):
     shorter, longer = build_schedule(name, 6, 2, 20, seed=3), build_schedule(name, 6, 2, 60, seed=3)
     assert longer[: len(shorter)] == shorter
-    assert bool(shorter) == (name not in ("none", "clip_lengths"))
+    assert bool(shorter) == (name not in ("none", "clip_lengths", *MACHINE_SCHEDULE_NAMES))
 
 
 def test_moving_lag_changes_stage_every_two_seconds():
@@ -91,20 +100,27 @@ def test_restart_kills_only_scheduled_slot(idle_process):
 
 
 @pytest.mark.parametrize(
-    ("name", "window_microbatches", "expected_rate"),
-    [("none", 0, 100), ("slow_stage", 1e9, 25), ("moving", 0, 25), ("slow_follower", 1e9, 55), ("restart", 0, 100)],
+    ("name", "expected"), [("none", 0), ("slow_stage", 1.5), ("moving", 1.5), ("silent_leader", 4 / 21), ("restart", 0)]
 )
-def test_fluid_bound_matches_closed_form(name, window_microbatches, expected_rate):
-    schedule = build_schedule(name, 4, 2, 20, seed=0)
-    assert compute_fluid_bound(schedule, [100] * 4, 2, window_microbatches, 20) == pytest.approx(expected_rate)
+def test_lost_capacity_matches_closed_form(name, expected):
+    assert compute_lost_machines(build_schedule(name, 4, 2, 600, seed=0), 21) == pytest.approx(expected)
 
 
-@pytest.mark.parametrize(
-    ("stages", "window", "expected_count"), [((1, 0), 1e9, 125), ((1, 0), 30, 80), ((0, 1), 1e9, 50)]
-)
-def test_backlog_absorbs_only_lag_that_moves_upstream(stages, window, expected_count):
-    schedule = [LagInterval(index, index + 1, ((stage, 0),), 4.0) for index, stage in enumerate(stages)]
-    assert compute_fluid_bound(schedule, [100, 100], 1, window, 2) * 2 == pytest.approx(expected_count)
+def test_spot_schedule_has_its_removal_rate_and_burst_sizes():
+    removals = list(itertools.islice(generate_removals("spot", 6, 20, seed=0), 1000))
+    counts = [len(set(removal.slots)) for removal in removals]
+    assert sum(counts) / removals[-1].time_s / 120 * 3600 / TIME_COMPRESSION == pytest.approx(0.6, rel=0.02)
+    assert max(counts) == 24 and 750 < sum(count <= 2 for count in counts) < 850
+
+
+def test_field_schedule_merges_the_slow_link_and_the_removals_of_its_parts():
+    def list_removals(name):
+        return list(itertools.takewhile(lambda removal: removal.time_s < 300, generate_removals(name, 6, 4, seed=0)))
+
+    expected = sorted(list_removals("crashes") + list_removals("spot"), key=lambda removal: removal.time_s)
+    assert list_removals("field") == expected and len(list_removals("crashes")) == 15
+    assert draw_slow_link("field", 6, seed=0) == draw_slow_link("slow_link", 6, seed=0) is not None
+    assert not (list_removals("moving") or draw_slow_link("moving", 6, seed=0))
 
 
 def test_cut_off_stops_middle_stage_once_for_90_seconds():

@@ -12,6 +12,7 @@ from benchmarks.clips import write_pareto_clips
 from benchmarks.compare import expand_suite, load_suites
 from benchmarks.quality.tasks import DepthTask
 from benchmarks.runner import run_trial
+from benchmarks.schedules import draw_slow_link
 from benchmarks.snapshots import SnapshotRecorder
 from benchmarks.task_shards import PURPOSES, write_task_shards
 from benchmarks.trial import KINETIC_RULES, Placement, Trial, build_job
@@ -125,6 +126,13 @@ def test_kinetic_trial_on_cluster_records_audited_curve(shard_directory, tmp_pat
     with EtcdCluster(tmp_path / "etcd") as etcd:
         result = run_cluster_trial(trial, etcd.build_url(), str(tmp_path / "credentials"))
     assert len(result.curve) == 4
+    assert result.final_loss < 0.4
+
+
+def test_etcd_trial_has_its_slow_link(shard_directory):
+    result = run_trial(create_trial("backprop", uses_etcd=True, lag="slow_link", data_path=str(shard_directory)))
+    assert result.error is None
+    assert result.metrics["step_ms"] > 0.9 * 1000 * draw_slow_link("slow_link", 2, seed=0).round_trip_s
     assert result.final_loss < 0.4
 
 
