@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from kinetic import api
-from kinetic.errors import DataError
+from kinetic.errors import DataError, KineticError
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from tests.cluster.support import assert_refusal
 
@@ -60,6 +60,18 @@ def test_record_is_not_rebuilt_from_damaged_version_files(job, is_truncated):
         (directory / "999-1.safetensors").write_bytes(damaged_data)
     shutil.rmtree(find_record_file(job, "heads%2F0001").parent)
     assert_refusal(job.run_training(), "has a damaged file", "--accept-loss")
+
+
+def test_audit_of_a_restored_store_asks_for_a_recovery_instead_of_reporting_a_violation(job):
+    store_directory = job.run_directory / "store"
+    backup_directory = shutil.copytree(store_directory, job.directory / "backup")
+    assert job.run_training().returncode == 0
+    shutil.rmtree(store_directory)
+    backup_directory.rename(store_directory)
+    with pytest.raises(KineticError, match=r"nothing was audited.*kinetic recover"):
+        api.audit_run(job.run_directory)
+    assert api.recover_run(job.run_directory).is_recovered
+    job.assert_audit_passes()
 
 
 def test_directory_of_another_program_gets_no_worker(job):

@@ -25,6 +25,7 @@ from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
 from kinetic.runtime.job import EarlierLimit
 from kinetic.runtime.recovery.operator import describe_recovery
 from kinetic.runtime.run import Run
+from kinetic.runtime.storage.files import is_directory_locked
 from kinetic.runtime.user_process import call_user_code
 
 # Batches of clips differ in size, and only the first one is measured.
@@ -69,6 +70,7 @@ def _audit_store(run: Run, records_file: Path | None) -> AuditReport:
             earlier_limits=run.job.earlier_limits,
             read_commit_records=run.read_commit_records,
             is_restored=bool(run.job.checkpoint_path),
+            may_store_be_old=bool(run.access.run_directory) and not is_directory_locked(run.location),
         )
 
 
@@ -84,10 +86,12 @@ def audit_records(
     earlier_limits: Sequence[EarlierLimit] = (),
     read_commit_records: Callable[[], Mapping[int, CommitRecord]] | None = None,
     is_restored: bool = False,
+    may_store_be_old: bool = False,
 ) -> AuditReport:
     """`get_footprints` is called only if a recorded buffer exceeds its limit.
 
     A running job needs `read_commit_records`, because its `segments` may be newer than `commit_records`.
+    With `may_store_be_old`, the next start rebuilds the store, so a later commit than the store's is not lost.
     """
     findings = Findings()
     commits = {stage: commit_record.commit for stage, commit_record in commit_records.items() if commit_record.commit}
@@ -95,7 +99,8 @@ def audit_records(
         index = BlockIndex(Path(directory, "blocks"), segments)
         for stage, commit_id in index.conflicts:
             findings.add_violation("P1", stage, f"the copies of commit {commit_id.term}-{commit_id.number} differ")
-        _check_lost_commits(plan, index, read_commit_records() if read_commit_records else commit_records, findings)
+        newest_records = read_commit_records() if read_commit_records else commit_records
+        _check_lost_commits(plan, index, newest_records, findings, may_store_be_old)
         chains = {stage: index.select_chain(stage, commits[stage].id) for stage in sorted(commits)}
         initial_complete = _read_initial_complete(chains[0], commits[0], is_restored) if 0 in chains else BitMap()
         pins = {
@@ -176,11 +181,20 @@ def _replay_stages(
 
 
 def _check_lost_commits(
-    plan: Plan, index: BlockIndex, commit_records: Mapping[int, CommitRecord], findings: Findings
+    plan: Plan,
+    index: BlockIndex,
+    commit_records: Mapping[int, CommitRecord],
+    findings: Findings,
+    may_store_be_old: bool,
 ) -> None:
     for stage in range(plan.stage_count):
         commit = commit_records[stage].commit if stage in commit_records else None
         if lost_id := index.find_lost_commit(stage, commit.id if commit else CommitId(0, 0)):
+            if may_store_be_old and (not commit or lost_id > commit.id):
+                raise KineticError(
+                    f"nothing was audited, since the store is older than the step records of stage {stage}; "
+                    "`kinetic recover` rebuilds it from the disks"
+                )
             message = f"commit {lost_id.term}-{lost_id.number} was acknowledged, but the version in the store lacks it"
             findings.add_violation("P1", stage, message)
 
