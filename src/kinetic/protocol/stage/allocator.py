@@ -12,7 +12,7 @@ until a later cut is common; see `recomputation`.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -63,17 +63,19 @@ class Allocator:
             self._cut, self._cut_request = self.announce_cut(followers, pinned_cuts), self._request
         return False
 
-    def release_overdue_cut(self, now: float) -> None:
+    def release_overdue_cut(self, now: float, records: Iterable[CommitRecord]) -> bool:
         """Under `delayed`, stop waiting for a cut that does not complete, and let the exporter request another.
 
-        A stage that an earlier leader has taken past the cut's step applies its late batches only with the next step.
-        That may be this stage, whose stepper has then discarded the cut.
+        After a change of any stage's leader, that stage may have passed the cut's step. It then applies the late
+        batches only with the next step. Return whether a cut is overdue, so that `records` needs every stage's.
         """
         cut = next((cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut)), 0)
         if cut != self._held_cut or cut in self._stepper.cuts:
             self._held_cut, self._held_since = cut, now
-        elif cut and now - self._held_since > _HELD_CUT_TIMEOUTS * self._plan.failure_timeout_seconds:
+        is_overdue = cut > 0 and now - self._held_since > _HELD_CUT_TIMEOUTS * self._plan.failure_timeout_seconds
+        if is_overdue and any(record.term > 1 for record in records):
             self._announced_cuts = [other for other in self._announced_cuts if other != cut]
+        return is_overdue
 
     def place_advance_cut(
         self, followers: list[Follower], pinned_cuts: list[int], now: float, period_seconds: float

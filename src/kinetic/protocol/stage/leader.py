@@ -236,11 +236,12 @@ class Leader:
             self._repairer.handle_tick()
         is_stalled = self._committer.describe_stall() is not None
         needs_all_stages = is_stalled or (self._plan.rule == "backprop" and not self._context.stage)
+        if self._allocator and self._plan.rule == "delayed":
+            records = self._writer.confirmed, *self._poller.commit_records.values()
+            needs_all_stages |= self._allocator.release_overdue_cut(now, records)
         self._poller.poll_store(
             self._snapshot.pinned_cut, needs_all_stages=needs_all_stages, needs_disks=self._repairer.needs_disks
         )
-        if self._allocator and self._plan.rule == "delayed" and self.term > 1:
-            self._allocator.release_overdue_cut(now)
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
         if self._stepper:
