@@ -8,6 +8,7 @@ range proves invalid, that stage's tags are read again and checked one by one.
 """
 
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,13 +54,18 @@ class SavedVersions:
         saved_terms = self._terms[first_step : last_step + 1]
         return last_step < len(self._terms) and bool(((saved_terms == term) | (saved_terms == _UNKNOWN_TERM)).all())
 
+    @cached_property
+    def _highest_terms(self) -> NDArray[np.int64]:
+        """The highest term up to each step. Every `set_term` precedes its first use."""
+        return np.maximum.accumulate(self._terms[:-1])
+
     def _get_unsaved_steps(self, term: int, unsaved_count: int) -> range:
         for terms, steps in self._adoptions if unsaved_count else ():
             if term in terms:
                 return range(steps.start + bool(steps.start), steps.stop + unsaved_count)
         if not (unsaved_count and 1 <= term <= self._newest_term):
             return range(0)
-        start = int(np.append(self._terms[:-1] > term, True).argmax())
+        start = int(self._highest_terms.searchsorted(term, "right"))
         return range(start, max(1, start) + unsaved_count)  # the initial weights, of step 0, count as no step
 
 
@@ -67,33 +73,27 @@ class TagRanges:
     """For each stage and term, the lowest and the highest step that one stage's tags name."""
 
     def __init__(self) -> None:
-        # A key holds one term for each stage.
-        self._ranges: dict[bytes, tuple[NDArray[np.uint32], NDArray[np.uint32]]] = {}
+        self._ranges: dict[tuple[int, int], tuple[int, int]] = {}  # by the offset of the stage, and the term
         self._unsaved_count = _UINT32_MAX  # the lowest `max_unsaved_steps` of any block
 
     def add_tags(self, tags: TagMatrix, unsaved_count: int) -> None:
         self._unsaved_count = min(self._unsaved_count, unsaved_count)
-        terms, steps = tags
-        if terms.shape[1] == 1:
-            self._extend_ranges(terms, steps.min(axis=1), steps.max(axis=1))
-            return
-        for term in np.unique(terms):
-            lowest = steps.min(axis=1, where=terms == term, initial=_UINT32_MAX)
-            self._extend_ranges(np.full_like(lowest, term), lowest, steps.max(axis=1, where=terms == term, initial=0))
+        terms, steps = np.broadcast_arrays(*tags)
+        is_start = np.ones(terms.shape, bool)  # of a run of batches with one term
+        is_start[:, 1:] = terms[:, 1:] != terms[:, :-1]
+        starts = np.flatnonzero(is_start)
+        bounds = (function.reduceat(steps.ravel(), starts) for function in (np.minimum, np.maximum))
+        for offset, term, lowest, highest in np.stack([starts // terms.shape[1], terms[is_start], *bounds], 1).tolist():
+            previous = self._ranges.get((offset, term), (lowest, highest))
+            self._ranges[offset, term] = min(previous[0], lowest), max(previous[1], highest)
 
     def are_all_valid(self, first_stage: int, versions: Mapping[int, SavedVersions]) -> bool:
         return all(
-            versions[stage].contains_range(*values, unsaved_count=self._unsaved_count * (stage > first_stage))
-            for terms, bounds in self._ranges.items()
-            for stage, values in enumerate(np.stack([np.frombuffer(terms, "<u4"), *bounds], 1).tolist(), first_stage)
+            versions[first_stage + offset].contains_range(
+                term, *steps, unsaved_count=self._unsaved_count * bool(offset)
+            )
+            for (offset, term), steps in self._ranges.items()
         )
-
-    def _extend_ranges(
-        self, terms: NDArray[np.uint32], lowest: NDArray[np.uint32], highest: NDArray[np.uint32]
-    ) -> None:
-        old_lowest, old_highest = self._ranges.setdefault(terms.tobytes(), (lowest, highest))
-        np.minimum(old_lowest, lowest, out=old_lowest)
-        np.maximum(old_highest, highest, out=old_highest)
 
 
 def read_tags(plan: Plan, block: StoredBlock, findings: Findings) -> TagMatrix | None:
