@@ -164,7 +164,7 @@ def _describe_stage(
     silent = [
         other
         for other in range(run.plan.stage_count)
-        if other not in revisions or time.monotonic() - revisions[other][1] > 2 * run.plan.failure_timeout_seconds
+        if other not in commit_records or time.monotonic() - revisions[other][1] > 2 * run.plan.failure_timeout_seconds
     ]
     if silent:
         return f"stage {silent[0]}, whose leader does not answer"
