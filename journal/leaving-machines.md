@@ -117,3 +117,19 @@ with the only copy. `Popen.wait` delays a `KeyboardInterrupt` by 0.25 s, which m
 
 The breakpoints found a second cause. On SIGTERM the supervisor started a thread that marked the slots, and that thread's first request imports the etcd client.
 A worker that was forked meanwhile inherited the held locks, and hung silently until it was killed. The supervisor now forks for that request, and has one thread.
+
+## A busy disk blocked the roster
+
+A machine once took 60 s to leave, under load, while another stage's pass held the interpreter lock. Its copies had gone to a disk that apparently had not joined the roster
+yet. A join asks every disk of a small roster whether it is present, and a busy process keeps its link open without replying. Leaders and leaving workers now
+give that request 8 F, after which the disk counts as silent, as it does after a closed link. With a pass of 55 s and a spare that must join, the exit took 19.6 s
+instead of 60.5 s (one run each, on three overloaded cores).
+
+## Waits that stay
+
+| Issue | Why no small change closes it |
+|---|---|
+| 500 | Without a quorum of the old roster, a later recovery could miss the new one. |
+| 510 | Removing the disks that have left sooner would shorten the window, but it starts before any replacement has joined. |
+| 502 | An emptied store looks like a new one. Only a wait at the start of every new job would help, and no length is provably enough. |
+| 503 | The true counters are on the disks, and the recovery is what reads them. |

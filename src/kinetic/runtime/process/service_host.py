@@ -6,6 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Any, Literal, TypeVar
 
@@ -16,6 +17,9 @@ from kinetic.protocol.records import CommitId, Roster
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.process.tracer import Tracer
 from kinetic.runtime.storage.versions import VersionService
+
+# In failure timeouts. A pass that holds the interpreter lock keeps its links open, but must not block the roster.
+_ROSTER_TIMEOUTS = 8
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -57,7 +61,14 @@ class ServiceHost(ABC):
         self._start_task(self.versions.copy_version(address, request), on_result)
 
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
-        self._start_task(self.versions.write_roster(address, roster), on_result)
+        async def write_with_timeout() -> str | None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    return await self.versions.write_roster(address, roster)
+            return None
+
+        timeout_seconds = _ROSTER_TIMEOUTS * self._plan.failure_timeout_seconds
+        self._start_task(write_with_timeout(), on_result)
 
     def check_versions(
         self,
