@@ -14,6 +14,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     FORMAT_VERSION,
     JOB_KEY,
+    STANDBY_SLOT,
     TAG,
     WORKER_PREFIX,
     Commit,
@@ -200,7 +201,7 @@ class SyntheticRun:
     def lend_follower(self, lender, borrower):
         self.change_replicas(lender, [1], time_share=0.5)
         follower = self.get_reports(lender)[1]
-        guest = replace(follower, member=replace(follower.member, slot=1000 + lender))
+        guest = replace(follower, member=replace(follower.member, slot=STANDBY_SLOT))
         self.change_commit_record(borrower, replicas=(*self.get_reports(borrower), guest))
 
     def get_reports(self, stage):

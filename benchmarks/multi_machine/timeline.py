@@ -47,7 +47,7 @@ def read_sample(run: Run) -> dict:
         "loss": commit_records[max(commit_records)].metrics.get("loss") if is_started else None,
         "terms": [commit_record.term for commit_record in commit_records.values()],
         "replica_counts": [len(commit_record.replicas) for commit_record in commit_records.values()],
-        "guest_count": sum(run.plan.is_guest(replica.member.slot) for replica in replicas),
+        "guest_count": sum(replica.member.is_standby for replica in replicas),
         "lagging_stages": [stage for stage, commit_record in commit_records.items() if commit_record.is_lagging],
         "delay_steps": commit_records[0].metrics.get("delay_steps") if is_started else None,
         "pauses": Counter(replica.pause for replica in replicas if replica.pause),

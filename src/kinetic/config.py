@@ -65,7 +65,8 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
     # "tree" merges gradient sums and relays weights at some followers, which relieves the leader's link but adds a hop.
     reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
-    move_workers: bool = True  # lend followers to a slow stage, with two or more replicas
+    move_workers: bool = True  # keep standbys of each stage in other stages' workers and in spares
+    spares: Annotated[int, Meta(ge=0, le=256)] = 0  # of `kinetic train`; on a cluster, any further worker is a spare
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.5 on one machine, 0.25 with etcd, or more for a large stage
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores

@@ -218,6 +218,7 @@ class ModelProfile(Struct, frozen=True):
     has_trained_weights: bool = False  # whether they are from `model.initial_weights` or have trained spectra
     parameter_counts: list[int] | None = None  # the results of `Model.count_parameters`
     state_bytes: int = 0  # an estimated upper bound of the largest `StageOptimizer.dump_state` result
+    needs_sole_replica: bool = False  # each pass of the only replica changes buffers that the next one reads
     target_variance: float | None = None  # see `measure_target_variance`; `create_job` sets it
     chain: dict[str, Any] | None = None  # the fields of a `ChainProfile` of the PyTorch back end
     signatures: bytes | None = None  # the encoded `StageSignature` of each stage of a PyTorch model

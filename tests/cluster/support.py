@@ -247,7 +247,7 @@ class Job:
         )
 
     def count_own_replicas(self, commit_record):
-        return sum(not self.run.plan.is_guest(member.slot) for member in commit_record.get_members())
+        return sum(not member.is_standby for member in commit_record.get_members())
 
     def get_pids(self, stage):
         """Return the process ids of the stage's replicas, the leader's first."""

@@ -18,7 +18,7 @@ def start_spare(job, name):
 
 
 def list_own_members(job, record):
-    return {member for member in record.get_members() if not job.run.plan.is_guest(member.slot)}
+    return {member for member in record.get_members() if not member.is_standby}
 
 
 def wait_for_own_members(job):

@@ -6,7 +6,7 @@ from tests.cluster.support import slow_processes, write_shards
 
 
 def list_working_guests(commit_record):
-    return [report for report in commit_record.replicas if report.member.slot >= 2 and report.forward_count > 20]
+    return [report for report in commit_record.replicas if report.member.is_standby and report.forward_count > 20]
 
 
 @pytest.mark.parametrize("stage", [0, 3])

@@ -49,7 +49,7 @@ def install_kill_in_pass() -> None:
     def divide_cycle_with_target(router, followers, capacities, divide_cycle=Router._divide_cycle):
         """On a loaded machine a worker may get no batches, so shares are equal while one is waiting to be killed."""
         if any(psutil.pid_exists(int(path.name.removeprefix("kill-"))) for path in directory.glob("kill-*")):
-            equal = [float(item.is_present and not router._plan.is_guest(item.rank)) for item in followers]
+            equal = [float(item.is_present and not item.report.member.is_standby) for item in followers]
             capacities = equal if any(equal) else capacities
         return divide_cycle(router, followers, capacities)
 

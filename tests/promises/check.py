@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 from pyroaring import BitMap
 
-from kinetic.protocol.records import Commit, CommitId
+from kinetic.protocol.records import STANDBY_SLOT, Commit, CommitId
 from tests.promises import events
 from tests.promises.lineage import Violation, build_lineages, check_tags, replay_lineage
 
@@ -202,7 +202,7 @@ class Checker:
                 value, previous = getattr(replica, name), latest[key]
                 self.figures[name] += value - previous if value >= previous else value
                 latest[key] = value
-        self.figures["guest_sample_count"] = sum(plan.is_guest(replica.slot) for replica in replicas)
+        self.figures["guest_sample_count"] = sum(replica.slot == STANDBY_SLOT for replica in replicas)
         self.figures["shedding_sample_count"] = sum(replica.is_shedding for replica in replicas)
 
     def _check_checkpoints(self) -> Iterator[Violation]:

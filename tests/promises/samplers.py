@@ -89,7 +89,7 @@ class CommitRecordSampler:
             previous = self._commit_records.get(stage)
             if not previous or (previous.term, previous.commit) != (commit_record.term, commit_record.commit):
                 pins = None if previous and previous.pins == commit_record.pins else commit_record.pins
-                is_led_by_guest = run.plan.is_guest(commit_record.leader.slot)
+                is_led_by_guest = commit_record.leader.is_standby
                 changes.append(
                     events.CommitRecordChange(stage, commit_record.term, commit_record.commit, pins, is_led_by_guest)
                 )

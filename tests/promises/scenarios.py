@@ -204,7 +204,7 @@ def inject_random_faults(run: Run, launcher_pid: int, duration_s: float) -> dict
 
 
 def count_guests(run: Run, stage: int) -> int:
-    return sum(run.plan.is_guest(member.slot) for member in run.read_commit_records()[stage].get_members())
+    return sum(member.is_standby for member in run.read_commit_records()[stage].get_members())
 
 
 def lend_workers(run: Run, launcher_pid: int, duration_s: float) -> dict[str, Any]:
@@ -266,13 +266,11 @@ def slow_stage_until(run: Run, stage: int, predicate: Callable[[], bool], timeou
 def inject_fault_under_lag(run: Run, launcher_pid: int, generator: random.Random, actions: Sequence[str]) -> str:
     """Slow a stage until a guest leads it, inject a fault, and let it recover under lag. Describe the fault."""
     stage = generator.randrange(run.plan.stage_count)
-    slow_stage_until(
-        run, stage, lambda: run.plan.is_guest(run.read_commit_records()[stage].leader.slot), LOAN_TIMEOUT_S
-    )
+    slow_stage_until(run, stage, lambda: run.read_commit_records()[stage].leader.is_standby, LOAN_TIMEOUT_S)
     commit_record, workers = run.read_commit_records()[stage], run.read_workers()
-    guests = [member for member in commit_record.get_members() if run.plan.is_guest(member.slot)]
+    guests = [member for member in commit_record.get_members() if member.is_standby]
     targets = {
-        "guest leader" if run.plan.is_guest(commit_record.leader.slot) else "leader": [commit_record.leader],
+        "guest leader" if commit_record.leader.is_standby else "leader": [commit_record.leader],
         "guests": guests,
     }
     target = generator.choice([name for name, members in targets.items() if members])

@@ -204,9 +204,14 @@ def install_tracer() -> None:
         return _TracedReducer(create_reducer(config))
 
     def create_traced_snapshot(
-        driver: Driver, commit_id: CommitId, state: StageState, dump_state: Callable[..., Tensors], on_result: Any
+        driver: Driver,
+        stage: int,
+        commit_id: CommitId,
+        state: StageState,
+        dump_state: Callable[..., Tensors],
+        on_result: Any,
     ) -> None:
-        create_snapshot(driver, commit_id, state, lambda: dump_state(commit_id), on_result)
+        create_snapshot(driver, stage, commit_id, state, lambda: dump_state(commit_id), on_result)
 
     stage_builder.create_job_model, worker.create_job_reducer = create_traced_model, create_traced_reducer
     Driver.create_snapshot = create_traced_snapshot

@@ -68,7 +68,7 @@ class Cluster:
         self.overdue_addresses = set()  # of the replicas whose batches a leader has ever had run elsewhere
         self.reroutable_count = 0  # the sum of the incomplete batches at the times when a replica became overdue
         self._overdue_by_stage = {}
-        self.guest_counts = Counter()  # by the stage that they joined
+        self.standby_pass_counts = Counter()  # by stage
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
@@ -220,11 +220,11 @@ class Cluster:
     def _handle_commit_record(self, stage, commit_record):
         previous_commit_record, self.commit_records[stage] = self.commit_records.get(stage), commit_record
         if (
-            self.plan.is_guest(commit_record.leader.slot)
+            commit_record.leader.is_standby
             and previous_commit_record
             and commit_record.term > previous_commit_record.term
         ):
-            self.statistics["terms of guests"] += 1
+            self.statistics["terms of standbys"] += 1
         self.checkers.check_commit_record(stage, previous_commit_record, commit_record)
         if commit_record.commit and (
             not previous_commit_record or commit_record.commit != previous_commit_record.commit

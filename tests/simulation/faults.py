@@ -197,15 +197,6 @@ class Faults:
             for slot in self._list_free_slots(stage):
                 self.start_spare(stage, slot)
 
-    def inject_loan(self, seconds):
-        """Lend followers to any stage, as a broker with outdated loads might."""
-        broker, stage = self._choose_machine().process, self._choose_machine().stage
-        for machine in self._choose_machines() if broker and self._cluster.plan.lends_workers else ():
-            if machine.stage != stage:
-                link = broker.open_link(machine.address)
-                link.send(messages.Lend(stage, self._random.choice([0.5, 1.0])))
-                self._call_at_end(2 * seconds, link.close)
-
     def inject_replacement(self, seconds):
         """Start a spare in the slot of a replica that is still running. That one is later removed, or else evicted."""
         machine = self._choose_machine()

@@ -69,18 +69,18 @@ class NodeHost:
 
         self._cluster.store.start_swap(self.process, (key, revision, value, guards), handle_swap)
 
-    def create_snapshot(self, commit_id, state, dump_state, on_result):
+    def create_snapshot(self, stage, commit_id, state, dump_state, on_result):
         self.run_step(lambda: ((self.stage, commit_id), encode_version(state, dump_state())), on_result)
 
     def serve_snapshot(self, snapshot, on_result):
-        self.process.files.snapshot = snapshot
+        self.process.files.snapshots[self.stage] = snapshot
         on_result(compute_checksum(snapshot[1]))
 
     def release_snapshot(self, snapshot):
-        if self.process.files.snapshot is snapshot:
-            self.process.files.snapshot = None
+        if self.process.files.snapshots.get(self.stage) is snapshot:
+            del self.process.files.snapshots[self.stage]
 
-    def load_version(self, commit, addresses, on_result, *, is_pin):
+    def load_version(self, stage, commit, addresses, on_result, *, is_pin):
         def handle_file(data):
             on_result(decode_version(data)[1] if data else f"no valid copy at {', '.join(addresses)}")
 

@@ -17,7 +17,7 @@ def start_cluster(stage_count, replica_count, speed_spread=1.0, **changes):
     settings = {"pass_seconds": 0.0025, "step_seconds": 0.0003, "latency_seconds": 0.001, "commit_seconds": 0.1}
     settings |= {"microbatch_count": 10**8, "failure_timeout_seconds": 1.5, "max_staleness_steps": 2000}
     settings |= {"batches_per_step": 2 * replica_count, "reduction": "tree" if replica_count >= 8 else "leader"}
-    settings |= {"stage_count": stage_count, "replica_count": replica_count, "lends_workers": True}
+    settings |= {"stage_count": stage_count, "replica_count": replica_count, "has_standbys": True}
     cluster, random = create_cluster(**settings | changes), Random(0)
     for machine in cluster.machines:
         machine.slowdown = speed_spread ** random.random()
@@ -40,14 +40,14 @@ def measure_goodput(cluster, seconds):
     return (count_saved_batches() - count) / seconds
 
 
-def measure_schedule(options, name, lends_workers):
+def measure_schedule(options, name, has_standbys):
     cluster = start_cluster(
-        options.stages, options.replicas, options.spread, pass_seconds=options.pass_seconds, lends_workers=lends_workers
+        options.stages, options.replicas, options.spread, pass_seconds=options.pass_seconds, has_standbys=has_standbys
     )
     for interval in build_schedule(name, options.stages, options.replicas, options.seconds, seed=0):
         for seconds, factor in ((interval.start_s, interval.factor), (interval.end_s, 1 / interval.factor)):
             cluster.scheduler.call_later(seconds, scale_slowdown, cluster, interval.slots[0][0], factor)
-    return measure_goodput(cluster, options.seconds), sum(cluster.guest_counts.values())
+    return measure_goodput(cluster, options.seconds), sum(cluster.standby_pass_counts.values())
 
 
 def main():

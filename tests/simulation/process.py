@@ -3,13 +3,16 @@
 from collections import deque
 
 import msgspec
+from msgspec.structs import replace
 
-from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.procedures import Procedure
-from kinetic.protocol.records import WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
+from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
 from kinetic.protocol.recovery.coordinator import Coordinator
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
+from kinetic.protocol.standby.builder import StandbyBuilder
+from kinetic.protocol.standby.group import NodeGroup
+from kinetic.protocol.standby.placement import Placement, place_standbys
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
@@ -146,7 +149,10 @@ class Process:
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
         self._register_worker()
         self.node = NodeHost(cluster, self, machine.stage, self.member).node
-        self._group, self._slot_check = NodeGroup(self.node, self._build_guest), SlotCheck(cluster, self)
+        has_standbys = cluster.plan.has_standbys and cluster.plan.stage_count > 1
+        placement = place_standbys(cluster.plan, machine.stage, machine.slot) if has_standbys else Placement([], 0)
+        builder = StandbyBuilder(self.node.context, placement, self._build_standby, 0.0)
+        self._group, self._slot_check = NodeGroup(self.node, builder), SlotCheck(cluster, self)
 
     @property
     def hosts(self):
@@ -213,10 +219,9 @@ class Process:
         self.queue_event(int)
         return is_ready
 
-    def _build_guest(self, stage, member):
-        self._cluster.guest_counts[stage] += 1
-        self.passes.add_work(1)
-        return NodeHost(self._cluster, self, stage, member).node
+    def _build_standby(self, stage):
+        self.passes.add_work(self._scenario.build_seconds / self._scenario.pass_seconds)
+        return NodeHost(self._cluster, self, stage, replace(self.member, slot=STANDBY_SLOT)).node
 
     def _resume(self):
         if self.is_paused and self.scheduler.now >= self._paused_until:

@@ -66,7 +66,7 @@ def run_with_faults(cluster):
     """Inject faults from a random subset of the fault types, and request checkpoints among them."""
     random, faults = cluster.random, StoreFaults(cluster)
     names = random.sample(FAULT_NAMES, random.randint(1, len(FAULT_NAMES))) + ["crash"] * random.randint(0, 2)
-    names += ["loan"] * random.randint(0, 2) * cluster.plan.lends_workers
+    names += ["slow_stage"] * random.randint(0, 2) * cluster.plan.has_standbys
     if random.random() < 0.5:
         names += random.choices(STORE_FAULT_NAMES, k=1 + len(names) // random.choice([2, 5]))
     scale = max(1.0, cluster.scenario.estimate_step_seconds())
@@ -99,7 +99,7 @@ def run_with_long_faults(cluster):
 
 
 def run_with_moving_lag(cluster):
-    """Slow one stage after another, so that followers are lent and recalled. In most runs, faults interrupt that."""
+    """Slow one stage after another, so that standbys start and stop. In most runs, faults interrupt that."""
     random, faults = cluster.random, Faults(start_training(cluster))
     names = random.sample(FAULT_NAMES, random.choice([0, 1, 3, 10]))
     scale = max(1.0, 10 * cluster.scenario.estimate_step_seconds())
@@ -150,7 +150,7 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     if plan.rule == "delayed":  # sums of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
     if not (
-        slow_machine.is_contended or (has_slow_replica and plan.lends_workers)
+        slow_machine.is_contended or (has_slow_replica and plan.has_standbys)
     ):  # else its stage lags during a handover
         cluster.checkers.window.end_lag()
     if random.random() < 0.5:
@@ -158,10 +158,13 @@ def run_without_failures(cluster, *, has_slow_replica=False):
         cluster.request_checkpoint()
         await_checkpoint(cluster)
     finish_job(cluster)
-    if cluster.guest_counts and not has_slow_replica:
-        raise Violation("election", f"stages {sorted(cluster.guest_counts)} borrowed workers without a slow replica")
+    if cluster.standby_pass_counts and not has_slow_replica:
+        raise Violation(
+            "election", f"stages {sorted(cluster.standby_pass_counts)} used standbys without a slow replica"
+        )
     for stage, commit_record in cluster.commit_records.items():
-        if commit_record.term > 1 + (slow_machine.is_contended and stage == slow_machine.stage):
+        may_hand_over = slow_machine.is_contended or (has_slow_replica and plan.has_standbys)
+        if commit_record.term > 1 + (may_hand_over and stage == slow_machine.stage):
             raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
     handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     scenario, slowdown = cluster.scenario, slow_machine.slowdown
@@ -199,15 +202,22 @@ def run_with_cutoff(cluster, stage):
 def measure_upstream_seconds(cluster, stage):
     """Return the time until the stages before `stage` have saved the updates of the whole job.
 
-    While one of them lends processes, time counts at the rate at which its other processes can run a step.
+    While processes of one of them serve standbys, time counts at the rate at which its other processes can run a step.
     """
     plan, histories = cluster.plan, cluster.checkers.histories[:stage]
     seconds, polled_at = 0.0, cluster.scheduler.now
 
     def is_saved():
         nonlocal seconds, polled_at
-        lent_count = max(sum(len(item.hosts) > 1 for item in cluster.get_processes(index)) for index in range(stage))
-        rate = plan.get_share(plan.replica_count) / plan.get_share(plan.replica_count - lent_count)
+        shared_count = max(
+            sum(item.node.replica.time_share < 1 for item in cluster.get_processes(index) if item.node)
+            for index in range(stage)
+        )
+        rate = (
+            plan.get_share(plan.replica_count)
+            / plan.get_share(plan.replica_count - shared_count)
+            / (1 + (shared_count == plan.replica_count))
+        )
         seconds, polled_at = seconds + rate * (cluster.scheduler.now - polled_at), cluster.scheduler.now
         return all(history.applied.bit_count() == plan.batch_count for history in histories)
 
@@ -359,7 +369,7 @@ def start_run(scenario, random, is_tracing):
         stage, fault_name = random.randrange(plan.stage_count), random.choice(REPLICA_FAULT_NAMES)
         run_with_broken_replica(cluster, stage, fault_name, is_leader=random.random() < 0.6)
         return cluster, "runs with a broken replica"
-    if 0.46 <= draw < 0.6 and plan.lends_workers and plan.stage_count > 1:
+    if 0.46 <= draw < 0.6 and plan.has_standbys and plan.stage_count > 1:
         run_with_moving_lag(cluster := create_cluster(microbatch_count=3 * plan.microbatch_count))
         return cluster, "runs with moving lag"
     cluster = create_cluster()
@@ -395,7 +405,7 @@ def _run_job_and_restores(random, is_tracing):
     while True:
         check_audit(cluster)
         statistics.update(cluster.statistics)
-        statistics["guests"] += cluster.guest_counts.total()
+        statistics["passes of standbys"] += cluster.standby_pass_counts.total()
         statistics["checkpoints"] += len(cluster.checkpoints)
         statistics["failovers"] += sum(
             (item.term - 1) % UNCOMMITTED_TERMS_MAX for item in cluster.commit_records.values() if not item.is_vacant

@@ -58,7 +58,7 @@ def run_size(stage_count, replica_count, *, seed=0, fault_count=40):
         microbatch_count=2 * replica_count * (300 + 4 * stage_count),
         durable_copies=3,
         reduction="tree" if replica_count >= _TREE_REPLICAS_MIN else "leader",
-        lends_workers=True,
+        has_standbys=True,
         interim_backlog_steps=10,
         failure_timeout_seconds=1.5,
     )

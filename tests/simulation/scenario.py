@@ -39,6 +39,7 @@ class Scenario:
     host_count: int = 1000
     pass_seconds: float = 0.02  # of a forward or a backward pass
     step_seconds: float = 0.001
+    build_seconds: float = 0.001  # of a standby
     jitter: float = 0.1  # the largest relative deviation of those durations
     weights_bytes: int = 2000  # also of each contribution
     activation_bytes: int = 1000
@@ -152,5 +153,5 @@ def draw_scenario(random):
     step_count = _PROCESS_SECONDS_MAX / worker_count / seconds / (stage_count if is_tight else 1)
     batch_count = min(batch_count, max(3, round(step_count)) * batches_per_step - random.randrange(batches_per_step))
     count = scenario.plan.first_microbatch + batch_count * batch_microbatches - random.randrange(batch_microbatches)
-    lends_workers = scenario.plan.has_predictor(0) and replica_count > 1 and random.random() < 0.8
-    return change_scenario(scenario, microbatch_count=count, lends_workers=lends_workers)
+    has_standbys = scenario.plan.has_predictor(0) and random.random() < 0.8
+    return change_scenario(scenario, microbatch_count=count, has_standbys=has_standbys)

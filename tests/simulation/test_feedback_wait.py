@@ -54,7 +54,7 @@ def test_short_lead_before_a_slow_stage_does_not_limit_the_lead_in_an_outage(
     states, monkeypatch, replica_count, lead_limit, expected_steps
 ):
     monkeypatch.setattr(FakeOptimizer, "get_lead_limit", lambda _: lead_limit)
-    limits = {"has_lag_limit": True, "max_staleness_steps": 50, "lends_workers": False}
+    limits = {"has_lag_limit": True, "max_staleness_steps": 50, "has_standbys": False}
     cluster = start_training(create_cluster(replica_count=replica_count, microbatch_count=3200, **limits))
     for machine in cluster.get_machines(2):
         machine.slowdown = 8

@@ -9,7 +9,7 @@ from tests.simulation.lending import scale_slowdown, start_cluster
 
 class Job:
     def __init__(self, replica_count, **changes):
-        self.cluster = start_cluster(3, replica_count, pass_seconds=0.02, lends_workers=False, **changes)
+        self.cluster = start_cluster(3, replica_count, pass_seconds=0.02, has_standbys=False, **changes)
         self.run_for = self.cluster.scheduler.run_for
         step = self.get_step()
         self.run_for(8)

@@ -1,10 +1,9 @@
-"""Earlier stages train to a declared limit in front of any slow stage, also with lending. All times are simulated."""
+"""Earlier stages train to a declared limit in front of any slow stage, also with standbys. All times are simulated."""
 
 import pytest
 
 from tests.simulation.faults import Faults
-from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
-from tests.simulation.process import Process
+from tests.simulation.lending import measure_goodput, start_cluster
 from tests.simulation.progress import run_for
 from tests.simulation.runs import finish_job, run_with_slow_stage, start_training
 from tests.simulation.scenario import create_cluster
@@ -41,12 +40,12 @@ def test_window_binds_before_a_stage_that_is_less_than_twice_as_slow():
 
 @pytest.mark.parametrize("is_slow_from_start", [True, False])
 @pytest.mark.parametrize("seed", range(3))
-def test_window_stays_open_before_a_slow_stage_that_borrows_workers(seed, is_slow_from_start):
-    settings = {"replica_count": 4, "microbatch_count": 1800, "lends_workers": True}
+def test_window_stays_open_before_a_slow_stage_that_uses_standbys(seed, is_slow_from_start):
+    settings = {"replica_count": 4, "microbatch_count": 1800, "has_standbys": True}
     settings["outruns_slower_stages"] = is_slow_from_start
     baseline, cluster = (create_cluster(seed, **settings) for _ in range(2))
     run_with_slow_stage(baseline, cluster, 1, is_slow_from_start=is_slow_from_start)
-    assert cluster.guest_counts[1]
+    assert cluster.standby_pass_counts[1]
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])
@@ -74,18 +73,9 @@ def test_earlier_stages_stop_at_the_documented_lead_or_for_their_own_true_gradie
     cluster.checkers.pushback.check_upstream_at_limit(2)
 
 
-def test_chain_trains_while_a_guest_is_built(monkeypatch):
-    build_guest = Process._build_guest
-
-    def build_guest_slowly(process, *arguments):
-        process.passes.add_work(25 / cluster.scenario.pass_seconds)
-        return build_guest(process, *arguments)
-
-    monkeypatch.setattr(Process, "_build_guest", build_guest_slowly)
-    cluster = start_cluster(3, 2)
-    goodput = measure_goodput(cluster, 3)
-    scale_slowdown(cluster, 1, 10)
-    run_for(cluster, 5)
-    assert cluster.guest_counts[1]
-    scale_slowdown(cluster, 1, 0.1)
-    assert min(measure_goodput(cluster, 3) for _ in range(6)) > 0.3 * goodput  # each lender has one of two replicas
+def test_slow_build_of_standbys_takes_a_small_share_of_the_time():
+    goodput = measure_goodput(start_cluster(3, 2, pass_seconds=0.02), 3)
+    cluster = start_cluster(3, 2, pass_seconds=0.02, build_seconds=5)
+    cluster.scheduler.run_for(5)
+    assert all(len(process.hosts) == 2 for process in cluster.get_processes())
+    assert measure_goodput(cluster, 30) > 0.95 * goodput

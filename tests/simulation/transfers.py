@@ -21,7 +21,7 @@ class FileService:
     def __init__(self, cluster, process):
         self._cluster, self._process = cluster, process
         self._file_bytes = get_file_bytes(cluster.scenario)
-        self.snapshot = None  # the key and the data of the version that is being committed
+        self.snapshots = {}  # by stage, the key and the data of the version that is being committed
 
     def accept_link(self, link, message):
         def send_reply(value):
@@ -33,7 +33,12 @@ class FileService:
     def copy_version(self, address, request, on_result):
         def handle_reply(result):
             result = result or CopyResult(error="the link has closed")
-            on_result(replace(result, is_snapshot_lost=bool(result.error) and not (request.sources or self.snapshot)))
+            on_result(
+                replace(
+                    result,
+                    is_snapshot_lost=bool(result.error) and not (request.sources or request.stage in self.snapshots),
+                )
+            )
 
         self._call_service(address, ("serve_copy", request, self._process.address), handle_reply)
 
@@ -106,7 +111,8 @@ class FileService:
         self._call_later(self._process.machine.read_seconds, on_data, self._process.disk.files.get(key))
 
     def serve_snapshot(self, key, on_data):
-        self._call_later(0, on_data, self.snapshot[1] if self.snapshot and self.snapshot[0] == key else None)
+        snapshot = self.snapshots.get(key[0])
+        self._call_later(0, on_data, snapshot[1] if snapshot and snapshot[0] == key else None)
 
     def serve_copy(self, request, requester, on_result):
         key, on_data = (request.stage, request.id), partial(self.start_write, request, on_result)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.records import (
+    STANDBY_SLOT,
     WORKER_PREFIX,
     Commit,
     CommitId,
@@ -114,9 +115,9 @@ def test_slot_whose_holder_serves_another_slot_is_refilled(table):
     assert table.poll_slots(9) == Slot(1, 1)
 
 
-def test_guest_of_another_stage_keeps_its_own_slot(table):
-    table.members[Slot(0, 5)] = replace(table.members.pop(Slot(1, 1)), slot=5)
-    assert table.poll_slots(12) is None
+def test_standby_that_serves_a_stage_does_not_keep_the_slot_of_its_dead_worker(table):
+    table.members[Slot(1, 1)] = replace(table.members[Slot(0, 1)], slot=STANDBY_SLOT)
+    assert table.poll_slots(12) == Slot(1, 1)
 
 
 def test_spare_replaces_a_live_worker_only_if_the_job_needs_its_failure_domain(table):
@@ -316,10 +317,10 @@ def test_replacement_takes_a_dead_stage_despite_another_dead_stage_or_a_repair(
     assert slot == Slot(0, 0)
 
 
-def test_worker_moves_to_a_stage_whose_last_leader_was_a_guest(table):
-    """That stage's record lists the guest forever, which must not hide the heartbeats of the guest's own stage."""
+def test_worker_moves_to_a_stage_whose_last_leader_was_a_standby(table):
+    """That stage's record lists the standby forever, which must not hide the heartbeats of its host's own stage."""
     own_members = {slot: member for slot, member in table.members.items() if slot.stage == 0}
-    table.members = own_members | {Slot(1, 3): replace(own_members[Slot(0, 1)], slot=3)}
+    table.members = own_members | {Slot(1, 3): replace(own_members[Slot(0, 1)], slot=STANDBY_SLOT)}
     table.write_heartbeats(range(2), step=5)
     table.members, table.spare = own_members, SlotFinder(table.store, PLAN, "worker1", None)
     assert table.spare.claim_slot("b") == Slot(0, 1)

@@ -43,7 +43,7 @@ class Cluster:
         self.number += 1
         self.expected = np.random.default_rng(self.number).integers(0, 255, byte_count, np.uint8)
         commit_id, tensor = CommitId(1, self.number), self.expected.copy()
-        snapshot = self.leader.create_snapshot(7, commit_id, StageState(), {"tensor": tensor})
+        snapshot = self.snapshot = self.leader.create_snapshot(7, commit_id, StageState(), {"tensor": tensor})
         tensor[:] = 0  # the next step
         sha256 = self.loopback.run(self.leader.publish_snapshot(snapshot))
         return CopyRequest(7, commit_id, sha256, (), b"block%d" % self.number, CommitId(1, self.number - 1), ())
@@ -60,7 +60,7 @@ class Cluster:
         np.testing.assert_array_equal(self.load_version(request, index)["tensor"], self.expected)
 
     def wait_for_cleanup(self):
-        self.leader.release_snapshot()
+        self.leader.release_snapshot(self.snapshot)
         self.loopback.wait_until(lambda: not list(self.directory.rglob("*.partial")))
 
 

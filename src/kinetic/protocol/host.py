@@ -131,6 +131,7 @@ class Host(StoreHost, Protocol):
 
     def create_snapshot(
         self,
+        stage: int,
         commit_id: CommitId,
         state: StageState,
         dump_state: Callable[[], Tensors],
@@ -139,7 +140,7 @@ class Host(StoreHost, Protocol):
         """Encode a version file, calling `dump_state` in the queue of `run_step`. The result is a handle of it."""
 
     def serve_snapshot(self, snapshot: Any, on_result: Callable[[str], None]) -> None:
-        """Let disks pull this file instead of the previous one. The result is its SHA-256."""
+        """Let disks pull this file instead of the previous one of its stage. The result is its SHA-256."""
 
     def release_snapshot(self, snapshot: Any) -> None: ...
 
@@ -153,7 +154,13 @@ class Host(StoreHost, Protocol):
         """Ask the disk at `address` which of these version files it holds. The result is None without an answer."""
 
     def load_version(
-        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
+        self,
+        stage: int,
+        commit: Commit,
+        addresses: Sequence[str],
+        on_result: Callable[[Tensors | str], None],
+        *,
+        is_pin: bool,
     ) -> None:
         """Pull the commit's file from any of `addresses` and verify it. A string says why no copy was usable.
 

@@ -88,9 +88,10 @@ class Sync(_Message):
     common_cut: int  # see `CommitRecord`; 0 if there is none
     routing: Routing
     is_lagging: bool
-    may_shed: bool  # the stage lags although its guests are counted
+    may_shed: bool  # the stage lags although its active standbys are counted
     upstream_contention: float  # the previous stage's `ReplicaReport.usual_contention`; infinite if unknown
     downstream: list[str]  # the addresses of the next stage's replicas
+    downstream_standbys: list[str]  # of its idle standbys
     is_downstream_reachable: bool  # from any replica
     is_downstream_stalled: bool  # the next stage's heartbeat is overdue, as when a pass holds the interpreter lock
     is_store_silent: bool  # the leader's heartbeats do not reach the store
@@ -165,37 +166,6 @@ class WeightsReply(_Message):
     weights: Weights | None
 
 
-# Lending: from each leader to the broker, and from the broker to each follower whose time it lends.
-
-
-class ReplicaSpeed(Struct, array_like=True, gc=False):
-    address: str
-    capacity: float  # batches a second with all of its process's time; 0 when unknown
-    slowdown: float
-    is_active: bool  # it gets batches, so its capacity is current
-    is_guest: bool
-    is_lendable: bool  # it is neither the leader nor a relay
-
-
-class StageLoad(_Message):
-    stage: Index
-    term: int
-    replicas: list[ReplicaSpeed]
-    has_work: bool
-    is_urgent: bool  # the stage's capacity has changed markedly, or it has guests
-
-
-class Lend(_Message):
-    """Sets the share of the receiver's time that `stage` gets. At 0 its guest drains, and then it closes the link."""
-
-    stage: Index
-    time_share: float
-
-
-class LoanRefusal(_Message):
-    """The sender serves only its own stage."""
-
-
 Message = (
     OpenHop
     | Forward
@@ -215,7 +185,4 @@ Message = (
     | Receipt
     | WeightsRequest
     | WeightsReply
-    | StageLoad
-    | Lend
-    | LoanRefusal
 )

@@ -8,7 +8,7 @@ from functools import partial
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageModel, SumReducer
-from kinetic.protocol.context import Context, LocalLink
+from kinetic.protocol.context import Context, LocalLink, ignore_event
 from kinetic.protocol.host import Host, Link
 from kinetic.protocol.ledger import EMPTY_IDS, encode_ids
 from kinetic.protocol.messages import Assign, Handover, Join, Message, OpenHop, Report, Subscribe, Sync, WeightsRequest
@@ -27,7 +27,7 @@ _LEADERLESS_TIMEOUTS = 3  # longer than an election, so that a stage keeps its b
 
 
 class Node:
-    """Hosts drive it through a `lending.group.NodeGroup`."""
+    """Hosts drive it through a `standby.group.NodeGroup`."""
 
     def __init__(
         self,
@@ -58,8 +58,10 @@ class Node:
         self.leader: Leader | None = None
         self.is_slot_contested = False  # another worker has asked to join in this node's slot
         self._relay: Relay | None = None
-        self.may_lead: Callable[[], bool] = lambda: True
-        self._election = Election(context, self._follow_leader, self._start_term, lambda: self.may_lead())
+        self.is_idle = False  # it is an idle standby that hears its leader, and needs no call of `advance`
+        self.batch_share = 0.0  # of the stage's batches
+        self.on_share_change: Callable[[], None] = ignore_event
+        self._election = Election(context, self._follow_leader, self._start_term)
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
         self._sync: Sync | None = None  # the newest on `_leader_link`
@@ -71,25 +73,10 @@ class Node:
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
 
-    @property
-    def is_candidate(self) -> bool:
-        """Whether this node leads, or may be about to."""
-        return self.leader is not None or self._election.is_claiming
-
-    @property
-    def is_idle(self) -> bool:
-        """Whether closing this node would lose no work."""
-        replica, sync, address = self.replica, self._sync, self.context.member.address
-        if self.is_candidate or replica.is_busy or not replica.is_drained:
-            return False
-        if replica.is_stranded or not (sync and replica.term):
-            return replica.is_stranded or not replica.term
-        is_routed = sync.routing.list_counts()[sync.routing.addresses.index(address)]
-        has_unsaved_completion = isinstance(replica.inbox, SourceInbox) and replica.inbox.complete
-        return not (is_routed or has_unsaved_completion or sync.parent == address or self._relay)
-
     def get_states(self) -> dict[str, str | None]:
         """Return what a trace shows of this node, by track."""
+        if self.is_idle:
+            return {}
         leader, role = self.leader, "leader" if self.leader else "relay" if self._relay else "follower"
         return {
             "role": f"{role} in term {self.replica.term}{', lagging' if leader and leader.is_lagging else ''}",
@@ -106,14 +93,12 @@ class Node:
         """Take a link that another worker has opened with `message`, or close it if this node is not what it seeks."""
         replica, leader = self.replica, self.leader
         match message:
-            case OpenHop() | Join() | Subscribe() | WeightsRequest() if message.stage != self.context.stage:
-                link.close()
             case OpenHop() if isinstance(replica.inbox, HopInbox) and not replica.is_stranded:
                 replica.inbox.add_link(link)
             case WeightsRequest():
                 replica.history.answer_request(link, message)
             # A sole replica updates the model's buffers in sequence, so it admits no second one.
-            case Join() if self.context.plan.replica_count == 1 and not isinstance(link, LocalLink):
+            case Join() if self._contests_slot(message.replica.member) and not isinstance(link, LocalLink):
                 self.is_slot_contested = True
                 link.close()
             case Join() if leader:
@@ -132,11 +117,13 @@ class Node:
         if self.leader and self.leader.should_resign():
             self._end_term("this leader cannot step, read its snapshot, or reach the store, disks or its successor")
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
+        if replica.is_stranded:
+            self._update_share()
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
             self._election.poll_store(is_leader_heard=False)
-        elif sync.is_store_silent or now - self.synced_at > 2 * plan.heartbeat_seconds:
+        elif sync.is_store_silent or now - self.synced_at > (2 + self.is_idle) * plan.heartbeat_seconds:
             self._election.poll_store(
                 is_leader_heard=True
             )  # so that the commit record's silence is known when the link closes
@@ -178,21 +165,22 @@ class Node:
         self._send_due_report()
         return not self.leader or self.leader.prepare_exit()
 
-    def close(self) -> None:
-        """Leave the stage. The node must be idle."""
-        self._election.is_closed = True
-        self._close_leader_link()
-        if self._relay:
-            self._relay.close()
-        if isinstance(self.replica.inbox, HopInbox):
-            self.replica.inbox.send_acknowledgements()
-        self.replica.close()
-
     def check_invariants(self) -> None:
         """Raise `InvariantError` if the state is inconsistent. Only tests call this, since it visits every attempt."""
         self.replica.check_invariants()
         if self.leader:
             self.leader.check_invariants()
+
+    def _contests_slot(self, member: Member) -> bool:
+        return self.context.plan.replica_count == 1 and not (member.is_standby or self.context.member.is_standby)
+
+    def _update_share(self) -> None:
+        address, sync = self.context.member.address, self._sync
+        self.is_idle = sync is not None and not self.leader and self.replica.is_idle
+        batch_share = sync.routing.get_count(address) / sync.routing.ends[-1] if sync else 0.0
+        if batch_share != self.batch_share and (not sync or sync.routing.version[0]):
+            self.batch_share = batch_share
+            self.on_share_change()
 
     def _send_due_report(self) -> None:
         replica, now = self.replica, self._host.now
@@ -244,6 +232,7 @@ class Node:
         if self._leader_link:
             self._leader_link.close()
         self._leader_link = self._sync = None
+        self.is_idle = False
 
     def _handle_leader_close(self) -> None:
         self._election.suspected_term = self._leader_term
@@ -267,6 +256,7 @@ class Node:
                     self._relay.sync = message
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
+                self._update_share()
                 self._send_due_report()
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)

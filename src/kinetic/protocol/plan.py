@@ -31,7 +31,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     workers_per_core: float = 1.0  # of a run on one machine
     reduction: Literal["leader", "tree"] = "leader"
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
-    lends_workers: bool = False
+    has_standbys: bool = False
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
     lead_fraction_max: float | None = None  # of the job's remaining steps; see `get_staleness_limit`
@@ -66,6 +66,11 @@ class Plan(Struct, frozen=True, kw_only=True):
     def has_overlap(self) -> bool:
         """Whether a replica may run the next step's batches while the open step is being reduced."""
         return self.rule == "synthetic" and self.replica_count > 1 and self.allows_old_weights
+
+    @property
+    def has_handover(self) -> bool:
+        """Whether a stage can have several replicas at once, and so a change of leader without a rollback."""
+        return self.replica_count > 1 or self.has_standbys
 
     @property
     def round_steps(self) -> int:
@@ -112,10 +117,6 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     def has_predictor(self, stage: int) -> bool:
         return self.rule == "synthetic" and stage < self.stage_count - 1
-
-    def is_guest(self, slot: int) -> bool:
-        """Return whether the replica in `slot` is on loan from another stage."""
-        return slot >= self.replica_count
 
     def get_share(self, replica_count: int) -> int:
         """Return the batches of a step that fall to each of `replica_count` replicas."""

@@ -25,6 +25,8 @@ TERM_MAX = 2**32 - 1
 # Fewer terms than this follow a stage's last commit, so a recovery can skip every term that it has not seen.
 UNCOMMITTED_TERMS_MAX = 10_000
 
+STANDBY_SLOT = -1
+
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
 
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
@@ -38,7 +40,13 @@ class Member(Struct, frozen=True, array_like=True):
     worker_id: str  # names a data directory, and survives restarts
     address: str
     host: str  # the failure domain: durable copies go to distinct hosts
-    slot: int
+    slot: int  # or `STANDBY_SLOT`
+    can_lead: bool = True  # its process has the memory for the stage's optimizer
+    stores_copies: bool = True  # False for a spare, whose disk stays out of the roster
+
+    @property
+    def is_standby(self) -> bool:
+        return self.slot == STANDBY_SLOT
 
 
 class WorkerRecord(Struct, frozen=True):
@@ -159,7 +167,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     running_seconds: float = 0.0  # the age of the pass that is running, or 0
     longest_pass_seconds: float = 0.0  # of the last few hundred steps
     is_shedding: bool = False
-    time_share: float = 1.0  # of its process, which lends the rest to another stage
+    time_share: float = 1.0  # of its process, which it has or, as an idle standby, would get
     usual_contention: float = 1.0  # `load.slowdown`, or the previous stage's value if that is at most half as high
     is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
 
@@ -200,6 +208,7 @@ class CommitRecord(Struct, frozen=True):
     restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
+    standbys: tuple[Member, ...] = ()  # the idle ones; `replicas` has the active ones
     step: int = 0
     feedback_step: int = 0  # `step` minus the staleness
     pause_reason: str | None = None

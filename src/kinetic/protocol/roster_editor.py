@@ -41,7 +41,12 @@ class RosterEditor:
         commit_records = [msgspec.msgpack.decode(value, type=CommitRecord) for value, _ in records.values()]
         claimed = [record for record in commit_records if not record.is_vacant]
         return Membership(
-            {member.worker_id: member.host for record in claimed for member in record.get_members()},
+            {
+                member.worker_id: member.host
+                for record in claimed
+                for member in record.get_members()
+                if member.stores_copies
+            },
             {report.member.worker_id for record in claimed for report in record.replicas if report.load.is_leaving},
             {worker_id for record in commit_records if record.commit for worker_id in record.commit.locations},
         )

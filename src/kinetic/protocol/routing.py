@@ -31,6 +31,10 @@ class Routing(Struct, frozen=True, array_like=True):
         phase, start = self._get_phase(step), self.ends[index - 1] if index else 0
         return (phase - start) // self.cycle_steps - (phase - self.ends[index]) // self.cycle_steps
 
+    def get_count(self, address: str) -> int:
+        """Return the batches of a cycle that fall to `address`. An idle standby is not listed."""
+        return self.list_counts()[self.addresses.index(address)] if address in self.addresses else 0
+
     def list_counts(self) -> list[int]:
         return [end - start for start, end in zip((0, *self.ends), self.ends, strict=False)]
 

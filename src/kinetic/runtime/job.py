@@ -287,6 +287,7 @@ def create_job(
         previous_plan,
         first_microbatch,
         state_bytes=model.profile.state_bytes,
+        needs_sole_replica=model.profile.needs_sole_replica,
     )
     return Job(
         run_id=secrets.token_hex(8),

@@ -95,6 +95,7 @@ def create_plan(
     first_microbatch: int | None,
     *,
     state_bytes: int = 0,
+    needs_sole_replica: bool = False,
 ) -> Plan:
     cluster, limits, stage_count = config.cluster, config.limits, config.model.stages or 0
     worker_count, is_local = stage_count * cluster.replicas, cluster.store is None
@@ -145,9 +146,10 @@ def create_plan(
         tick_seconds_max=0.05 * time_scale if is_local else None,
         workers_per_core=_count_workers_per_core(config),
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
-        lends_workers=cluster.move_workers
+        has_standbys=cluster.move_workers
         and config.training.rule == "synthetic"
-        and min(stage_count, cluster.replicas) > 1,
+        and stage_count > 1
+        and not needs_sole_replica,
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )
     return replace(plan, advance_pin_count=_count_advance_pins(plan, state_bytes))

@@ -30,6 +30,7 @@ class BufferPolicy:
     is_sequential: bool  # whether one replica makes all passes of a stage, which then need no rules
     microbatch_count: int
     rules: dict[str, BufferRule]
+    has_sequential_changes: bool = False  # whether `add_stage_rules` has found a change that has no rule
 
     def add_rules(self, state: FixedState, functions: Sequence[TrialFunction], values: Tensors) -> None:
         """Measure the rules of the buffers that `functions` change, starting from `values`."""
@@ -73,8 +74,15 @@ class BufferPolicy:
                 output = module(*inputs, **copy_named_inputs(run.input_names[stage], run.targets, device))
             return output, state.read_buffers()
 
-        if not self.is_sequential and (initial := state.read_buffers()):
-            with borrow_module(module, device):
+        if not (initial := state.read_buffers()):
+            return
+        with borrow_module(module, device):
+            if self.is_sequential:
+                results = compute_results(0, initial)[1]
+                self.has_sequential_changes |= any(
+                    results[name].tobytes() != initial[name].tobytes() for name in initial
+                )
+            else:
                 self.add_rules(state, [partial(compute_results, index) for index in range(len(runs))], initial)
 
 

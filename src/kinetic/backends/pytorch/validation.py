@@ -217,6 +217,7 @@ class ModelValidator:
                 state = FixedState(pipeline.stages[stage], names)
                 policy.add_stage_rules(pipeline, stage, state, runs, self._devices[stage])
         self._builder.update_chain(buffer_rules=policy.rules)
+        self._builder.profile = replace(self._builder.profile, needs_sole_replica=policy.has_sequential_changes)
 
     def _check_optimizers(self, pipeline: Pipeline, head_sizes: list[int]) -> bool:
         """Create each stage's optimizers, and complete the profile. Return whether one has a step hook."""

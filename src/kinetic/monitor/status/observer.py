@@ -218,7 +218,7 @@ class Observer:
             item.member.worker_id: item.load.messages_sent
             for commit_record in commit_records.values()
             for item in commit_record.replicas
-            if not self._job.plan.is_guest(item.member.slot)
+            if not item.member.is_standby
         }
         has_restart = any(count < self._message_counts.get(worker_id, 0) for worker_id, count in counts.items())
         self._message_counts |= counts

@@ -120,7 +120,7 @@ def _create_replica_status(
         pause=report.pause,
         batch_share=commit_record.shares[index] if len(commit_record.shares) == len(commit_record.replicas) else None,
         time_share=report.time_share,
-        lent_by_stage=worker.stage if worker and plan.is_guest(report.member.slot) else None,
+        lent_by_stage=worker.stage if worker and report.member.is_standby else None,
         inbox_batches=report.inbox_batches,
         outbox_batches=report.outbox_batches,
         oldest_feedback_steps=report.oldest_feedback_steps,

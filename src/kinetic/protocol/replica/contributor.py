@@ -67,6 +67,10 @@ class Contributor:
         self._share = 1  # of the newest attempt's step
 
     @property
+    def has_sums(self) -> bool:
+        return bool(self._pending) or any(self._open)
+
+    @property
     def has_open_update(self) -> bool:
         return bool(self._open[Kind.UPDATE])
 
@@ -104,7 +108,7 @@ class Contributor:
         self._is_update_due |= self.is_update_full
         return True
 
-    def handle_sync(self, message: Sync, leader_address: str) -> None:
+    def handle_sync(self, message: Sync, leader_address: str, *, needs_weights: bool) -> None:
         ledgers, self.received_at = [decode_ids(data) for data in message.accepted], self._host.now
         if message.term != self._term:
             self._start_term(message, leader_address)
@@ -128,8 +132,12 @@ class Contributor:
             is_blocked = address in message.routing.overdue and address != leader_address
             if is_blocked or all(item.subscription is not subscription for item in self._pending):
                 self._close_subscription(subscription)
-        self._open_subscription()
-        self._send_pending_sums()
+        if needs_weights or self.has_sums:
+            self._open_subscription()
+            self._send_pending_sums()
+        else:
+            self.end_subscription()
+            self.version = None
 
     def end_subscription(self) -> None:
         for subscription in filter(None, (self._subscription, *self._retired)):
@@ -248,7 +256,7 @@ class Contributor:
             if not accepted_count and _has_credit(subscription, message.kind):
                 item.subscription = subscription
                 subscription.send_data(message)
-                if self._plan.replica_count == 1:  # there is no handover, and no `Weights.ledgers` would release it
+                if not self._plan.has_handover:  # no `Weights.ledgers` would release it
                     self._pending.remove(item)
             elif 0 < accepted_count < len(message.batches):  # the leader would refuse it
                 self._pending.remove(item)

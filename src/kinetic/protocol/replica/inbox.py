@@ -137,7 +137,7 @@ class HopInbox(Inbox):
         super().__init__(plan, drop_attempt, is_replay)
         self._senders: list[_Sender] = []
         self._route: Route | None = None
-        self._was_lent = False
+        self._role = False, False
         self._gradient_count_max = plan.window_steps * plan.get_share(plan.replica_count)
 
     def has_gradient_credit(self, attempt: Attempt) -> bool:
@@ -152,14 +152,14 @@ class HopInbox(Inbox):
         if self._route:
             link.send(self._route)
 
-    def announce_route(self, route: Route, *, is_lent: bool) -> None:
-        """The first call tells the senders that this replica is ready for batches. A lent one must get none."""
+    def announce_route(self, route: Route, *, role: tuple[bool, bool]) -> None:
+        """The first call tells the senders that this replica is ready. `role`: it is in the table, and has batches."""
         previous, self._route = self._route, route
         if route == previous:
             return
         is_urgent = not previous or previous.routing.overdue != route.routing.overdue
-        is_urgent |= is_lent and not self._was_lent
-        self._was_lent = is_lent
+        is_urgent |= role != self._role
+        self._role = role
         is_urgent = is_urgent or (previous is not None and replace(previous, routing=route.routing) != route)
         is_urgent |= previous is not None and previous.routing.version[0] < route.routing.version[0]
         for sender in self._senders:

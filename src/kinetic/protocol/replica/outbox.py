@@ -21,6 +21,7 @@ from kinetic.protocol.replica.attempt import Attempt, AttemptQueue, skip_dropped
 from kinetic.protocol.routing import Routing
 
 _LINK_COUNT = 2  # that stay open without batches, so that a failed receiver has a substitute at once
+_STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE = 3, 8  # the most that stay open to idle standbys
 _IDLE_TIMEOUTS = 8  # any other link is closed after this many failure timeouts without a batch
 
 
@@ -35,10 +36,17 @@ class _Receiver:
     unaccepted: dict[int, int] = field(default_factory=dict)  # steps by ticket
     gradient_bytes: int = 0  # received since the last receipt
 
+    @property
+    def is_ready(self) -> bool:
+        """An idle standby announces tables that do not list it."""
+        return self.route is not None and self.address in self.route.routing.addresses
+
 
 def _is_deposed(receiver: _Receiver, routing: Routing) -> bool:
     """Return whether `receiver` follows a leader of an earlier term than `routing`, which can save no batch."""
-    is_outdated = receiver.route is not None and 0 < receiver.route.routing.version[0] < routing.version[0]
+    is_outdated = (
+        receiver.route is not None and receiver.is_ready and 0 < receiver.route.routing.version[0] < routing.version[0]
+    )
     return is_outdated and receiver.address not in routing.addresses
 
 
@@ -59,6 +67,7 @@ class Outbox:
         self._tickets = itertools.count()
         self._queue: AttemptQueue = []
         self._ring: list[str] = []  # the next stage's replicas, from this sender's rank on
+        self._standby_addresses: list[str] = []
         self._routing: Routing | None = None
         self._join_deadline = -math.inf
         self._receivers: dict[str, _Receiver] = {}  # by address
@@ -95,10 +104,13 @@ class Outbox:
         """A sender that has had no recent batch does not know whether the other senders' windows are full."""
         return self._is_window_open or step - self._accepted_step <= self._plan.window_steps + self._plan.round_steps
 
-    def set_members(self, rank: int, addresses: list[str]) -> None:
+    def set_members(self, rank: int, addresses: list[str], standby_addresses: list[str]) -> None:
         start = rank % max(1, len(addresses))
         self._ring = addresses[start:] + addresses[:start]
-        known = {*addresses, *(self._routing.addresses if self._routing else ())}
+        count = min(_STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE // self._plan.replica_count)
+        start = rank % self._plan.replica_count % max(1, len(standby_addresses))
+        self._standby_addresses = (standby_addresses[start:] + standby_addresses[:start])[:count]
+        known = {*addresses, *self._standby_addresses, *(self._routing.addresses if self._routing else ())}
         self._failed_at = {address: time for address, time in self._failed_at.items() if address in known}
         self._open_links()
 
@@ -130,10 +142,6 @@ class Outbox:
             self._detach_attempt(receiver, attempt.ticket)
             receiver.link.send(Cancel([attempt.ticket]))
 
-    def close(self) -> None:
-        for receiver in self._receivers.values():
-            receiver.link.close()
-
     def check_invariants(self, expected: list[Attempt]) -> None:
         """Each attempt that is incomplete downstream is queued or on one link, so that none is forgotten."""
         attempts = [item[2] for item in self._queue if not item[2].is_dropped]
@@ -144,6 +152,9 @@ class Outbox:
 
     def _open_links(self) -> None:
         """Dial the first receivers of the ring, and one more for each that has failed or is not ready."""
+        for address in self._standby_addresses:
+            if receiver := self._open_link(address):
+                receiver.used_at = self._context.host.now
         usable_count = 0
         for address in self._ring:
             if receiver := self._open_link(address):
@@ -156,7 +167,7 @@ class Outbox:
         context, now = self._context, self._context.host.now
         is_due = now - self._failed_at.get(address, -math.inf) >= self._plan.heartbeat_seconds
         if address not in self._receivers and is_due:
-            link = context.host.open_link(address)  # also to a guest in this process
+            link = context.host.open_link(address)  # also to a standby in this process
             self._receivers[address] = receiver = _Receiver(address, link, now, now)
             link.on_message = partial(self._handle_message, receiver)
             link.on_close = partial(self._handle_close, receiver)
@@ -187,14 +198,14 @@ class Outbox:
             self._routing = message.routing
         self._update_lag()
         self._close_deposed_links()
-        if any(other.route and other.address not in self._routing.overdue for other in self._receivers.values()):
+        if any(other.is_ready and other.address not in self._routing.overdue for other in self._receivers.values()):
             for address in self._routing.overdue:
                 if (overdue := self._receivers.get(address)) and overdue.attempts:
                     self._handle_close(overdue)
         self._dispatch_attempts()
 
     def _close_deposed_links(self) -> None:
-        """A new term's first table may lack a guest that is still joining, so the check waits for `_join_deadline`."""
+        """A new term's first table may lack a standby that is joining, so the check waits for `_join_deadline`."""
         if not self._routing or self._context.host.now < self._join_deadline:
             return
         deposed = [receiver for receiver in self._receivers.values() if _is_deposed(receiver, self._routing)]
@@ -231,7 +242,7 @@ class Outbox:
         self._dispatch_attempts()
 
     def _update_lag(self) -> None:
-        routes = [receiver.route for receiver in self._receivers.values() if receiver.route]
+        routes = [receiver.route for receiver in self._receivers.values() if receiver.route and receiver.is_ready]
         if routes or self.is_connected:
             self._disconnected_at = None if routes else self._context.host.now
         self._is_window_open = self._is_stalled or not routes or any(route.is_lagging for route in routes)
@@ -249,7 +260,9 @@ class Outbox:
             attempt = queue[0][2]
             address, share = routing.select_replica(attempt.batch)
             receiver = self._receivers.get(address) or self._open_link(address)
-            if not (receiver and receiver.route):
+            if not (
+                receiver and receiver.route and (receiver.is_ready or receiver.route.routing.version < routing.version)
+            ):
                 if receiver and self._is_connecting(receiver):
                     break
                 receiver, share = self._select_substitute(routing), 1
@@ -274,5 +287,5 @@ class Outbox:
     def _select_substitute(self, routing: Routing) -> _Receiver:
         """Return the ready receiver that would finish a further batch first."""
         counts = dict(zip(routing.addresses, routing.list_counts(), strict=True))
-        ready = [receiver for receiver in self._receivers.values() if receiver.route]
+        ready = [receiver for receiver in self._receivers.values() if receiver.is_ready]
         return max(ready, key=lambda receiver: counts.get(receiver.address, 0) / (len(receiver.unaccepted) + 1))

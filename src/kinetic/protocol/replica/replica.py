@@ -11,6 +11,7 @@ feedback restarts once it is complete downstream, or once its stage cannot step 
 """
 
 import math
+import zlib
 from collections import Counter
 from functools import partial
 
@@ -67,7 +68,7 @@ class Replica:
         self._returnable = GradientQueue(self.inbox.has_gradient_credit)
         self._interim = GradientQueue(self.inbox.has_gradient_credit)
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
-        self.term = 0
+        self.term, self._is_listed = 0, not context.member.is_standby
         self._saved_step, self._common_cut = -1, 0
         self._saved_updates, self._saved_feedback = BitMap(), BitMap()
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_saved_batch = False
@@ -82,8 +83,9 @@ class Replica:
         self._round_trips: Counter[int] = Counter()
 
     @property
-    def is_drained(self) -> bool:
-        return not (self._attempts or self.inbox.get_oldest())
+    def is_idle(self) -> bool:
+        """Whether it is a standby that the routing table does not list, and that has finished its work."""
+        return not (self._is_listed or self._attempts or len(self.inbox) or self._contributor.has_sums or self.is_busy)
 
     @property
     def slowdown(self) -> float:
@@ -103,17 +105,6 @@ class Replica:
     def is_busy(self) -> bool:
         return self._meter.is_running
 
-    @property
-    def is_ready(self) -> bool:
-        """Whether it could run a batch and send it on."""
-        return self._contributor.version is not None and (self._is_last or self._outbox.is_connected)
-
-    def close(self) -> None:
-        self.inbox.give_up_attempts()
-        self._outbox.close()
-        self.history.cancel_request()
-        self._contributor.end_subscription()
-
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         self.history.handle_sync(message, leader_address)
         if message.term != self.term:
@@ -129,10 +120,16 @@ class Replica:
             newly_saved = saved_updates - self._saved_updates
             self.has_saved_batch = any(attempt.batch in newly_saved for attempt in self._attempts)
         self._saved_updates, self._saved_feedback = saved_updates, decode_ids(message.saved_feedback)
-        self._contributor.handle_sync(message, leader_address)
-        self._outbox.set_members(message.routing.addresses.index(self._context.member.address), message.downstream)
+        address, addresses = self._context.member.address, message.routing.addresses
+        self._is_listed = address in addresses
+        self._has_started |= self._context.member.is_standby and message.saved_step > 0
+        self._contributor.handle_sync(message, leader_address, needs_weights=self._is_listed or bool(self._attempts))
+        rank = addresses.index(address) if self._is_listed else zlib.crc32(address.encode())
+        self._outbox.set_members(rank, message.downstream, message.downstream_standbys)
         self._announce_route()
-        if has_new_table or self.is_full:  # A batch may have been on its way when the table changed.
+        if (
+            has_new_table or self.is_full or not self._is_listed
+        ):  # A batch may have been on its way when the table changed.
             self._return_surplus(message.routing)
         if (version := self._contributor.version) and version.message.needs_feedback:
             self._restart_lost_attempts(Kind.FEEDBACK)
@@ -285,19 +282,19 @@ class Replica:
     def _announce_route(self) -> None:
         if self._has_started and self._sync and isinstance(self.inbox, HopInbox):
             is_waiting = self._get_pause(self._contributor.version) == "window"  # so its speed is not the limit
-            is_waiting &= len(self._sync.routing.addresses) <= self._plan.replica_count  # unless it waits for a lender
+            is_waiting &= len(self._sync.routing.addresses) <= self._plan.replica_count  # or for a standby's host
             is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
             self._had_lag_downstream = self._outbox.has_lag_downstream
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
             routing = self._sync.routing
-            has_share = routing.list_counts()[routing.addresses.index(self._context.member.address)]
-            route = Route(routing, is_lagging, has_lag_downstream)
-            self.inbox.announce_route(route, is_lent=not (has_share or self.time_share))
+            route = Route(routing, is_lagging and self._is_listed, has_lag_downstream and self._is_listed)
+            has_share = routing.get_count(self._context.member.address) > 0
+            self.inbox.announce_route(route, role=(self._is_listed, has_share))
 
     def _return_surplus(self, routing: Routing) -> None:
         """A replica whose share has fallen by more than half does not keep the other replicas' steps waiting."""
         address = self._context.member.address
-        share = routing.list_counts()[routing.addresses.index(address)] / routing.cycle_steps
+        share = routing.get_count(address) / routing.cycle_steps
         for attempt in self.inbox.list_queued():
             if 2 * share < attempt.share and routing.select_replica(attempt.batch)[0] != address:
                 self.inbox.return_attempt(attempt)

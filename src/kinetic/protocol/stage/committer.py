@@ -65,7 +65,7 @@ class Committer:
         self._commit_number = 0
         self._started_at = float("-inf")
         self._durations: deque[float] = deque(maxlen=2)  # of the previous commits; an outage lengthens only one
-        self._disks: list[Member] = [context.member]  # in order of preference
+        self._disks: list[Member] = [context.member] * context.member.stores_copies  # in order of preference
         self._known_disks: dict[str, Member] = {}  # by worker id, including those that have left their stages
         self._fallback_disks: list[Member] = []  # those that have left, once the job is stopped
         self._leaving_disks: set[Member] = set()
@@ -122,13 +122,11 @@ class Committer:
         If `is_stopped`, workers that have left their stages follow, since they keep their disks available for the
         leaders that may need them.
         """
-        loads = {self._context.member: self._host.load}
-        loads |= {
-            item.member: item.load for item in (*replicas, *borrowed) if not self._plan.is_guest(item.member.slot)
-        }
+        loads = {self._context.member: self._host.load} if self._context.member.stores_copies else {}
+        loads |= {item.member: item.load for item in (*replicas, *borrowed) if not item.member.is_standby}
         slowdowns = {disk: load.slowdown for disk, load in loads.items()}
         self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
-        limit = SLOWDOWN_RATIO * min(slowdowns.values())
+        limit = SLOWDOWN_RATIO * min(slowdowns.values(), default=1.0)
         self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)
         self._known_disks |= {disk.worker_id: disk for disk in slowdowns}
         departed = [disk for disk in self._known_disks.values() if disk not in slowdowns] if is_stopped else []
@@ -167,7 +165,7 @@ class Committer:
             else:  # the term has ended
                 self._host.release_snapshot(snapshot)
 
-        self._host.create_snapshot(commit_id, state, dump_state, handle_snapshot)
+        self._host.create_snapshot(self._context.stage, commit_id, state, dump_state, handle_snapshot)
 
     def request_copies(self) -> None:
         """Keep enough copies in flight. One that is late is not cancelled, but another disk is asked as well."""

@@ -41,16 +41,15 @@ class Election:
         context: Context,
         on_leader: Callable[[int, str], None],
         on_elected: Callable[[CommitRecord, int], None],
-        may_lead: Callable[[], bool],
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._key = get_commit_record_key(context.stage)
-        self._on_leader, self._on_elected, self._may_lead = on_leader, on_elected, may_lead
+        self._on_leader, self._on_elected = on_leader, on_elected
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
         # A leader whose pass holds the interpreter lock writes no heartbeat, but its links and new dials stay open.
         self.suspected_term = 0  # the term whose leader's link has closed, or who says that it cannot reach the store
-        self._is_busy = self.is_claiming = self.is_closed = False
+        self._is_busy = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
@@ -78,6 +77,8 @@ class Election:
             return
         is_slow = self._host.load.slowdown >= LAG_SLOWDOWN  # then it lets the others claim the term first
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
+        if self._context.member.is_standby and plan.replica_count > 1:  # the stage's own replicas go first
+            timeout += plan.failure_timeout_seconds
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
@@ -87,18 +88,18 @@ class Election:
     def _handle_records(self, timeout: float, known: SavedProgress, records: Records | None) -> None:
         member, now = self._context.member, self._host.now
         self._is_busy = False
-        if records is None or self.is_closed:
+        if records is None:
             self._revision = -1  # an outage of the store does not count against the leader
             return
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
-        may_claim, is_guest = now >= self._suspended_until and self._may_lead(), self._plan.is_guest(member.slot)
+        may_claim = member.can_lead and self._suspended_until < math.inf
         may_claim &= not self.control.is_stopped  # a new term would discard the steps that the leader is saving
         value, revision = records.get(self._key, (None, 0))
         commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
         known.require_current_record(commit_record)
         if not commit_record:
-            if may_claim and not is_guest:
+            if may_claim and not member.is_standby:
                 self._claim_term(CommitRecord(1, member), 0)
             return
         if revision != self._revision:
@@ -107,12 +108,13 @@ class Election:
             commit_record.leader.worker_id == member.worker_id,
             self._polled_at - self._unchanged_since > timeout,
         )
-        is_suspected = (
-            commit_record.term == self.suspected_term and not is_guest
-        )  # a guest leads only when it is asked to
-        has_failed = is_suspected and (is_dead or self._is_isolated(commit_record))
-        has_failed |= commit_record.is_vacant and not is_guest
-        if may_claim and (is_own or has_failed or commit_record.term == self.offered_term):
+        is_suspected = commit_record.term == self.suspected_term
+        if member.is_standby:  # It starts no stage, since the stage's own machines may merely be later.
+            has_failed = is_suspected and is_dead and self._synced_saved_step >= 0 and not commit_record.is_vacant
+        else:
+            has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
+        is_due = (is_own or has_failed) and now >= self._suspended_until
+        if may_claim and (is_due or commit_record.term == self.offered_term):
             # The new leader waits for the listed replicas, and the previous stage dials them.
             replicas = tuple(
                 report for report in commit_record.replicas if not (is_dead and report.member == commit_record.leader)
@@ -135,6 +137,7 @@ class Election:
         replica_count = sum(
             report.member.slot != member.slot or report.member.worker_id == member.worker_id
             for report in commit_record.replicas
+            if not report.member.is_standby
         )
         if progress != self._progress or 2 * replica_count > self._plan.replica_count:
             self._progress, self._progressed_at = progress, now
@@ -145,9 +148,9 @@ class Election:
 
     def _claim_term(self, commit_record: CommitRecord, expected_revision: int) -> None:
         def handle_swap(revision: int | None) -> None:
-            self._is_busy = self.is_claiming = False
+            self._is_busy = False
             if revision is not None:
                 self._on_elected(commit_record, revision)
 
-        self._is_busy = self.is_claiming = True
+        self._is_busy = True
         self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(commit_record), handle_swap)

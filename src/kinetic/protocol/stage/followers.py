@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
-from kinetic.protocol.records import ReplicaReport
+from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
@@ -23,8 +23,9 @@ class Follower:
     report: ReplicaReport
     held: BitMap  # at the first stage, the incomplete batches that it has
     reported_at: float
-    rank: int = 0  # its slot, or for a guest the first number from the replica count on that was free
-    routed_capacity: float = math.inf  # from which its share was last derived
+    rank: int = 0  # its slot, or for a standby the first number from the replica count on that was free
+    is_retired: bool = False  # it gets no batches; see `standby.pool`
+    synced_at: float | None = None  # of an idle standby
     is_relay: bool = False
     is_silent: bool = False  # its reports are late, although its link is still open
     routed_at: float = -math.inf  # when the routing table last gave it batches
@@ -32,6 +33,10 @@ class Follower:
     @property
     def is_present(self) -> bool:
         return not self.is_silent and self.report.pause != "stranded"
+
+    @property
+    def is_slow(self) -> bool:
+        return self.report.slowdown >= 1.5 * LAG_SLOWDOWN and self.report.pass_share > 0.01  # else it is outdated
 
 
 class Followers:
@@ -49,15 +54,15 @@ class Followers:
     def add_follower(self, follower: Follower) -> None:
         plan, slot, ranks = self._context.plan, follower.report.member.slot, {other.rank for other in self.members}
         free_ranks = (rank for rank in itertools.count(plan.replica_count) if rank not in ranks)
-        follower.rank = next(free_ranks) if plan.is_guest(slot) else slot
+        follower.rank = next(free_ranks) if follower.report.member.is_standby else slot
         self.members.append(follower)
-        # A guest takes over the interval of the replica before it, so that most senders keep their receivers.
+        # A standby takes over the interval of the replica before it, so that most senders keep their receivers.
         self.members.sort(key=lambda other: (other.rank % plan.replica_count, other.rank))
 
     def list_groups(self) -> list[list[int]]:
         """Return the groups of tree reduction, as indices of about sqrt(R) consecutive ranks. The first one relays.
 
-        Guests have groups of their own, so that their sums do not pass through the stage's slow replicas.
+        Standbys have groups of their own, so that their sums do not pass through the stage's slow replicas.
         """
         plan = self._context.plan
         groups: dict[tuple[int, int], list[int]] = {}

@@ -1,15 +1,11 @@
 """Decides when a leader passes its stage on, and to which follower."""
 
 import math
-import statistics
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Handover
-from kinetic.protocol.records import LAG_SLOWDOWN
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO, Follower, Followers
 
-# A handover and its return each pause the stage, which only a loan that outlasts both of these repays.
-_GUEST_HANDOVER_TIMEOUTS, _GUEST_HANDOVER_STEPS = 2, 50
 _SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
 
 
@@ -19,8 +15,8 @@ class HandoverCoordinator:
         self.is_leaving = False  # the leader makes no further step
         self.successor: Follower | None = None
         self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
-        self._handover_at = self._stepped_at = context.host.now
-        self._step = self._handover_step = self._long_step_count = 0
+        self._stepped_at = context.host.now
+        self._step = self._long_step_count = 0
         self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
 
     @property
@@ -47,12 +43,13 @@ class HandoverCoordinator:
         return follower is self.successor
 
     def _select_successor(self) -> Follower | None:
-        """Return the best leader among the others: one of the stage's own, which is not lent, and the fastest."""
+        """Return the best leader among the others: one of the stage's own, that is not retired, and the fastest."""
         return max(
-            self._followers.list_others(),
+            (item for item in self._followers.list_others() if item.report.member.can_lead),
             key=lambda item: (
                 item.is_present and not item.report.load.is_leaving,
-                not self._context.plan.is_guest(item.rank),
+                not (item.is_retired or item.is_slow),
+                not item.report.member.is_standby,
                 item.report.time_share,
                 item.report.capacity,
             ),
@@ -63,20 +60,13 @@ class HandoverCoordinator:
         """Return the follower to which a slow leader should hand over. Call it at every tick."""
         own = next((report for report in self._followers.get_reports() if report.member == self._context.member), None)
         plan, now, best = self._context.plan, self._context.host.now, self._select_successor()
-        if not (own and best and best.is_present):
+        if not (own and best and best.is_present) or best.is_retired:
             return None
         if step != self._step:
             self._long_step_count += now - self._stepped_at > plan.heartbeat_seconds
             self._step, self._stepped_at = step, now
-        guests = [item for item in self._followers.list_others() if plan.is_guest(item.rank) and item.report.time_share]
-        guest = max(guests, key=lambda item: (item.report.time_share, item.report.capacity), default=None)
-        if not (self._handover_step and guest) or plan.is_guest(self._context.member.slot):
-            self._handover_at = now + _GUEST_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds
-            self._handover_step = step + _GUEST_HANDOVER_STEPS
-        elif now > self._handover_at and step > self._handover_step:
-            capacities = [item.report.capacity for item in self._followers.members if not plan.is_guest(item.rank)]
-            if guest.report.capacity > LAG_SLOWDOWN * statistics.median_high(capacities):
-                return guest
+        if any(item.is_retired and item.report is own for item in self._followers.members):
+            return None if best.is_slow or best.report.load.is_leaving else best
         # Where the job's workers share cores, the busiest process waits longest for one, and so would its successor.
         slowdown_min = max(SLOWDOWN_RATIO * best.report.load.slowdown, plan.workers_per_core)
         if own.load.slowdown >= slowdown_min and own.capacity <= best.report.capacity:

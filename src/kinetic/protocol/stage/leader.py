@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.context import Context, ignore_event
+from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.locations import merge_locations
@@ -40,6 +40,7 @@ from kinetic.protocol.stage.router import Router
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
 from kinetic.protocol.stage.store_poller import StorePoller, is_stall
 from kinetic.protocol.stage.timekeeper import Timekeeper
+from kinetic.protocol.standby.pool import StandbyPool
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
 CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
@@ -67,7 +68,6 @@ class Leader:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._create_optimizer, self._keeper, self._history = create_optimizer, keeper, history
         self.term = commit_record.term
-        self.on_speed_change: Callable[[], None] = ignore_event
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = CommitRecordWriter(
             context, commit_record, revision, self._describe_commit_record, self._handle_saved
@@ -80,6 +80,7 @@ class Leader:
         self._tested_disk_ids = self._failed_disk_ids  # those that were already listed at the newest commit
         self._saved_id = commit_record.commit.id if commit_record.commit else None
         self.followers = Followers(context)
+        self.standbys = StandbyPool(context, self.followers)
         self._timekeeper = Timekeeper(context, commit_record)
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
@@ -102,9 +103,9 @@ class Leader:
         self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
         self._has_unsaved_completion = self._has_unsynced_follower = False
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
-        self._awaited_ids = {
-            member.worker_id for member in commit_record.get_members() if not self._plan.is_guest(member.slot)
-        } - {commit_record.leader.worker_id}
+        self._awaited_ids = {member.worker_id for member in commit_record.get_members() if not member.is_standby} - {
+            commit_record.leader.worker_id
+        }
         self._recomputation: Recomputation | None = None  # while the leader steps from a version before the saved one
         on_loaded: Callable[[Tensors], None] = partial(self._start_optimizer, self._snapshot)
         if pin := select_start_pin(commit_record):
@@ -163,7 +164,7 @@ class Leader:
         self._contributions.clear()
         self._committer.close()
         self.publisher.close()
-        for follower in self.followers.members:
+        for follower in self.followers.members + self.standbys.idle:
             follower.link.close()
 
     @property
@@ -176,6 +177,8 @@ class Leader:
     def prepare_exit(self) -> bool:
         """Stop making steps. Once all are saved, ask a follower to take over and return True."""
         self._handover.is_leaving = True
+        if self._update_routing():  # A standby may have to take over.
+            self._send_syncs()
         stepper = None if self._recomputation else self._stepper
         if stepper and not (self._committer.is_idle and self._snapshot.sequence == stepper.sequence):
             return False
@@ -199,9 +202,8 @@ class Leader:
 
     def add_follower(self, link: Link, message: Join) -> None:
         member = message.replica.member
-        for previous in [
-            other for other in self.followers.members if other.report.member.worker_id == member.worker_id
-        ]:
+        followers = self.followers.members + self.standbys.idle
+        for previous in [other for other in followers if other.report.member.worker_id == member.worker_id]:
             previous.link.close()
             self._remove_follower(previous)
         follower = Follower(link, message.replica, decode_ids(message.held), self._host.now)
@@ -209,7 +211,7 @@ class Leader:
             partial(self._handle_report, follower),
             partial(self._remove_follower, follower),
         )
-        self.followers.add_follower(follower)
+        self.standbys.add_follower(follower)
         self._has_unsynced_follower |= member.worker_id in self._awaited_ids
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
@@ -244,8 +246,7 @@ class Leader:
         )
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        if self._stepper:
-            self._handover.update_successor(self._stepper.step)
+        self._handover.update_successor(self._stepper.step if self._stepper else self.saved_step)
         if self._handover.successor:
             self.prepare_exit()
         elif self._allocator and self._can_place_advance_cut():
@@ -259,7 +260,6 @@ class Leader:
         """Make the step, the assignments and the commit that are due."""
         if self._host.now >= self._sync_due_at:
             self._sync_due_at = math.inf
-            self.on_speed_change()
             self._update_routing()
             self._send_syncs()
         if not (stepper := self._stepper):
@@ -356,9 +356,9 @@ class Leader:
             self._commit_changes(self._stepper)
 
     def _remove_follower(self, follower: Follower) -> None:
-        if not self._plan.is_guest(follower.rank):
+        if not follower.report.member.is_standby:
             self._host.log_event(f"replica {follower.report.member.address} has left the stage", "warning")
-        self.followers.members.remove(follower)
+        (self.standbys.idle if follower in self.standbys.idle else self.followers.members).remove(follower)
         if self._allocator:
             self._allocator.take_back_batches(follower)
         # After a pause it may have left for a later term, which the next heartbeat detects before passes are repeated.
@@ -371,9 +371,9 @@ class Leader:
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
-        if not self._plan.is_guest(self.followers.members[-1].rank):  # a slow leader with guests saves its time
-            has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
+        has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
         was_leaving = follower.report.load.is_leaving
+        has_changed |= was_leaving != message.replica.load.is_leaving
         has_changed |= follower.report.is_full != message.replica.is_full
         follower.report, follower.reported_at, follower.is_silent = message.replica, self._host.now, False
         if follower.report.load.is_leaving != was_leaving:
@@ -386,7 +386,7 @@ class Leader:
             allocator.take_back_batches(follower, returned)
         else:
             follower.held = follower.held - returned
-        if has_changed:
+        if has_changed and (follower not in self.standbys.idle or self._update_routing()):
             self._request_syncs()
 
     def _handle_contribution(self, subscription: Subscription, message: Contribution) -> None:
@@ -472,7 +472,8 @@ class Leader:
 
     def _update_routing(self) -> bool:
         optimizer_seconds = self._stepper.optimizer_seconds if self._stepper else 0.0
-        has_changed = self._router.update_routing(
+        has_changed = self.standbys.update_members(is_complete=self.has_members)
+        has_changed |= self._router.update_routing(
             self.followers.members, optimizer_seconds, is_complete=self.has_members
         )
         for follower in self.followers.members:
@@ -535,7 +536,7 @@ class Leader:
             self._writer.propose_commit_record(replace(record, sample=Sample(sample_id, cut)))
 
     def _request_syncs(self) -> None:
-        """Lag or a loan changes many replicas at once, and a sync for each change would cost quadratic time."""
+        """Lag changes many replicas at once, and a sync for each change would cost quadratic time."""
         if self._sync_due_at == math.inf:
             self._sync_due_at = self._synced_at + _SYNC_SECONDS_PER_FOLLOWER * len(self.followers.members)
             if self._sync_due_at > self._host.now:
@@ -563,6 +564,7 @@ class Leader:
             may_shed=self._router.lacks_capacity or not self._stepper or self._is_paused(self._stepper),
             upstream_contention=self._poller.upstream_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
+            downstream_standbys=[item.address for item in next_commit_record.standbys] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_downstream_stalled=self._poller.is_downstream_stalled,
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
@@ -575,6 +577,7 @@ class Leader:
                 syncs[index] = replace(sync, parent=reports[group[0]].member.address, children=group)
         for follower, message in zip(self.followers.members, syncs, strict=True):
             follower.link.send(message)
+        self.standbys.send_due_syncs(sync)
 
     def _describe_commit_record(self, commit_record: CommitRecord) -> CommitRecord:
         routing, reports = self._router.routing, self.followers.get_reports()
@@ -587,6 +590,7 @@ class Leader:
         )
         commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), time_account=self._timekeeper.account)
         commit_record = replace(commit_record, history_limit=self._compute_history_limit())
+        commit_record = replace(commit_record, standbys=self.standbys.list_idle_members())
         if not (stepper := self._stepper):
             loader = self._recomputation if self._recomputation and self._recomputation.loader else self._loader
             return replace(commit_record, pause_reason=loader.describe_wait() if loader else "loading the model")

@@ -50,7 +50,7 @@ class Loader:
         members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
         members.sort(key=lambda member: self._slowdowns.get(member.worker_id, 1.0))
         addresses = [member.address for member in members]
-        self._host.load_version(self.commit, addresses, self._handle_result, is_pin=self._is_pin)
+        self._host.load_version(self._context.stage, self.commit, addresses, self._handle_result, is_pin=self._is_pin)
 
     def _handle_result(self, result: Tensors | str) -> None:
         if not isinstance(result, str):

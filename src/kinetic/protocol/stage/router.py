@@ -21,11 +21,11 @@ class Router:
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
         self._term = term
-        self.is_lagging = self.lacks_capacity = False  # the latter also counts the guests
-        self._is_slow = self._is_slow_with_guests = self._is_slower_than_upstream = False
+        self.is_lagging = self.lacks_capacity = False  # the latter never counts retired replicas
+        self._is_slow = self._is_slower_than_upstream = False
         self.step_seconds = 0.0  # with the next field, see `CommitRecord.step_seconds`
         self.upstream_step_seconds = 0.0
-        self._divided_at = self._limited_at = -math.inf
+        self._divided_at = -math.inf
         self._time_shares: list[float] = []
 
     def update_routing(self, followers: list[Follower], optimizer_seconds: float, *, is_complete: bool) -> bool:
@@ -37,16 +37,13 @@ class Router:
             return False
         overdue = self._list_overdue(followers)
         present = [item for item in followers if item not in overdue and item.is_present]
-        guests = [item for item in present if self._plan.is_guest(item.rank)]
-        previous_lag = self.is_lagging, self.lacks_capacity
-        self._update_lag([item.report for item in present if item not in guests], guests, optimizer_seconds)
-        active = [item for item in present if item.report.time_share] or present or followers
+        previous_lag, active = (self.is_lagging, self.lacks_capacity), [item for item in present if not item.is_retired]
+        has_replaced = any(item.report.member.is_standby for item in active)
+        self._update_lag([item.report for item in active], optimizer_seconds, has_replaced=has_replaced)
+        active = active or present or followers
         active = [item for item in active if not item.report.is_full] or active
         estimates = self._discount_stragglers(_estimate_capacities([item.report for item in active]))
         capacities = dict(zip(active, estimates, strict=True))
-        self._limit_own_replicas(
-            capacities, has_guests=self._plan.lends_workers and any(item.report.time_share for item in guests)
-        )
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
         previous, number = self.routing, self.routing.version[1]
         table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
@@ -54,13 +51,11 @@ class Router:
             self.routing = Routing((self._term, number + 1) if is_complete or number else (0, 0), *table)
         return self.routing is not previous or (self.is_lagging, self.lacks_capacity) != previous_lag
 
-    def _update_lag(self, reports: list[ReplicaReport], guests: list[Follower], optimizer_seconds: float) -> None:
-        """`reports` are the stage's own replicas'. Guests do not end the lag, or its backlog would close the window."""
-        plan, own_speed = self._plan, sum(1 / report.slowdown for report in reports)
-        speed = own_speed + sum(item.report.time_share / item.report.slowdown for item in guests)
-        self._is_slow = _is_slow(len(reports), own_speed, self._is_slow)
-        self._is_slow_with_guests = _is_slow(len(reports), speed, self._is_slow_with_guests)
-        self.lacks_capacity = self._is_slow_with_guests or LAG_SLOWDOWN * speed <= plan.replica_count
+    def _update_lag(self, reports: list[ReplicaReport], optimizer_seconds: float, *, has_replaced: bool) -> None:
+        """Standbys end the lag, unless the user's limits ask the earlier stages to run ahead of any slower stage."""
+        plan, speed = self._plan, sum(1 / report.slowdown for report in reports)
+        self._is_slow = _is_slow(len(reports), speed, self._is_slow)
+        self.lacks_capacity = self._is_slow or LAG_SLOWDOWN * speed <= plan.replica_count
         capacities = [report.capacity for report in reports if report.capacity]
         busy_count = min(sum(report.time_share for report in reports), plan.batches_per_step)
         if capacities and busy_count:
@@ -68,20 +63,8 @@ class Router:
         if plan.outruns_slower_stages and self.upstream_step_seconds:
             ratio = _RECOVERY_SLOWDOWN if self._is_slower_than_upstream else _UPSTREAM_SLOWDOWN
             self._is_slower_than_upstream = self.step_seconds >= ratio * self.upstream_step_seconds
-        self.is_lagging = (
-            self._is_slow or self._is_slower_than_upstream or LAG_SLOWDOWN * own_speed <= plan.replica_count
-        )
-
-    def _limit_own_replicas(self, capacities: dict[Follower, float], *, has_guests: bool) -> None:
-        """Beside guests a slow leader only leads, and one that seems fast at a low load regains work gradually."""
-        now, previous_time = self._host.now, self._limited_at
-        growth, self._limited_at = 2 ** min(1.0, (now - previous_time) / self._plan.heartbeat_seconds), now
-        own_count = sum(not self._plan.is_guest(follower.rank) for follower in capacities)
-        for follower, capacity in capacities.items():
-            if has_guests and not self._plan.is_guest(follower.rank):
-                capacity = min(capacity, max(capacity / 4, growth * follower.routed_capacity))
-                capacities[follower] = 0.0 if follower.report.member == self._member and own_count > 1 else capacity
-            follower.routed_capacity = capacity
+        self.is_lagging = self.lacks_capacity or self._is_slower_than_upstream
+        self.is_lagging |= has_replaced and plan.outruns_slower_stages
 
     def _list_overdue(self, followers: list[Follower]) -> list[Follower]:
         """A pass that ends raises the timeout, so a long one is repeated at most once on each other replica."""
@@ -102,9 +85,8 @@ class Router:
         now, counts = self._host.now, self.routing.list_counts()
         is_current = self.routing.addresses == _list_addresses(followers)
         seconds = _compute_cycle_seconds(counts, capacities) if is_current else math.inf
-        has_guests = any(self._plan.is_guest(item.rank) for item in followers)
-        time_shares = [item.report.time_share for item in followers]
-        is_recent = now - self._divided_at < (1 if has_guests else 2) * self._plan.heartbeat_seconds
+        time_shares = [item.report.time_share * (not item.is_retired) for item in followers]
+        is_recent = now - self._divided_at < 2 * self._plan.heartbeat_seconds
         # Each new table costs many messages.
         gain_ratio = LAG_SLOWDOWN if is_recent and time_shares == self._time_shares else _GAIN_RATIO_MIN
         if seconds > gain_ratio * self._cycle_batches / sum(capacities):
@@ -114,9 +96,7 @@ class Router:
         for index, follower in enumerate(followers):
             is_unmeasured = now - follower.routed_at > self._plan.failure_timeout_seconds
             if follower.report.member == self._member:  # it hands over only if further passes show that it is slow
-                is_unmeasured |= follower.report.load.slowdown >= SLOWDOWN_RATIO and not has_guests
-            elif has_guests:  # they leave once the others have recovered
-                is_unmeasured |= 4 * capacities[index] * self._cycle_batches > sum(capacities)
+                is_unmeasured |= follower.report.load.slowdown >= SLOWDOWN_RATIO
             if capacities[index] and not counts[index] and is_unmeasured:  # its speed may have changed
                 counts[counts.index(max(counts))] -= 1
                 counts[index] = 1
@@ -144,7 +124,7 @@ def _estimate_capacities(reports: list[ReplicaReport]) -> list[float]:
     ratio = min((report.overhead_share / report.pass_share for report in reports if report.pass_share), default=0.0)
     return [
         (report.capacity or usual_capacity)
-        * (report.time_share or 1.0)  # a lent replica is listed only if the stage has no other
+        * report.time_share
         * max(0.01, 1 - report.overhead_share + ratio * report.pass_share)
         for report in reports
     ]

@@ -301,7 +301,7 @@ class Stepper:
             # The staleness limit may just have fallen.
             limit = max(step_limit, self.step_limit) if self.is_stale and self.step == step else step_limit
             weights = Weights(weights_term, step, open_step, limit, has_overlap, is_trusted, needs_feedback, data)
-            if plan.replica_count > 1:
+            if plan.has_handover:
                 weights.ledgers = [encode_ids(ids) for ids in (self.applied, *self.accepted[1:])]
             self._publish(weights)
 

@@ -12,7 +12,7 @@ import math
 from collections.abc import Iterable
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.records import LAG_SLOWDOWN, Charge, CommitRecord, Control, Fault
+from kinetic.protocol.records import LAG_SLOWDOWN, STANDBY_SLOT, Charge, CommitRecord, Control, Fault
 from kinetic.protocol.stage.followers import Follower
 
 _SLOWDOWN_MIN = 1.4  # counts once it has lasted a failure timeout, and `LAG_SLOWDOWN` after a heartbeat
@@ -95,7 +95,7 @@ class Timekeeper:
         self._slow_since = {item.member.worker_id: self._slow_since.get(item.member.worker_id, now) for item in slow}
         slots = {item.report.member.slot for item in followers if item.is_present}
         for slot, host in self._hosts.items():
-            if slot not in slots and not plan.is_guest(slot):
+            if slot not in slots and slot != STANDBY_SLOT:
                 return "failure", host
         for report in slow:
             seconds_min = plan.heartbeat_seconds if report.slowdown >= LAG_SLOWDOWN else plan.failure_timeout_seconds

@@ -1,7 +1,6 @@
 """The runtime's `Host`: connects a `NodeGroup` to sockets, threads, the store, the disk and the clock."""
 
 import asyncio
-import gc
 import logging
 import math
 import time
@@ -16,10 +15,10 @@ from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import JobLabel, Link
-from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
 from kinetic.protocol.recovery.witness import StoreRollbackError
+from kinetic.protocol.standby.group import NodeGroup
 from kinetic.runtime.access import Access
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
@@ -42,7 +41,7 @@ logger = logging.getLogger(__name__)
 
 
 class Driver(ServiceHost):
-    """Serves the disk from the start, and drives nodes once `start_nodes` is called. A spare has none."""
+    """Serves the disk from the start, and drives nodes once `start_nodes` is called."""
 
     def __init__(self, access: Access, job: Job, store: FencedStore, disk: Disk, activity: Activity) -> None:
         self._activity = activity
@@ -118,12 +117,12 @@ class Driver(ServiceHost):
 
     def create_snapshot(
         self,
+        stage: int,
         commit_id: CommitId,
         state: StageState,
         dump_state: Callable[[], Tensors],
         on_result: Callable[[Snapshot], None],
     ) -> None:
-        stage = self._get_leading_stage()
         label = "snapshot", stage, state.step
         self.run_step(lambda: self.versions.create_snapshot(stage, commit_id, state, dump_state()), on_result, label)
 
@@ -134,19 +133,20 @@ class Driver(ServiceHost):
         self.versions.release_snapshot(snapshot)
 
     def load_version(
-        self, commit: Commit, addresses: Sequence[str], on_result: Callable[[Tensors | str], None], *, is_pin: bool
+        self,
+        stage: int,
+        commit: Commit,
+        addresses: Sequence[str],
+        on_result: Callable[[Tensors | str], None],
+        *,
+        is_pin: bool,
     ) -> None:
-        stage = self._get_leading_stage()
         on_result = self._tracer.wrap_callback("load version", None, on_result)
         self._start_task(self.versions.load_version(stage, commit, addresses, is_pin=is_pin), on_result)
 
     def _record_states(self) -> None:
         if self._tracer.is_active and self.group:
             self._tracer.record_states(self.group.nodes)
-
-    def _get_leading_stage(self) -> int:
-        assert self.group
-        return self.group.leading_node.context.stage
 
     def _deliver_event(self, function: Callable[..., object], *arguments: object) -> None:
         """Deliver one event to the node, and schedule the work that it may enable."""
@@ -191,9 +191,7 @@ class Driver(ServiceHost):
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 self._meter.take_sample(self.network.messages_sent, self.network.bytes_sent)
-            if self._activity.has_guest and not group.has_guest:
-                self._activity.has_guest = False
-                gc.collect()  # a node has reference cycles, and full collections are otherwise rare
+            self._activity.has_standby_work = group.has_standby_work
             self._deliver_event(group.handle_tick)
 
     def _delay_passes_after_stall(self) -> None:

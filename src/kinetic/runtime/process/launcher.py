@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
-from kinetic.runtime.access import SECRET_NAME, Access, read_control, update_control
+from kinetic.runtime.access import SECRET_NAME, WORKERS_NAME, Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job, read_job, require_same_credentials
 from kinetic.runtime.network.addresses import find_advertised_host, find_failure_domain
@@ -85,9 +85,19 @@ def launch_local_run(
         job = resume_job(unfenced_store, job, revision, stop_count)
         store = FencedStore(unfenced_store, job, is_worker=True)
         slots = assign_directories(run_directory, job)
-        indices = {slot: index for index, slot in enumerate(sorted(filter(None, slots.values())))}
+        spare_paths = [run_directory / WORKERS_NAME / f"spare-{index:02d}" for index in range(config.cluster.spares)]
+        slots |= dict.fromkeys(spare_paths)
+        paths = [
+            *sorted((path for path, slot in slots.items() if slot), key=lambda path: slots[path] or ()),
+            *spare_paths,
+        ]
+        indices = {path: index for index, path in enumerate(paths)}
         specs = [
-            WorkerSpec(indices[slot] if slot else 0, str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST, slot=slot)
+            WorkerSpec(
+                *(indices.get(path, 0), str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST),
+                slot=slot,
+                can_train=path in indices,
+            )
             for path, slot in slots.items()
         ]
         try:

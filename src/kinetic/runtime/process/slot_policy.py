@@ -44,7 +44,7 @@ class SlotPolicy:
         self._slots = {stage: [Slot(stage, number) for number in range(plan.replica_count)] for stage in stages}
         self._holders: Mapping[Slot, Holder] = {}
         self._records: Mapping[int, tuple[CommitRecord, int]] = {}  # with their revisions
-        self._listings: dict[Slot, dict[int, Member]] = {}  # each holder as a member of the stages that list it
+        self._listings: dict[Slot, Member] = {}  # the holders that their stages list
         self._observed_at = math.inf  # the time of the first observation
         self._seen_at: dict[Slot, float] = {}  # the last evidence of each holder
         self._heard_at: dict[int, float] = {}  # the last evidence of each stage's leader
@@ -65,9 +65,9 @@ class SlotPolicy:
         self._listings = {}
         for stage, (record, _) in records.items():
             for member in record.get_members():
-                holder = holders.get(slot := self._get_home_slot(stage, member))
+                holder = holders.get(slot := Slot(stage, member.slot))
                 if holder and holder.worker_id == member.worker_id:
-                    self._listings.setdefault(slot, {})[stage] = member
+                    self._listings[slot] = member
         if not is_first:
             self.mark_present(slot for slot, holder in holders.items() if holder != previous_holders.get(slot))
             for stage in records.keys() - isolated_stages:
@@ -85,7 +85,7 @@ class SlotPolicy:
     def mark_heard(self, stage: int) -> None:
         """Record that the leader of `stage` is running, and with it the replicas that it lists."""
         self._heard_at[stage] = self._now
-        self.mark_present(slot for slot, members in self._listings.items() if stage in members)
+        self.mark_present(slot for slot in self._listings if slot.stage == stage)
 
     def list_silent_stages(self) -> list[int]:
         """Return the stages without a new heartbeat. A pass that holds the interpreter lock may have stopped it."""
@@ -139,7 +139,7 @@ class SlotPolicy:
         """
         if own_slot not in self._listings or (counts := self.count_present_holders())[own_slot.stage] < 2:
             return None
-        is_leader = any(self._records[stage][0].leader == item for stage, item in self._listings[own_slot].items())
+        is_leader = self._records[own_slot.stage][0].leader == self._listings[own_slot]
         timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
         timeout_count += RENEWAL_TIMEOUTS * is_leader
         limit = self._now - timeout_count * self._plan.failure_timeout_seconds
@@ -174,10 +174,15 @@ class SlotPolicy:
         records, slot = [record for record, _ in self._records.values()], None
         if self._listings.keys() == self._holders.keys() and len(records) == self._plan.stage_count:
             failed_ids = set.intersection(*(set(record.failed_disks) for record in records))
-            hosts = {member.worker_id: member.host for record in records for member in record.get_members()}
+            hosts = {
+                member.worker_id: member.host
+                for record in records
+                for member in record.get_members()
+                if member.stores_copies
+            }
             counts = Counter(other_host for worker_id, other_host in hosts.items() if worker_id not in failed_ids)
             if host not in counts and len(counts) < self._plan.durable_copies:
-                members = {slot: member for slot, listing in self._listings.items() for member in listing.values()}
+                members = self._listings
                 failed_slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
                 slot = max(failed_slots or [slot for slot in members if counts[members[slot].host] > 1], default=None)
         if not slot:
@@ -188,11 +193,6 @@ class SlotPolicy:
         return (
             slot if self._now - self._surplus[2] > _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds else None
         )
-
-    def _get_home_slot(self, stage: int, member: Member) -> Slot:
-        """A guest's slot number encodes the stage and the slot from which it is lent."""
-        quotient, number = divmod(member.slot, self._plan.replica_count)
-        return Slot(quotient - 1 if quotient else stage, number)
 
 
 def _is_heartbeat(previous: tuple[CommitRecord, int] | None, current: tuple[CommitRecord, int]) -> bool:

@@ -32,7 +32,6 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.native.loader import load_kernels
-from kinetic.resources import read_memory_limit
 from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
@@ -41,6 +40,7 @@ from kinetic.runtime.planning import select_spill_threshold
 from kinetic.runtime.process.forks import die_with_parent, isolate_forks, mark_descendants, terminate_orphans
 from kinetic.runtime.process.logs import flush_logs
 from kinetic.runtime.process.slots import SlotFinder
+from kinetic.runtime.process.standby_budget import measure_standby_bytes
 from kinetic.runtime.process.stop_wait import compute_stop_seconds
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
@@ -52,7 +52,6 @@ from kinetic.text import escape_text
 _PR_SET_CHILD_SUBREAPER = 36
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _ERROR_BYTES_MAX = 1024
-_STATE_COPY_COUNT = 2  # of a node that leads: the optimizer's, and about as much in weights, gradients and messages
 _SLOW_TORCH_MODULES = ("torch.fx.experimental.symbolic_shapes", "torch._dynamo")  # each takes over a second
 # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
 _ALLOCATOR_SETTINGS = {
@@ -157,13 +156,6 @@ def _fork_worker(assignment: Assignment, child: _Child) -> int:
         os._exit(exit_code)
 
 
-def _has_guest_memory(assignment: Assignment) -> bool:
-    job = assignment.job
-    buffer_bytes = min(job.plan.buffer_bytes, job.spill_threshold_bytes or job.plan.buffer_bytes)
-    share_bytes = read_memory_limit() // len(assignment.workers)
-    return 2 * _STATE_COPY_COUNT * job.model_profile.state_bytes + min(buffer_bytes, share_bytes // 2) <= share_bytes
-
-
 def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> None:
     for pid, child in workers.items():
         if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
@@ -254,7 +246,7 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
             start_worker(replace(child.spec, is_leaving=True), crash_count)
 
     for spec in assignment.workers:
-        start_worker(replace(spec, can_lend=_has_guest_memory(assignment)), 0)
+        start_worker(replace(spec, standby_bytes=measure_standby_bytes(assignment.job, len(assignment.workers))), 0)
     if assignment.workers[0].is_leaving:
         result = ExitCode.STOPPED
     while workers:
@@ -289,9 +281,12 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
                 # SIGKILL counts, since the kernel sends it to a process that has run out of memory.
                 crash_count += exit_code not in (-signal.SIGTERM, ExitCode.STOPPED, ExitCode.EVICTED)
                 if crash_count < _CRASH_COUNT_MAX:
-                    # A guest may have exhausted the memory of the machine or of its GPU.
-                    can_lend = child.spec.can_lend and not child.activity.has_guest
-                    start_worker(replace(child.spec, can_lend=can_lend), crash_count)
+                    # A standby may have exhausted the memory of the machine or of its GPU.
+                    is_suspect = child.activity.has_standby_work and exit_code != ExitCode.EVICTED
+                    standby_bytes = child.spec.standby_bytes // 4 if is_suspect else child.spec.standby_bytes
+                    start_worker(
+                        replace(child.spec, standby_bytes=standby_bytes if crash_count < 2 else 0), crash_count
+                    )
                     continue
                 reason = f"has crashed {crash_count} times without training a batch (last: {cause})"
                 failure = f"{_describe_worker(child.spec)} {reason}"

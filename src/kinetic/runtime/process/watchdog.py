@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from kinetic.protocol.plan import Plan
 
 PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE, _LOAD_QUEUE = range(4)
-_PROGRESS_INDEX, _GUEST_INDEX, _RETURN_INDEX, _EXTENSION_INDEX = 4, 5, 6, 7
+_PROGRESS_INDEX, _STANDBY_INDEX, _RETURN_INDEX, _EXTENSION_INDEX = 4, 5, 6, 7
 _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
 _SETUP_FACTOR = 10  # building a model may download its weights and index the data
@@ -29,12 +29,12 @@ class Activity:
         self._counters[_PROGRESS_INDEX] = 1
 
     @property
-    def has_guest(self) -> bool:
-        return bool(self._counters[_GUEST_INDEX])
+    def has_standby_work(self) -> bool:
+        return bool(self._counters[_STANDBY_INDEX])
 
-    @has_guest.setter
-    def has_guest(self, value: bool) -> None:
-        self._counters[_GUEST_INDEX] = value
+    @has_standby_work.setter
+    def has_standby_work(self, value: bool) -> None:
+        self._counters[_STANDBY_INDEX] = value
 
     @property
     def has_returned(self) -> bool:

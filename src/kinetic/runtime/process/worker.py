@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import logging
 import os
 import signal
@@ -33,10 +34,12 @@ from kinetic.errors import (
 )
 from kinetic.interfaces import Dataset
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
-from kinetic.protocol.lending.group import NodeGroup
 from kinetic.protocol.node import Node
-from kinetic.protocol.records import WORKER_PREFIX, Control, Member, WorkerRecord
+from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Control, Member, WorkerRecord
 from kinetic.protocol.replica.buffer import Spill
+from kinetic.protocol.standby.builder import StandbyBuilder
+from kinetic.protocol.standby.group import NodeGroup
+from kinetic.protocol.standby.placement import Placement
 from kinetic.runtime.access import Access, read_control, update_control
 from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.runtime.job import Job, create_job_reducer, open_job_dataset, verify_worker_data
@@ -48,6 +51,7 @@ from kinetic.runtime.process.logs import configure_logging
 from kinetic.runtime.process.pass_errors import ReportingStage
 from kinetic.runtime.process.slots import Slot, SlotFinder, renew_slots
 from kinetic.runtime.process.stage_builder import JobEndedError, StageBuilder
+from kinetic.runtime.process.standby_budget import plan_standbys
 from kinetic.runtime.process.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, wait_for_leaders
 from kinetic.runtime.process.watchdog import STEP_QUEUE, Activity
 from kinetic.runtime.recovery.cluster import await_epoch, share_trust_periodically
@@ -82,10 +86,10 @@ class WorkerSpec(Struct, frozen=True):
     bind_host: str
     advertised_host: str
     port: int = 0
-    slot: Slot | None = None  # assigned by the local launcher; a local worker without one only serves its disk
+    slot: Slot | None = None  # assigned by the local launcher; a local worker without one is a spare
     stage: int | None = None  # restricts the slots that a cluster's worker may claim
-    can_lend: bool = True  # it has the memory for a guest
-    can_train: bool = True  # if not, a cluster's worker claims no slot and only serves its disk
+    standby_bytes: int = 0  # the memory for its standbys
+    can_train: bool = True  # if not, it claims no slot, has no standby, and only serves its disk
     is_leaving: bool = False  # its machine has had SIGTERM, so it only moves its copies
     started_at: float = 0.0  # the monotonic time at which the supervisor started or restarted this worker
 
@@ -120,6 +124,7 @@ class Worker:
         self._is_heap_frozen = self._has_epoch = False
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
+        self._group: NodeGroup | None = None
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
 
     async def run(self) -> ExitCode:
@@ -245,22 +250,35 @@ class Worker:
             driver.start_background_task(share_trust_periodically(self._access, self._job, driver.versions.is_leading))
         return await self._serve_slot(driver)
 
-    async def _serve_slot(self, driver: Driver) -> ExitCode:
-        await self._register_worker(driver)
-        is_spare = False
-        while not self._slot:
-            if self._spec.can_train and not self._access.run_directory:
+    async def _wait_for_slot(self, driver: Driver) -> ExitCode | None:
+        """Serve as a spare until this worker has a slot, and return None, or until it must exit."""
+        member, is_local = await self._register_worker(driver), bool(self._access.run_directory)
+        for poll_count in itertools.count():
+            if not (self._slot or is_local) and self._spec.can_train:
                 self._slot = await self._call_store(partial(self._slot_finder.claim_slot, self._spec.host))
-            if not self._slot:
-                if not is_spare:
-                    is_spare = True
-                    self._activity.mark_progress()
-                    logger.info("waiting as a spare")
-                control, _ = await self._call_store(partial(read_control, self._store))
-                if (exit_code := _get_exit_code(control)) is not None:
-                    return exit_code
-                await asyncio.sleep(self._plan.failure_timeout_seconds)
-                await self._verify_records(driver)
+            if self._slot and self._group:  # A restart frees the memory of the standbys, and finds the slot again.
+                logger.info("restarting for stage %d, slot %d", *self._slot)
+                return ExitCode.EVICTED
+            if self._slot:
+                break
+            if not poll_count:
+                self._activity.mark_progress()
+                logger.info("waiting as a spare")
+            control, _ = await self._call_store(partial(read_control, self._store))
+            if (exit_code := _get_exit_code(control)) is not None:
+                return exit_code
+            if poll_count == (0 if is_local else 1) and self._spec.can_train:  # The first claim may be too early.
+                await self._start_spare_standbys(driver, member)
+            await asyncio.wait([driver.error], timeout=self._plan.failure_timeout_seconds)
+            if driver.error.done():
+                return await self._report_node_failure(driver)
+            await self._verify_records(driver)
+        return None
+
+    async def _serve_slot(self, driver: Driver) -> ExitCode:
+        if (exit_code := await self._wait_for_slot(driver)) is not None:
+            return exit_code
+        assert self._slot
         member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
         started_at = time.monotonic()
@@ -277,18 +295,44 @@ class Worker:
                 return await self._report_failure([self._slot.stage], error)
             self._slot, self._spec = None, replace(self._spec, can_train=False)
             return await self._serve_slot(driver)
-
-        def build_guest(stage: int, guest_member: Member) -> Node:
-            self._activity.has_guest = True
-            return self._create_node(driver, stage, guest_member)[0]
-
-        group = NodeGroup(
-            node,
-            build_guest if self._spec.can_lend and self._spec.stage is None else None,
-            time.monotonic() - started_at,
+        build_seconds = time.monotonic() - started_at
+        placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
+        self._group = NodeGroup(
+            node, StandbyBuilder(node.context, placement, lambda stage: build_standby(stage)[0], build_seconds)
         )
-        driver.start_nodes(group, is_brief=is_brief)
-        return await self._supervise_nodes(driver, group, self._slot)
+        driver.start_nodes(self._group, is_brief=is_brief)
+        return await self._supervise_nodes(driver, node, self._slot)
+
+    async def _start_spare_standbys(self, driver: Driver, member: Member) -> None:
+        placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
+        if not placement.standby_count:
+            return
+        node, is_brief = await driver.pass_thread.run_setup(partial(build_standby, placement.stages[0]))
+        if node:
+            remainder = Placement(placement.stages[1:], placement.standby_count - 1)
+            self._group = NodeGroup(
+                node, StandbyBuilder(node.context, remainder, lambda stage: build_standby(stage)[0], 0.0)
+            )
+            driver.start_nodes(self._group, is_brief=is_brief)
+
+    def _plan_standbys(
+        self, driver: Driver, member: Member
+    ) -> tuple[Placement, Callable[[int], tuple[Node | None, bool]]]:
+        """Return the placement, and a function like `_create_node` whose failure costs only that standby."""
+        placement, can_lead = plan_standbys(self._job, self._slot, member.worker_id, self._spec.standby_bytes)
+        if self._spec.stage is not None:
+            placement = Placement([self._spec.stage], min(placement.standby_count, 0 if self._slot else 1))
+        member = replace(member, slot=STANDBY_SLOT, can_lead=can_lead, stores_copies=self._slot is not None)
+
+        def build_standby(stage: int) -> tuple[Node | None, bool]:
+            self._activity.has_standby_work = True
+            try:
+                return self._create_node(driver, stage, member)
+            except Exception as error:
+                logger.warning("this worker keeps no standby of stage %d: %s", stage, error)
+                return None, False
+
+        return placement, build_standby
 
     @cached_property
     def _dataset(self) -> Dataset:
@@ -326,15 +370,15 @@ class Worker:
         is_brief = model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
         return node, is_brief and not job.config.data.factory  # A corpus may be bound to the pass thread.
 
-    async def _supervise_nodes(self, driver: Driver, group: NodeGroup, slot: Slot) -> ExitCode:
-        node, verified_at = group.home, time.monotonic()
+    async def _supervise_nodes(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
+        verified_at = time.monotonic()
         while True:
             checked_at, term = time.monotonic(), node.replica.term
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
             if node.replica.has_saved_batch:
                 self._activity.mark_progress()
             if driver.error.done():
-                return await self._report_failure([item.context.stage for item in group.nodes], driver.error.result())
+                return await self._report_node_failure(driver)
             if (exit_code := _get_exit_code(node.get_control())) is not None:
                 return exit_code
             if self._access.run_directory:
@@ -362,6 +406,10 @@ class Worker:
             await self._register_worker(driver)
         elif record and record.member.address != driver.network.address:  # it could not reach this worker
             raise await self._yield_identity(driver, record)
+
+    async def _report_node_failure(self, driver: Driver) -> ExitCode:
+        nodes = self._group.list_working_nodes() if self._group else []
+        return await self._report_failure([node.context.stage for node in nodes], driver.error.result())
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
@@ -397,8 +445,8 @@ class Worker:
         deadline = stepped_at + compute_stop_seconds(self._job)
         busy_deadline = stepped_at + BUSY_TIMEOUTS_MAX * self._plan.failure_timeout_seconds
         while driver.group and not driver.group.prepare_exit():
-            leader = driver.group.leading_node.leader
-            if leader and leader.is_saving and time.monotonic() < busy_deadline:
+            is_saving = any(node.leader and node.leader.is_saving for node in driver.group.nodes)
+            if is_saving and time.monotonic() < busy_deadline:
                 stepped_at = time.monotonic()
                 deadline = max(deadline, stepped_at + timeout_seconds)
                 self._activity.extend_exit()

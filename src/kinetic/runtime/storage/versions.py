@@ -55,7 +55,7 @@ class VersionService:
         self._threads = ThreadPoolExecutor(_DISK_THREADS_MAX, "disk")
         self._timeout_seconds = _DISK_TIMEOUT_FACTOR * network.failure_timeout_seconds
         self._overdue: set[Future[Any]] = set()  # disk operations that have timed out and are still running
-        self._snapshot: Snapshot | None = None
+        self._snapshots: dict[int, Snapshot] = {}  # by stage
         self._slow_until = float("-inf")
         self._cached_path: Path | None = None  # the version file that was the previous snapshot
         self._idle_channels: dict[str, Channel] = {}  # by address, so that a commit needs no handshake
@@ -103,27 +103,27 @@ class VersionService:
         return Snapshot(stage, commit_id, SourceFile.create(None, iterate_version_parts(state, tensors)))
 
     async def publish_snapshot(self, snapshot: Snapshot) -> str:
-        """Serve `snapshot` instead of the previous one, and return its SHA-256.
+        """Serve `snapshot` instead of the previous one of its stage, and return its SHA-256.
 
         If it cannot be read back, the result is empty and every copy of it fails.
         """
-        self.release_snapshot()
-        self._snapshot, content = snapshot, snapshot.content
+        if previous := self._snapshots.get(snapshot.stage):
+            self.release_snapshot(previous)
+        self._snapshots[snapshot.stage], content = snapshot, snapshot.content
         if isinstance(content, bytes):
             return snapshot.sha256 or await asyncio.to_thread(compute_checksum, content)
         try:
             return await self._hash_file(content)
         except OSError as error:
-            if self._snapshot is snapshot:
+            if self._snapshots.get(snapshot.stage) is snapshot:
                 logger.warning("cannot read a snapshot: %s", error)
-                self.release_snapshot()
+                self.release_snapshot(snapshot)
             return ""
 
-    def release_snapshot(self, snapshot: Snapshot | None = None) -> None:
-        """Release `snapshot`, or by default the one that is being served."""
-        if not snapshot or snapshot is self._snapshot:
-            snapshot, self._snapshot = self._snapshot, None
-        if snapshot and isinstance(snapshot.content, SourceFile):
+    def release_snapshot(self, snapshot: Snapshot) -> None:
+        if self._snapshots.get(snapshot.stage) is snapshot:
+            del self._snapshots[snapshot.stage]
+        if isinstance(snapshot.content, SourceFile):
             self._threads.submit(snapshot.content.close)
 
     async def copy_version(self, address: str, request: CopyRequest) -> CopyResult:
@@ -133,7 +133,9 @@ class VersionService:
                 return CopyResult(self._disk.worker_id, self._disk.host)
             return await self._request_copy(address, request, content)
         except OSError as error:
-            return CopyResult(error=str(error), is_snapshot_lost=not (request.sources or self._snapshot))
+            return CopyResult(
+                error=str(error), is_snapshot_lost=not (request.sources or request.stage in self._snapshots)
+            )
 
     async def check_versions(
         self, address: str, stage: int, checksums: list[tuple[CommitId, str]]
@@ -162,9 +164,9 @@ class VersionService:
         return await transfer.fetch_version(self._network, stage, commit, own_first, is_newest=not is_pin)
 
     def _get_snapshot_content(self, request: CopyRequest) -> bytes | SourceFile:
-        if not self._snapshot or (self._snapshot.stage, self._snapshot.id) != (request.stage, request.id):
+        if not (snapshot := self._snapshots.get(request.stage)) or snapshot.id != request.id:
             raise TransferError("the snapshot was released")
-        return self._snapshot.content
+        return snapshot.content
 
     @contextmanager
     def _borrow_channel(self, address: str) -> Iterator[Channel]:
@@ -228,8 +230,8 @@ class VersionService:
             try:
                 chunk = await self._call_thread(source.read_chunk, message.offset)
             except OSError:
-                if self._snapshot and self._snapshot.content is source:
-                    self.release_snapshot()
+                for snapshot in [item for item in self._snapshots.values() if item.content is source]:
+                    self.release_snapshot(snapshot)
                 raise
             channel.send(transfer.ChunkRead(cast(bytes, chunk)))
         return message

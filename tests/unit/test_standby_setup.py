@@ -1,10 +1,10 @@
-"""A guest's model is built under the watchdog's timeout for a setup, and not that for a pass."""
+"""A standby's model is built under the watchdog's timeout for a setup, and not that for a pass."""
 
 import asyncio
 from types import SimpleNamespace
 
-from kinetic.protocol.lending.group import NodeGroup
-from kinetic.protocol.messages import Lend
+from kinetic.protocol.standby.builder import StandbyBuilder
+from kinetic.protocol.standby.placement import Placement
 from kinetic.runtime.process.driver import Driver
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
@@ -13,12 +13,11 @@ from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster
 
 
-def test_loan_builds_its_guest_as_a_setup_job():
-    cluster, functions = start_training(create_cluster(lends_workers=True)), []
-    node = cluster.find_machine(0, is_leader=False).process.node
-    node.context.host.run_setup = lambda function, _: functions.append(function)
-    NodeGroup(node, lambda *_: "guest").accept_link(SimpleNamespace(), Lend(1, 0.5))
-    assert [function() for function in functions] == ["guest"]
+def test_standby_is_built_as_a_setup_job():
+    context, functions = start_training(create_cluster()).machines[0].process.node.context, []
+    context.host.run_setup = lambda function, _: functions.append(function)
+    StandbyBuilder(context, Placement([1], 1), lambda stage: f"standby {stage}", 0.0).handle_tick()
+    assert [function() for function in functions] == ["standby 1"]
 
 
 def test_driver_marks_a_setup_job_for_the_watchdog():

@@ -1,0 +1,111 @@
+"""The nodes of one process: that of its own stage, which a spare lacks, and its standbys of other stages."""
+
+import math
+
+from kinetic.protocol.host import Link
+from kinetic.protocol.messages import Message
+from kinetic.protocol.node import Node
+from kinetic.protocol.standby.builder import StandbyBuilder
+
+_OWN_SHARE_MIN = 0.1
+_UTILIZATION_TIMEOUTS = 8  # the time constant with which the peak of the utilization is forgotten
+_UTILIZATION_STEP = 0.1  # each change of it costs a report of every standby
+
+
+class NodeGroup:
+    """The host calls `handle_tick` every `Plan.tick_seconds`, and `advance` after each event or group of events."""
+
+    def __init__(self, first_node: Node, builder: StandbyBuilder) -> None:
+        self._plan, self._host, self._builder = first_node.context.plan, first_node.context.host, builder
+        self.home = None if first_node.context.member.is_standby else first_node
+        self.nodes: list[Node] = []
+        self._queue: list[Node] = []  # the nodes, from the one that has waited longest for a pass
+        self._ticked_at: dict[int, float] = {}  # by stage
+        self._is_exiting = False
+        # Of the own stage's work. Until it is measured, the last stage counts as half as busy as the others.
+        self._utilization = self._peak_utilization = 1.0 if self._plan.has_predictor(first_node.context.stage) else 0.5
+        self._measured_after = self._host.now
+        builder.on_built = self._start_standby
+        self._add_node(first_node)
+
+    @property
+    def has_standby_work(self) -> bool:
+        """Whether a standby is being built, has batches or leads."""
+        is_building = self._builder.building_since < math.inf
+        return is_building or any(node.leader or node.batch_share for node in self.nodes if node is not self.home)
+
+    def list_working_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node is self.home or node.leader or not node.replica.is_idle]
+
+    def accept_link(self, link: Link, message: Message) -> None:
+        stage = getattr(message, "stage", None)
+        if node := next((node for node in self.nodes if node.context.stage == stage), None):
+            node.accept_link(link, message)
+        else:
+            link.close()
+
+    def handle_tick(self) -> None:
+        """An idle standby has only its report to send, so it gets one tick a heartbeat."""
+        now, period_seconds = self._host.now, self._plan.heartbeat_seconds
+        self._builder.handle_tick()
+        self._measure_utilization()
+        self._update_time_shares()
+        for node in self.nodes:
+            node.replica.blocked_at = self._builder.building_since
+            if not node.is_idle or now - self._ticked_at.get(node.context.stage, -math.inf) >= period_seconds:
+                self._ticked_at[node.context.stage] = now
+                node.handle_tick()
+
+    def advance(self, *, can_start_pass: bool = True) -> None:
+        """The nodes take turns, one pass at a time, so that none measures another's passes as its own."""
+        can_start_pass &= self._builder.building_since == math.inf
+        for node in [node for node in self._queue if not node.is_idle]:
+            running_node = self._queue[-1]
+            can_start = can_start_pass and (node is running_node or not running_node.replica.is_busy)
+            node.advance(can_start_pass=can_start)
+            if node is not running_node and node.replica.is_busy:
+                self._queue.remove(node)
+                self._queue.append(node)
+
+    def prepare_exit(self) -> bool:
+        """Take no further term. Return whether the process has no unsaved steps, so that it may exit."""
+        self._is_exiting = True
+        self._builder.cancel_builds()
+        return all([node.prepare_exit() for node in self.nodes])  # noqa: C419 (each must be called)
+
+    def check_invariants(self) -> None:
+        for node in self.nodes:
+            node.check_invariants()
+
+    def _add_node(self, node: Node) -> None:
+        self.nodes.append(node)
+        self._queue.insert(0, node)
+        node.on_share_change = self._update_time_shares
+        self._update_time_shares()
+
+    def _start_standby(self, node: Node) -> None:
+        if not self._is_exiting:
+            self._add_node(node)
+            node.handle_tick()
+
+    def _measure_utilization(self) -> None:
+        """The peak counts, since lag elsewhere lowers the utilization just when a standby is needed."""
+        plan, now = self._plan, self._host.now
+        if self.has_standby_work:  # The next samples of the load still include it.
+            self._measured_after = now + 2 * plan.heartbeat_seconds
+        elif now > self._measured_after and (utilization := self._host.load.utilization):
+            retention = 1 - plan.tick_seconds / (_UTILIZATION_TIMEOUTS * plan.failure_timeout_seconds)
+            self._peak_utilization = max(utilization, retention * self._peak_utilization)
+            if abs(self._peak_utilization - self._utilization) > _UTILIZATION_STEP:
+                self._utilization = self._peak_utilization
+
+    def _update_time_shares(self) -> None:
+        """A standby offers the time that the own stage's other replicas can make up for, less other standbys' part."""
+        replica_count, standbys = self._plan.replica_count, [node for node in self.nodes if node is not self.home]
+        offered_share = replica_count / (replica_count + self._utilization) if self.home else 1.0
+        loads = [min(1.0, replica_count * node.batch_share) for node in standbys]  # in units of one replica's work
+        total_load = sum(loads)
+        for node, load in zip(standbys, loads, strict=True):
+            node.set_time_share(round(offered_share / (1 + total_load - load), 2))
+        if self.home:
+            self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - offered_share * total_load), 2))

@@ -1,0 +1,108 @@
+"""A leader's idle standbys, and its choice of those that replace the stage's slow, leaving and missing replicas.
+
+An *active* standby is one of `Followers.members`. An *idle* one only exchanges reports and syncs with the leader.
+A *retired* member gets no batches: it is a replica that standbys replace, or a standby that is finishing its batches.
+"""
+
+from kinetic.protocol.context import Context
+from kinetic.protocol.messages import Sync
+from kinetic.protocol.records import Member
+from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT
+from kinetic.protocol.stage.followers import Follower, Followers
+
+_TOLERATED_DEFICIT_SHARE = 1 / 8  # of a stage's replicas; their work costs the others no more than it would a host
+_ACTIVE_PREFERENCE = 1.15  # an idle standby replaces an active one only if it offers this many times as much time
+_RETIRED_PER_STANDBY = 2  # further slow replicas keep their batches
+
+
+class StandbyPool:
+    def __init__(self, context: Context, followers: Followers) -> None:
+        self._context, self._followers = context, followers
+        self.idle: list[Follower] = []
+
+    def add_follower(self, follower: Follower) -> None:
+        report = follower.report
+        follower.is_retired = report.member.is_standby
+        if self._can_become_idle(follower):
+            self.idle.append(follower)
+        else:
+            self._followers.add_follower(follower)
+
+    def list_idle_members(self) -> tuple[Member, ...]:
+        """Return those that would be activated first at the start."""
+        return tuple(item.report.member for item in sorted(self.idle, key=lambda item: -item.report.time_share))
+
+    def send_due_syncs(self, sync: Sync) -> None:
+        now, period_seconds = self._context.host.now, self._context.plan.heartbeat_seconds
+        for follower in self.idle:
+            if follower.synced_at is None or now - follower.synced_at >= period_seconds:
+                follower.synced_at = now
+                follower.link.send(sync)
+
+    def update_members(self, *, is_complete: bool) -> bool:
+        """Return whether anything has changed. Until `is_complete`, an absent replica may still be joining."""
+        members = self._followers.members
+        if not (self.idle or any(item.report.member.is_standby or item.is_retired for item in members)):
+            return False
+        previous = [(item, item.is_retired) for item in members]
+        own = [item for item in members if not item.report.member.is_standby]
+        impaired = [item for item in own if not self._is_healthy(item)]
+        counts_absent = is_complete or self._context.member.is_standby
+        absent_count = max(0, self._context.plan.replica_count - len(own)) if counts_absent else 0
+        selected = self._select_standbys(impaired, absent_count)
+        impaired.sort(key=lambda item: item.report.member != self._context.member)
+        retired = impaired[: _RETIRED_PER_STANDBY * len(selected)]
+        for follower in selected:
+            if follower in self.idle:
+                self.idle.remove(follower)
+                self._followers.add_follower(follower)
+        for follower in members.copy():
+            follower.is_retired = follower not in selected if follower.report.member.is_standby else follower in retired
+            if self._can_become_idle(follower):
+                members.remove(follower)
+                self.idle.append(follower)
+                follower.synced_at = None
+        return previous != [(item, item.is_retired) for item in members]
+
+    def _is_healthy(self, follower: Follower) -> bool:
+        is_local = follower.report.member == self._context.member
+        load = self._context.host.load if is_local else follower.report.load
+        return follower.is_present and not (follower.is_slow or load.is_leaving)
+
+    def _can_become_idle(self, follower: Follower) -> bool:
+        report = follower.report
+        has_work = follower.held or report.buffer_bytes or report.inbox_batches or report.member == self._context.member
+        return report.member.is_standby and follower.is_retired and not has_work
+
+    def _list_available(self) -> list[Follower]:
+        plan, now = self._context.plan, self._context.host.now
+        active = [item for item in self._followers.members if item.report.member.is_standby]
+        idle = [
+            item
+            for item in self.idle
+            if now - item.reported_at < MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
+            and not item.report.downstream_silence_seconds
+        ]
+        return [item for item in active + idle if self._is_healthy(item)]
+
+    def _select_standbys(self, impaired: list[Follower], absent_count: int) -> list[Follower]:
+        """Take the best ones until they offer the missing time, or each batch of a step has a replica of its own."""
+        plan = self._context.plan
+        if not (deficit := len(impaired) + absent_count):
+            return []
+        hosts, candidates = {item.report.member.host for item in impaired}, self._list_available()
+        if deficit <= _TOLERATED_DEFICIT_SHARE * plan.replica_count:
+            candidates = [item for item in candidates if item.report.time_share == 1]
+
+        def get_rank(item: Follower) -> tuple[float, bool]:
+            is_active = not item.is_retired or item.report.member == self._context.member
+            return item.report.time_share * (
+                _ACTIVE_PREFERENCE if is_active else 1
+            ), item.report.member.host not in hosts
+
+        count_max = deficit + max(0, plan.batches_per_step - plan.replica_count)
+        selected: list[Follower] = []
+        for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
+            if sum(item.report.time_share for item in selected) < deficit:
+                selected.append(follower)
+        return selected
