@@ -72,7 +72,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             if (record.step, record.sequence) != (step, sequence):
                 yield "P1", f"{name}: step and sequence are {record.step, record.sequence}; expected {step, sequence}"
             if record.applied:
-                lineage.terms[step] = block.id.term
+                lineage.terms[step] = block.weights_term
             if record.applied and plan.has_predictor(stage):
                 staleness_steps = step - record.used_feedback_step
                 lineage.staleness_steps_max = max(lineage.staleness_steps_max, staleness_steps)

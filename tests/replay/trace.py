@@ -86,7 +86,7 @@ class DumpWeights(OptimizerCall):
 
 
 class DumpState(OptimizerCall):
-    commit_id: CommitId
+    commit_id: CommitId | None
     output: str
 
 

@@ -165,7 +165,8 @@ class _TracedOptimizer(_Proxy):
         _write_call(trace.DumpWeights(self._id, compute_digest(weights)))
         return weights
 
-    def dump_state(self, commit_id: CommitId) -> Tensors:
+    def dump_state(self, commit_id: CommitId | None = None) -> Tensors:
+        """`commit_id` is None for a handover."""
         state = self._target.dump_state()
         _write_call(trace.DumpState(self._id, commit_id, compute_state_digest(state)))
         return state

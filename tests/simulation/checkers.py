@@ -117,10 +117,10 @@ class DurabilityChecker:
         if saved != (newest.applied, newest.step, newest.weights_term):
             raise Violation("P1", f"the ledger of stage {stage} differs from the updates in its weights")
         block, groups = decode_block(block), []
-        # The states before a restore have no records in this run. Consecutive corrections share a record.
+        # The states before a restore have no records in this run. Corrections between two snapshots share one.
         root_index = max((i for i, s in enumerate(states) if not (s.updates or s.feedback or s.interim)), default=-1)
         for state in states[root_index + 1 :]:
-            if state.updates or not groups or groups[-1][0].updates:
+            if state.updates or not groups or groups[-1][0].updates or state.parent.is_dumped:
                 groups.append([])
             groups[-1].append(state)
         steps = accumulate((bool(group and group[0].updates) for group in groups), initial=block.before.step)

@@ -23,6 +23,7 @@ from tests.simulation.model import Blob, Registry
 from tests.simulation.network import Network
 from tests.simulation.process import Process
 from tests.simulation.recovery import RosterChecker
+from tests.simulation.transfers import get_file_bytes
 
 _RECORD_DECODER = msgspec.msgpack.Decoder(CommitRecord)
 _COUNTED_BLOBS = {
@@ -71,6 +72,7 @@ class Cluster:
         self.standby_pass_counts = Counter()  # by stage
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
+        self.network.file_bytes = get_file_bytes(scenario)
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
         self.store = Store(self.scheduler, random, self._handle_store_write)
         self.commit_records = {}  # by stage

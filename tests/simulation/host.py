@@ -58,6 +58,9 @@ class NodeHost:
         link.stage = self.stage
         return link
 
+    def probe_process(self, address, timeout_seconds, on_result):
+        self._cluster.network.probe_process(self.process, address, timeout_seconds, on_result)
+
     def read_records(self, keys, on_result):
         self._cluster.store.start_read(self.process, keys, on_result)
 

@@ -88,9 +88,12 @@ class State:
     updates: tuple = ()
     feedback: tuple = ()
     interim: tuple = ()
+    is_dumped: bool = False
 
     def create_child(self, **changes):
-        return replace(self, **{"updates": (), "feedback": (), "interim": (), **changes}, parent=self)
+        return replace(
+            self, **{"updates": (), "feedback": (), "interim": (), "is_dumped": False, **changes}, parent=self
+        )
 
     def get_weights_state(self):
         """Return the ancestor that made these weights. Corrections leave the stage's weights unchanged."""
@@ -108,6 +111,7 @@ class Registry:
 
     def dump_state(self, state):
         self._states.append(state)
+        state.is_dumped = True
         return {"model/state": np.array([len(self._states) - 1])}
 
     def load_state(self, tensors):

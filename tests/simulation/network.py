@@ -62,6 +62,8 @@ class LinkEnd:
         if not self.is_open:
             return
         copy, byte_count = copy_message(message)
+        if type(message) is messages.Handover and message.data:
+            byte_count += network.file_bytes
         network.on_send(self, message, byte_count)
         delay_seconds = 0.0
         for select_delay in network.filters:
@@ -208,6 +210,7 @@ class Network:
     def __init__(self, scheduler, random, latency_seconds, timeout_seconds):
         self.scheduler, self.random = scheduler, random
         self._latency_seconds, self.timeout_seconds = latency_seconds, timeout_seconds
+        self.file_bytes = 0  # for which a fake version file stands
         self.processes = {}  # by address
         self.refusing_addresses = set()  # the host is up and no process listens; any other unknown address is silent
         self.open_ends = {}  # a set in a reproducible order
@@ -227,6 +230,20 @@ class Network:
         end = LinkEnd(self, process, address)
         end.refresh_state()
         return end
+
+    def probe_process(self, process, address, timeout_seconds, on_result):
+        deadline = self.scheduler.now + timeout_seconds / process.machine.clock_rate
+
+        def poll_process():
+            remote = self.processes.get(address)
+            is_blocked = self.is_blocked(process.address, address) or self.is_blocked(address, process.address)
+            has_answer = not is_blocked and (not remote.is_paused if remote else address in self.refusing_addresses)
+            if has_answer or self.scheduler.now >= deadline:
+                process.queue_event(on_result, has_answer and remote is not None)
+            else:
+                self.scheduler.call_at(min(deadline, self.scheduler.now + timeout_seconds / 4), poll_process)
+
+        self.scheduler.call_later(4 * self.draw_latency(), poll_process)
 
     def get_ends(self, process):
         return [end for end in self.open_ends if end.process is process]

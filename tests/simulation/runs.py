@@ -14,6 +14,7 @@ from tests.simulation.checkers import has_overlap
 from tests.simulation.cluster import Cluster
 from tests.simulation.departures import remove_random_groups
 from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
+from tests.simulation.handovers import draw_fault_names, inject_faults_among_handovers
 from tests.simulation.legacy import install_legacy_commit_records
 from tests.simulation.model import STASH_BYTES, Blob, Violation
 from tests.simulation.progress import await_recovery, describe_cluster, run_until
@@ -119,6 +120,17 @@ def run_with_moving_lag(cluster):
     cluster.statistics.update(faults.counts)
 
 
+def run_with_handovers(cluster):
+    """Hand each stage over every few steps or as soon as possible. In most runs, faults interrupt that."""
+    random, step_seconds = start_training(cluster).random, cluster.scenario.estimate_step_seconds()
+    names, scale = draw_fault_names(random), max(1.0, 5 * step_seconds)
+    gaps = scale * random.choice([0.3, 1.5]), step_seconds * random.choice([0.5, 3, 10])
+    finish_job(cluster, faults := inject_faults_among_handovers(cluster, 10 * scale, names, *gaps))
+    max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
+    cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count + cluster.reroutable_count)
+    cluster.statistics.update(faults.counts)
+
+
 def is_exporting(cluster):
     return cluster.served_request < cluster.checkpoint_request
 
@@ -145,13 +157,12 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     if has_slow_replica:
         slow_machine.slowdown, slow_machine.is_contended = 10, random.random() < 0.5
     alignment.is_failure_free = True
+    may_hand_over = has_slow_replica and plan.has_handover
     alignment.is_exact = plan.quorum == plan.batches_per_step and not (slow_machine.is_contended or has_overlap(plan))
     alignment.is_exact &= get_max_forward_ratio(cluster) == 1
     if plan.rule == "delayed":  # sums of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
-    if not (
-        slow_machine.is_contended or (has_slow_replica and plan.has_standbys)
-    ):  # else its stage lags during a handover
+    if not (slow_machine.is_contended or may_hand_over):  # else its stage lags during a handover
         cluster.checkers.window.end_lag()
     if random.random() < 0.5:
         cluster.scheduler.run_for(2 * random.random())
@@ -163,7 +174,6 @@ def run_without_failures(cluster, *, has_slow_replica=False):
             "election", f"stages {sorted(cluster.standby_pass_counts)} used standbys without a slow replica"
         )
     for stage, commit_record in cluster.commit_records.items():
-        may_hand_over = slow_machine.is_contended or (has_slow_replica and plan.has_standbys)
         if commit_record.term > 1 + (may_hand_over and stage == slow_machine.stage):
             raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
     handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
@@ -372,6 +382,9 @@ def start_run(scenario, random, is_tracing):
     if 0.46 <= draw < 0.6 and plan.has_standbys and plan.stage_count > 1:
         run_with_moving_lag(cluster := create_cluster(microbatch_count=3 * plan.microbatch_count))
         return cluster, "runs with moving lag"
+    if 0.66 <= draw < 0.76:
+        run_with_handovers(cluster := create_cluster(microbatch_count=2 * plan.microbatch_count))
+        return cluster, "runs with handovers"
     cluster = create_cluster()
     if 0.6 <= draw < 0.66:
         remove_random_groups(start_training(cluster), faults := Faults(cluster))

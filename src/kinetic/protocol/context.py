@@ -41,6 +41,19 @@ class Stall:
         self.seconds, self.failed_at = now - self._started_at, now
 
 
+class NullLink:
+    """A `Link` without another end."""
+
+    on_message: Callable[[Any], None] = ignore_event
+    on_close: Callable[[], None] = ignore_event
+
+    def send(self, message: Message) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+
 class LocalLink:
     """A `Link` whose messages wait in `queue`, which the node drains. None stands for the closing of the other end."""
 

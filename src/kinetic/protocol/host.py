@@ -116,6 +116,9 @@ class Host(StoreHost, Protocol):
     def open_link(self, address: str) -> Link:
         """Dial another process, whose `Node.accept_link` gets its end with the first message."""
 
+    def probe_process(self, address: str, timeout_seconds: float, on_result: Callable[[bool], None]) -> None:
+        """The result is whether a process at `address` has answered, which it also does while its threads are busy."""
+
     def run_pass(
         self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
     ) -> None:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from kinetic.protocol.records import ReplicaReport
+from kinetic.protocol.records import ReplicaReport, StepRecord
 from kinetic.protocol.routing import Routing
 
 Index = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -68,6 +68,7 @@ class Join(_Message):
     stage: Index
     replica: ReplicaReport
     held: bytes  # at the first stage, the batches that the replica has from earlier links
+    is_redirected: bool = False  # the receiver may not lead yet
 
 
 class Report(_Message):
@@ -78,7 +79,8 @@ class Report(_Message):
 
 class Sync(_Message):
     term: int
-    base_term: int  # with `base_step`, the saved or pinned weights from which this term steps
+    first_term: int  # no step of this term or a later one was rolled back
+    base_term: int  # with `base_step`, the saved, pinned or transferred weights from which this term steps
     base_step: int
     saved_step: int
     accepted: list[bytes]  # the ledgers, by kind
@@ -106,8 +108,48 @@ class Assign(_Message):
     cuts: list[Index]
 
 
+class FollowerState(Struct, array_like=True, gc=False):
+    report: ReplicaReport
+    held: bytes
+    is_retired: bool
+    is_silent: bool
+
+
+class StepperState(Struct, array_like=True, gc=False):
+    cuts: list[Index]
+    cut_batches: bytes
+    feedback_age_seconds: float
+
+
+class AllocatorState(Struct, array_like=True, gc=False):
+    announced_cuts: list[Index]
+    cut: Index
+    cut_request: int
+    held_cut: Index
+    held_seconds: float
+
+
+class Transfer(Struct, array_like=True, gc=False):
+    """What a leader knows besides its version."""
+
+    first_term: int  # see `Sync`
+    records: list[StepRecord]  # since its newest acknowledged commit
+    followers: list[FollowerState]
+    stepper: StepperState
+    allocator: AllocatorState | None
+
+
 class Handover(_Message):
-    """Asks the receiver to replace the sender as leader."""
+    """Asks the receiver to replace the sender as leader; see `stage.handover`."""
+
+    transfer: Transfer | None = None  # None if the sender is exiting
+    data: bytes = b""  # a version file, unless every step is saved
+
+
+class Redirect(_Message):
+    """Names the successor, who is about to claim the next term."""
+
+    address: str
 
 
 # A subscription: from a replica or a relay to its parent. Sums go up, and weights come down.
@@ -178,6 +220,7 @@ Message = (
     | Sync
     | Assign
     | Handover
+    | Redirect
     | Subscribe
     | Contribution
     | Weights

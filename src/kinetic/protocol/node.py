@@ -11,7 +11,18 @@ from kinetic.interfaces import StageModel, SumReducer
 from kinetic.protocol.context import Context, LocalLink, ignore_event
 from kinetic.protocol.host import Host, Link
 from kinetic.protocol.ledger import EMPTY_IDS, encode_ids
-from kinetic.protocol.messages import Assign, Handover, Join, Message, OpenHop, Report, Subscribe, Sync, WeightsRequest
+from kinetic.protocol.messages import (
+    Assign,
+    Handover,
+    Join,
+    Message,
+    OpenHop,
+    Redirect,
+    Report,
+    Subscribe,
+    Sync,
+    WeightsRequest,
+)
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord, Control, Member
 from kinetic.protocol.replica.buffer import Spill
@@ -24,6 +35,7 @@ from kinetic.protocol.stage.relay import Relay
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 
 _LEADERLESS_TIMEOUTS = 3  # longer than an election, so that a stage keeps its batches through one
+_SILENT_HEARTBEATS = 1.6  # syncs are up to a heartbeat and a tick apart
 
 
 class Node:
@@ -53,6 +65,7 @@ class Node:
             read_initial_state=read_initial_state,
             keeper=RosterKeeper(context),
             history=self.replica.history,
+            on_transfer=self._close_leader,
         )
         self._local_messages: deque[tuple[LocalLink, Message | None]] = deque()
         self.leader: Leader | None = None
@@ -64,6 +77,7 @@ class Node:
         self._election = Election(context, self._follow_leader, self._start_term)
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
+        self._early_joins: dict[Link, tuple[Join, float]] = {}  # with their deadlines; they wait for a claim
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
         self._reported_slowdown = 1.0
@@ -72,6 +86,11 @@ class Node:
 
     def get_control(self) -> Control:
         return self.leader.control if self.leader else self._election.control
+
+    @property
+    def is_leader_silent(self) -> bool:
+        heard_at = max(self.synced_at, self.replica.leader_heard_at)
+        return self._host.now - heard_at > _SILENT_HEARTBEATS * self.context.plan.heartbeat_seconds
 
     def get_states(self) -> dict[str, str | None]:
         """Return what a trace shows of this node, by track."""
@@ -103,6 +122,9 @@ class Node:
                 link.close()
             case Join() if leader:
                 leader.add_follower(link, message)
+            case Join() if message.is_redirected or self._election.is_claiming:
+                self._early_joins[link] = message, self._host.now + self.context.plan.failure_timeout_seconds
+                link.on_close = partial(self._close_early_join, link)
             case Subscribe(is_relayed=False) if leader and leader.term == message.term:
                 leader.publisher.add_link(link)
             case Subscribe(is_relayed=True) if self._reducer and self._sync and self._sync.term == message.term:
@@ -119,21 +141,24 @@ class Node:
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
         if replica.is_stranded:
             self._update_share()
+        for link in [link for link, (_, deadline) in self._early_joins.items() if now > deadline]:
+            self._close_early_join(link)
+        is_silent = self.is_leader_silent
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
-            self._election.poll_store(is_leader_heard=False)
-        elif sync.is_store_silent or now - self.synced_at > (2 + self.is_idle) * plan.heartbeat_seconds:
-            self._election.poll_store(
-                is_leader_heard=True
-            )  # so that the commit record's silence is known when the link closes
+            self._election.poll_store(is_leader_heard=False, is_leader_silent=is_silent)
+        elif sync.is_store_silent or is_silent or now - self.synced_at > 2 * plan.heartbeat_seconds:
+            # The commit record's silence is then known when the link closes.
+            self._election.poll_store(is_leader_heard=True, is_leader_silent=is_silent)
         if self._relay and not self._relay.publisher.sent_steps:  # it would receive every version for nobody
             self._relay.close()
             self._relay = None
         elif self._relay:
             self._relay.handle_tick()
         replica.handle_tick(
-            is_leader_silent=not sync or now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds,
+            is_leader_silent=not (sync or self._election.is_redirected)
+            or now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds,
             is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
         )
@@ -205,43 +230,65 @@ class Node:
         link.peer.on_message = partial(self.accept_link, link.peer)
         return link
 
-    def _start_term(self, commit_record: CommitRecord, revision: int) -> None:
-        self.leader = self._create_leader(commit_record, revision)
+    def _start_term(
+        self, commit_record: CommitRecord, revision: int, offer: Handover | None, deposed: Member | None
+    ) -> None:
+        self.leader = leader = self._create_leader(commit_record, revision, offer=offer, deposed=deposed)
         self.replica.history.claimed_term = commit_record.term
+        self._close_leader_link()
         self._follow_leader(commit_record.term, self.context.member.address)
-        self.leader.handle_tick()
+        self._election.is_redirected = offer is not None
+        joins, self._early_joins = self._early_joins, {}
+        for link, (message, _) in joins.items():
+            self.accept_link(link, message)
+        leader.handle_tick()
 
     def _end_term(self, reason: str) -> None:
         if self.leader:
             self._host.log_event(f"leaving term {self.leader.term}: {reason}", "warning")
+            self._close_leader()
+
+    def _close_leader(self) -> None:
+        if self.leader:
             self.leader.close()
             self.leader = None
 
-    def _follow_leader(self, term: int, address: str) -> None:
+    def _close_early_join(self, link: Link) -> None:
+        del self._early_joins[link]
+        link.close()
+
+    def _follow_leader(self, term: int, address: str, *, is_redirected: bool = False) -> None:
+        if self._election.is_redirected and term == self._leader_term and address != self._leader_address:
+            self._close_leader_link()  # Another replica has claimed the successor's term.
         if self._leader_link and term <= self._leader_term:
             return
         self._close_leader_link()
         self._leader_link = link = self._open_link(address)
-        self._leader_term, self._leader_address = term, address
+        self._leader_term, self._leader_address, self._election.is_redirected = term, address, is_redirected
         link.on_message, link.on_close = self._handle_leader_message, self._handle_leader_close
         inbox = self.replica.inbox
         held = BitMap(inbox.attempts) | inbox.complete if isinstance(inbox, SourceInbox) else BitMap()
-        link.send(Join(self.context.stage, self.replica.create_report(has_leader=False), encode_ids(held)))
+        link.send(
+            Join(self.context.stage, self.replica.create_report(has_leader=False), encode_ids(held), is_redirected)
+        )
 
     def _close_leader_link(self) -> None:
         if self._leader_link:
             self._leader_link.close()
         self._leader_link = self._sync = None
+        self._election.is_redirected = False
         self.is_idle = False
 
     def _handle_leader_close(self) -> None:
-        self._election.suspected_term = self._leader_term
+        self._election.suspected_term, had_sync = self._leader_term, self._sync is not None
         self._close_leader_link()
         self.replica.handle_leader_close()
-        if not self.leader:  # after a handover, the store already names the successor
+        if not self.leader and had_sync:  # after a handover, the store already names the successor
+            self._election.poll_now()
+        elif not self.leader:
             self._election.poll_store(is_leader_heard=False)
 
-    def _handle_leader_message(self, message: Sync | Assign | Handover) -> None:
+    def _handle_leader_message(self, message: Sync | Assign | Handover | Redirect) -> None:
         replica = self.replica
         match message:
             case Sync() if message.term < replica.term:
@@ -254,6 +301,7 @@ class Node:
                     self._relay = None
                 elif self._relay:
                     self._relay.sync = message
+                self._election.is_redirected = False
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
                 self._update_share()
@@ -261,5 +309,9 @@ class Node:
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)
             case Handover():
-                self._election.offered_term = self._leader_term
-                self._election.poll_store(is_leader_heard=False)
+                if message.transfer:  # Its sender no longer leads.
+                    self._close_leader_link()
+                    self._election.is_redirected = True
+                self._election.accept_offer(self._leader_term, message)
+            case Redirect():
+                self._follow_leader(self._leader_term + 1, message.address, is_redirected=True)

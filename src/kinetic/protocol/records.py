@@ -298,3 +298,8 @@ class RecordBlock(Struct):
     max_staleness_steps: int
     buffer_bytes: int
     max_unsaved_steps: int = 0  # how far a tag may be past its stage's saved step; formats 1 and 2 lack it
+    transferred_term: int = 0  # the term that made these steps, if it handed them over unsaved
+
+    @property
+    def weights_term(self) -> int:
+        return self.transferred_term or self.id.term

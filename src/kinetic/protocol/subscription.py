@@ -68,6 +68,10 @@ class Publisher:
         self._weights: Weights | None = None
         self.sent_steps: dict[Subscription, int] = {}
 
+    @property
+    def weights_bytes(self) -> int:
+        return len(self._weights.data) if self._weights else 0
+
     def add_link(self, link: Link) -> None:
         def remove_subscription() -> None:
             del self.sent_steps[subscription]

@@ -32,6 +32,7 @@ class RecordWriter:
                 stage=block.stage,
                 term=block.id.term,
                 commit=block.id.number,
+                weights_term=block.weights_term,
                 step=record.step,
                 sequence=record.sequence,
                 applied=[microbatch for batch in record.applied for microbatch in plan.get_microbatch_ids(batch)],

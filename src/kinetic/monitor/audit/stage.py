@@ -147,8 +147,8 @@ class _StageAuditor:
                 message = f"a record has step {record.step} and sequence {record.sequence}; expected {expected}"
                 self._findings.add_violation("P1", self._stage, message)
             if record.applied:
-                self._weights_term = block.id.term
-                self._versions.set_term(record.step, block.id.term)
+                self._weights_term = block.weights_term
+                self._versions.set_term(record.step, block.weights_term)
         self._measure_buffers(block, format_version)
         self._update_ledgers(block)
         self._last_id = block.id

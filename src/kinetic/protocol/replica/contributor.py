@@ -61,6 +61,7 @@ class Contributor:
         self._closed_at = self.received_at = float("-inf")  # the latter, of a sync or weights
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
+        self._weights_id: tuple[int, int] | None = None  # the term and step of the newest of any term
         self._claimed_at = self._host.now  # the start of the newest pass that can add to the update
         # The two longest gaps between such passes while updates accumulate. The longest may be an outage.
         self._gap_seconds = self._longest_gap_seconds = 0.0
@@ -191,11 +192,12 @@ class Contributor:
 
     def _start_term(self, message: Sync, leader_address: str) -> None:
         self.end_subscription()
-        newest = self.version.message if self.version else None
         steps = [attempt.weights_step for attempts in self._open for attempt in attempts]
         steps += (step for item in self._pending for step in item.message.steps)
-        is_rolled_back = max(steps, default=-1) > message.base_step
-        if is_rolled_back or (newest and (newest.weights_term != message.base_term or newest.step > message.base_step)):
+        weights_term, step = self._weights_id or (message.base_term, -1)
+        is_rolled_back = weights_term != message.base_term or max([step, *steps]) > message.base_step
+        if is_rolled_back and self._term < message.first_term:
+            self._weights_id = None
             for kind in Kind:
                 if self._open[kind]:
                     self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)
@@ -291,6 +293,7 @@ class Contributor:
                 self._accepted[kind] |= ledger
         if not self.version or message.step > self.version.message.step:
             self.version, self.received_at = Version(message), self._host.now
+            self._weights_id = message.weights_term, message.step
             self._on_weights(message)
 
     def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:

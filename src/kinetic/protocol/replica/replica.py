@@ -83,6 +83,10 @@ class Replica:
         self._round_trips: Counter[int] = Counter()
 
     @property
+    def leader_heard_at(self) -> float:
+        return self._contributor.received_at
+
+    @property
     def is_idle(self) -> bool:
         """Whether it is a standby that the routing table does not list, and that has finished its work."""
         return not (self._is_listed or self._attempts or len(self.inbox) or self._contributor.has_sums or self.is_busy)
@@ -107,8 +111,9 @@ class Replica:
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         self.history.handle_sync(message, leader_address)
-        if message.term != self.term:
-            self.term, retained_step = message.term, min(self._saved_step, message.base_step - 1)
+        previous_term, self.term = self.term, message.term
+        if previous_term < message.first_term:
+            retained_step = min(self._saved_step, message.base_step - 1)
             for attempt in list(self._attempts):
                 is_ancestor = attempt.weights_term == message.base_term and attempt.weights_step <= message.base_step
                 if attempt.weights_step > retained_step and not is_ancestor:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids
-from kinetic.protocol.messages import Assign, Kind
+from kinetic.protocol.messages import AllocatorState, Assign, Kind
 from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN, Plan
 from kinetic.protocol.records import CommitRecord, Control, StageState
 from kinetic.protocol.routing import Routing
@@ -43,6 +43,15 @@ class Allocator:
         self._advance_cut_at = self._periodic_cut_at = -math.inf
         self._held_cut, self._held_since = 0, math.inf  # under `delayed`, reached or discarded here, and not complete
         self._announced_cuts = pinned_cuts  # later stages may not have reached them, so replays announce them again
+
+    def dump_state(self, now: float) -> AllocatorState:
+        return AllocatorState(
+            self._announced_cuts, self._cut, self._cut_request, self._held_cut, now - self._held_since
+        )
+
+    def load_state(self, state: AllocatorState, now: float) -> None:
+        self._announced_cuts, self._cut, self._cut_request = state.announced_cuts, state.cut, state.cut_request
+        self._held_cut, self._held_since = state.held_cut, now - state.held_seconds
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
         self.complete |= batches

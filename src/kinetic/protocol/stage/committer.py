@@ -148,13 +148,20 @@ class Committer:
         return tuple(disk.worker_id for disk in self._failed_at) if self.describe_stall() else ()
 
     def start_commit(
-        self, before: StageState, state: StageState, records: list[StepRecord], dump_state: Callable[[], Tensors]
+        self,
+        before: StageState,
+        state: StageState,
+        records: list[StepRecord],
+        dump_state: Callable[[], Tensors],
     ) -> None:
         self._commit_number += 1
         commit_id = CommitId(self._writer.confirmed.term, self._commit_number)
         limits = self._plan.max_staleness_steps, self._plan.buffer_bytes, self._plan.max_unsaved_steps
-        block = encode_block(RecordBlock(self._context.stage, commit_id, self._newest_id, before, records, *limits))
-        replication, self._newest_id = _Replication(commit_id, state, block, is_timed=self.is_idle), commit_id
+        block = RecordBlock(self._context.stage, commit_id, self._newest_id, before, records, *limits)
+        if state.step > before.step and records and state.weights_term != commit_id.term:
+            block.transferred_term = state.weights_term
+        replication = _Replication(commit_id, state, encode_block(block), is_timed=self.is_idle)
+        self._newest_id = commit_id
         self._started_at = self._host.now if self.is_idle else self._started_at
         self._queue.append(replication)
 

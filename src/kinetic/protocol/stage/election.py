@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kinetic.errors import KineticError
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
-from kinetic.protocol.messages import Sync
+from kinetic.protocol.messages import Handover, Sync
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     CONTROL_KEY,
@@ -21,9 +21,11 @@ from kinetic.protocol.records import (
     UNCOMMITTED_TERMS_MAX,
     CommitRecord,
     Control,
+    Member,
     get_commit_record_key,
 )
 from kinetic.protocol.recovery.witness import SavedProgress
+from kinetic.protocol.stage.leader_probe import LeaderProbe
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
@@ -40,16 +42,19 @@ class Election:
         self,
         context: Context,
         on_leader: Callable[[int, str], None],
-        on_elected: Callable[[CommitRecord, int], None],
+        on_elected: Callable[[CommitRecord, int, Handover | None, Member | None], None],
     ) -> None:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._key = get_commit_record_key(context.stage)
         self._on_leader, self._on_elected = on_leader, on_elected
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
+        self._offer: Handover | None = None
+        self.is_redirected = False  # it has a link to the successor that its leader has named, and no sync yet
+        self._probe = LeaderProbe(context)
         # A leader whose pass holds the interpreter lock writes no heartbeat, but its links and new dials stay open.
         self.suspected_term = 0  # the term whose leader's link has closed, or who says that it cannot reach the store
-        self._is_busy = False
+        self._is_busy = self.is_claiming = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
@@ -60,6 +65,7 @@ class Election:
 
     def record_sync(self, sync: Sync) -> None:
         self._progress = None
+        self._probe.record_sync()
         self._context.witness.record_progress(sync.term, sync.saved_step)
         if (step_count := sync.saved_step - self._synced_saved_step) > 0:
             step_seconds, self._saved_at = (self._host.now - self._saved_at) / step_count, self._host.now
@@ -69,11 +75,22 @@ class Election:
     def suspend_claims(self, seconds: float) -> None:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
 
-    def poll_store(self, *, is_leader_heard: bool) -> None:
+    def accept_offer(self, term: int, offer: Handover) -> None:
+        if term > self.offered_term:
+            self.offered_term, self._offer = term, offer
+            self.poll_now()
+
+    def poll_now(self) -> None:
+        """Read the commit record at once, or after the request that is in flight."""
+        self._polled_at = -math.inf
+        self.poll_store(is_leader_heard=False)
+
+    def poll_store(self, *, is_leader_heard: bool, is_leader_silent: bool = False) -> None:
         """Call it only while the leader is in doubt, so that store traffic does not grow with the replicas."""
         plan, now = self._plan, self._host.now
         # In an outage of the store every replica of the job polls, so those whose leader answers do it slowly.
-        if self._is_busy or now - self._polled_at < plan.heartbeat_seconds * (3 if is_leader_heard else 0.5):
+        period_seconds = plan.heartbeat_seconds * (3 if is_leader_heard else 0.5)
+        if self._is_busy or self.is_claiming or now - self._polled_at < period_seconds:
             return
         is_slow = self._host.load.slowdown >= LAG_SLOWDOWN  # then it lets the others claim the term first
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
@@ -82,14 +99,17 @@ class Election:
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
         self._is_busy, self._polled_at = True, now
-        on_records = partial(self._handle_records, timeout, self._context.witness.progress)
+        on_records = partial(self._handle_records, timeout, self._context.witness.progress, is_leader_silent)
         self._host.read_records([self._key, CONTROL_KEY], on_records)
 
-    def _handle_records(self, timeout: float, known: SavedProgress, records: Records | None) -> None:
+    def _handle_records(self, timeout: float, known: SavedProgress, is_silent: bool, records: Records | None) -> None:
         member, now = self._context.member, self._host.now
         self._is_busy = False
-        if records is None:
+        if records is None or self.is_claiming:
             self._revision = -1  # an outage of the store does not count against the leader
+            return
+        if self._polled_at == -math.inf:  # The record may be older than the event that has asked for it.
+            self.poll_now()
             return
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
@@ -113,21 +133,39 @@ class Election:
             has_failed = is_suspected and is_dead and self._synced_saved_step >= 0 and not commit_record.is_vacant
         else:
             has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
-        is_due = (is_own or has_failed) and now >= self._suspended_until
-        if may_claim and (is_due or commit_record.term == self.offered_term):
-            # The new leader waits for the listed replicas, and the previous stage dials them.
-            replicas = tuple(
-                report for report in commit_record.replicas if not (is_dead and report.member == commit_record.leader)
-            )
-            term = commit_record.term + 1
-            if commit_record.count_uncommitted_terms() + 1 >= UNCOMMITTED_TERMS_MAX:
-                raise KineticError(
-                    f"{UNCOMMITTED_TERMS_MAX} leaders in a row have saved nothing. Repair the disks, and on a cluster "
-                    "run `kinetic recover --force` before you resume."
-                )
-            self._claim_term(replace(commit_record, term=term, leader=member, replicas=replicas), revision)
+        if may_claim and commit_record.term == self.offered_term:
+            self._claim_next_term(commit_record, revision, is_dead=False)
+            return
+        self._offer, may_claim = None, may_claim and now >= self._suspended_until
+        if may_claim and ((is_own and not self.is_redirected) or has_failed):
+            self._claim_next_term(commit_record, revision, is_dead=is_dead)
         elif not (is_own or commit_record.is_vacant):
             self._on_leader(commit_record.term, commit_record.leader.address)
+            if may_claim and (is_suspected or is_silent) and self._is_next(commit_record):
+                self._probe.probe_leader(commit_record, partial(self._claim_early, commit_record, revision))
+
+    def _is_next(self, record: CommitRecord) -> bool:
+        """Return whether this replica may claim a term early. A standby leaves that to the stage's own replicas."""
+        has_replica = any(not (item.is_standby or item == record.leader) for item in record.get_members())
+        return not self._context.member.is_standby or (self._synced_saved_step >= 0 and not has_replica)
+
+    def _claim_early(self, commit_record: CommitRecord, revision: int) -> None:
+        if self._host.now >= self._suspended_until and not self.is_claiming:
+            self._claim_next_term(commit_record, revision, is_dead=True, is_early=True)
+
+    def _claim_next_term(self, record: CommitRecord, revision: int, *, is_dead: bool, is_early: bool = False) -> None:
+        if record.count_uncommitted_terms() + 1 >= UNCOMMITTED_TERMS_MAX:
+            raise KineticError(
+                f"{UNCOMMITTED_TERMS_MAX} leaders in a row have saved nothing. Repair the disks, and on a cluster "
+                "run `kinetic recover --force` before you resume."
+            )
+        member, deposed = self._context.member, record.leader if is_dead and not record.is_vacant else None
+        # The new leader waits for the listed replicas, and the previous stage dials them.
+        replicas = tuple(report for report in record.replicas if report.member != deposed)
+        deposed = None if record.leader.address == member.address else deposed
+        self._claim_term(
+            replace(record, term=record.term + 1, leader=member, replicas=replicas), revision, deposed, is_early
+        )
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""
@@ -146,11 +184,19 @@ class Election:
         self._isolation_timeout *= 2  # the stall may have another cause, or a step may take longer than this
         return True
 
-    def _claim_term(self, commit_record: CommitRecord, expected_revision: int) -> None:
+    def _claim_term(
+        self, record: CommitRecord, expected_revision: int, deposed: Member | None = None, is_early: bool = False
+    ) -> None:
         def handle_swap(revision: int | None) -> None:
-            self._is_busy = False
-            if revision is not None:
-                self._on_elected(commit_record, revision)
+            self.is_claiming = False
+            if revision is None:
+                if is_early or self._offer:  # The leader's last heartbeat, or another candidate, was first.
+                    self.poll_now()
+                return
+            if is_early:
+                self._probe.record_election()
+            offer, self._offer = self._offer if record.term == self.offered_term + 1 else None, None
+            self._on_elected(record, revision, offer, deposed)
 
-        self._is_busy = True
-        self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(commit_record), handle_swap)
+        self.is_claiming = True
+        self._host.swap_record(self._key, expected_revision, msgspec.msgpack.encode(record), handle_swap)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, NullLink
 from kinetic.protocol.host import Link
 from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
 
@@ -29,6 +29,11 @@ class Follower:
     is_relay: bool = False
     is_silent: bool = False  # its reports are late, although its link is still open
     routed_at: float = -math.inf  # when the routing table last gave it batches
+
+    @property
+    def has_joined(self) -> bool:
+        """Until then it is known only from the previous leader."""
+        return not isinstance(self.link, NullLink)
 
     @property
     def is_present(self) -> bool:

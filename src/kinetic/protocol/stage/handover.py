@@ -1,36 +1,57 @@
-"""Decides when a leader passes its stage on, and to which follower."""
+"""Passes a stage to another leader without a rollback.
+
+The leader makes no further step, and sends its successor a `Transfer` and its state. The successor raises the term by
+compare-and-swap as in an election, steps on from that state, and commits it at once. The state descends from every
+commit of the previous term, and comes with the step records that those lack, so the saved versions still form one
+chain. If the successor fails first, an election rolls the stage back to its saved version.
+
+A leader transfers only its own term's unsaved steps, and no unsaved pin. So steps are saved however often terms change.
+Large stages, those under `backprop` and exiting leaders save their steps first, and the successor loads them.
+"""
 
 import math
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Handover
-from kinetic.protocol.stage.followers import SLOWDOWN_RATIO, Follower, Followers
+from kinetic.protocol.stage.followers import Follower, Followers
 
-_SLOW_REPORT_COUNT = 5  # each with further passes, since a few passes that wait for data are no reason for a handover
+_DIRECT_WEIGHTS_BYTES_MAX = 16 << 20  # a state is several times as large, and both ends hold a copy of it
+_WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of weights crosses a network
+_DETECTION_SECONDS = 0.03  # for which a leader has been slow when it learns of it
 
 
 class HandoverCoordinator:
     def __init__(self, context: Context, followers: Followers) -> None:
         self._context, self._followers = context, followers
         self.is_leaving = False  # the leader makes no further step
+        self.is_exiting = self.is_transferring = False
         self.successor: Follower | None = None
-        self._offered_at = math.inf  # from then on the handover is final, since a follower may have taken over
-        self._stepped_at = context.host.now
-        self._step = self._long_step_count = 0
-        self._slow_counts: set[int] = set()  # of this leader's forward passes and long steps, since it became slow
+        self.setup_seconds = 0.0  # that this leader took to create its optimizer
+        self.weights_bytes = 0
+        self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
 
     @property
     def is_overdue(self) -> bool:
         return self._context.host.now - self._offered_at > self._context.plan.failure_timeout_seconds
 
-    def update_successor(self, step: int) -> None:
-        """Set `successor` if this leader is slow. Call it at every tick."""
-        if not self.successor and (successor := self._find_faster_leader(step)):
-            self.successor = successor
-            self._context.host.log_event(f"this leader is slow and hands over to {successor.report.member.address}")
+    @property
+    def is_direct(self) -> bool:
+        """Whether the successor gets the unsaved state. Under `backprop` it may have to recompute the saved one."""
+        return self._context.plan.rule != "backprop" and self.weights_bytes <= _DIRECT_WEIGHTS_BYTES_MAX
+
+    def update_successor(self) -> None:
+        """Set `successor` once this leader has been slow for as long as a handover takes."""
+        if self.is_leaving:
+            return
+        now, successor = self._context.host.now, self._find_successor()
+        self._slow_since = min(self._slow_since, now) if successor else math.inf
+        setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
+        cost_seconds = setup_seconds + self.weights_bytes / _WEIGHTS_BYTES_PER_SECOND
+        self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
+        self.is_leaving = self.successor is not None and not self.is_direct
 
     def offer_term(self) -> None:
-        """Ask a follower to take over. Every step must be saved."""
+        """Ask a follower to take over from this exiting leader. Every step must be saved."""
         self.successor = self.successor or self._select_successor()
         if self.successor:
             self.successor.link.send(Handover())
@@ -39,16 +60,15 @@ class HandoverCoordinator:
     def remove_follower(self, follower: Follower) -> bool:
         """Return whether `follower` has left to take over."""
         if follower is self.successor and self._offered_at == math.inf:
-            self.successor, self.is_leaving = None, False
+            self.successor, self.is_leaving = None, self.is_exiting or self.is_transferring
         return follower is self.successor
 
     def _select_successor(self) -> Follower | None:
-        """Return the best leader among the others: one of the stage's own, that is not retired, and the fastest."""
         return max(
-            (item for item in self._followers.list_others() if item.report.member.can_lead),
+            (item for item in self._followers.list_others() if item.report.member.can_lead and item.has_joined),
             key=lambda item: (
+                _is_fit(item),
                 item.is_present and not item.report.load.is_leaving,
-                not (item.is_retired or item.is_slow),
                 not item.report.member.is_standby,
                 item.report.time_share,
                 item.report.capacity,
@@ -56,21 +76,11 @@ class HandoverCoordinator:
             default=None,
         )
 
-    def _find_faster_leader(self, step: int) -> Follower | None:
-        """Return the follower to which a slow leader should hand over. Call it at every tick."""
-        own = next((report for report in self._followers.get_reports() if report.member == self._context.member), None)
-        plan, now, best = self._context.plan, self._context.host.now, self._select_successor()
-        if not (own and best and best.is_present) or best.is_retired:
-            return None
-        if step != self._step:
-            self._long_step_count += now - self._stepped_at > plan.heartbeat_seconds
-            self._step, self._stepped_at = step, now
-        if any(item.is_retired and item.report is own for item in self._followers.members):
-            return None if best.is_slow or best.report.load.is_leaving else best
-        # Where the job's workers share cores, the busiest process waits longest for one, and so would its successor.
-        slowdown_min = max(SLOWDOWN_RATIO * best.report.load.slowdown, plan.workers_per_core)
-        if own.load.slowdown >= slowdown_min and own.capacity <= best.report.capacity:
-            self._slow_counts.add(own.forward_count + self._long_step_count)
-        else:
-            self._slow_counts.clear()
-        return best if len(self._slow_counts) >= _SLOW_REPORT_COUNT and best.report.forward_count else None
+    def _find_successor(self) -> Follower | None:
+        own = next((item for item in self._followers.members if item.report.member == self._context.member), None)
+        best = self._select_successor() if own and (own.is_slow or own.is_retired) else None
+        return best if best and _is_fit(best) else None
+
+
+def _is_fit(follower: Follower) -> bool:
+    return follower.is_present and not (follower.is_slow or follower.is_retired or follower.report.load.is_leaving)

@@ -9,18 +9,31 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, NullLink, ignore_event
 from kinetic.protocol.host import Link
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.locations import merge_locations
-from kinetic.protocol.messages import Contribution, Join, Kind, Refusal, Report, Sync, Weights
+from kinetic.protocol.messages import (
+    Contribution,
+    Handover,
+    Join,
+    Kind,
+    Redirect,
+    Refusal,
+    Report,
+    Sync,
+    Transfer,
+    Weights,
+)
 from kinetic.protocol.records import (
     UNCOMMITTED_TERMS_MAX,
     Commit,
     CommitRecord,
     Control,
+    Member,
     Sample,
     StageState,
+    StepRecord,
 )
 from kinetic.protocol.replica.history import WeightsHistory
 from kinetic.protocol.replica.speed import has_speed_changed
@@ -42,6 +55,7 @@ from kinetic.protocol.stage.store_poller import StorePoller, is_stall
 from kinetic.protocol.stage.timekeeper import Timekeeper
 from kinetic.protocol.standby.pool import StandbyPool
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
+from kinetic.protocol.version_format import decode_version, encode_version
 
 CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
 ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
@@ -64,15 +78,22 @@ class Leader:
         read_initial_state: ReadInitialState,
         keeper: RosterKeeper,
         history: WeightsHistory,
+        on_transfer: Callable[[], None],
+        offer: Handover | None = None,
+        deposed: Member | None = None,
     ) -> None:
+        """`offer` is the previous leader's. `deposed` is that leader if it has failed."""
         self._context, self._plan, self._host = context, context.plan, context.host
         self._create_optimizer, self._keeper, self._history = create_optimizer, keeper, history
-        self.term = commit_record.term
+        self.term = self._first_term = commit_record.term
+        self._on_transfer, self._transfer = on_transfer, offer.transfer if offer else None
+        self._unsaved_records: list[StepRecord] = []  # of the commits in flight
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = CommitRecordWriter(
             context, commit_record, revision, self._describe_commit_record, self._handle_saved
         )
         self._committer = Committer(context, self._writer, keeper, self._get_first_record)
+        keeper.on_update = self._committer.request_copies
         self._repairer = Repairer(
             context, context.stage, lambda: self._writer.confirmed, self._committer.get_disks, self._set_locations
         )
@@ -99,6 +120,7 @@ class Leader:
             self._handle_poll,
         )
         self._started_at = self._synced_at = self._ticked_at = self._host.now
+        self._sync: Sync | None = None  # the newest
         self._sync_due_at = math.inf
         self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
         self._has_unsaved_completion = self._has_unsynced_follower = False
@@ -107,18 +129,17 @@ class Leader:
             commit_record.leader.worker_id
         }
         self._recomputation: Recomputation | None = None  # while the leader steps from a version before the saved one
-        on_loaded: Callable[[Tensors], None] = partial(self._start_optimizer, self._snapshot)
-        if pin := select_start_pin(commit_record):
-            first_step = pin.state.pinned_cut // self._plan.batches_per_step
-            if not history.has_steps(range(first_step, first_step + self._snapshot.step - pin.state.step)):
-                self._recomputation = Recomputation(
-                    context, lambda: self._writer.confirmed, self._snapshot, pin, self._start_optimizer
-                )
-                self._base, on_loaded = pin.state, self._recomputation.start
-        commit = commit_record.commit
-        self._loader = Loader(context, commit, commit_record.replicas, on_loaded) if commit else None
-        if not commit_record.commit:
-            self._host.run_step(read_initial_state, self._start_initial_state)
+        self._router.deposed_address = deposed.address if deposed else None
+        if self._transfer:
+            self.standbys.load_state(self._transfer.followers)
+            self._awaited_ids.clear()
+        self._loader: Loader | None = None
+        if offer and offer.transfer and offer.data:
+            self._base, tensors = decode_version(offer.data)
+            self._first_term = offer.transfer.first_term
+            self._start_optimizer(self._base, tensors)
+        else:
+            self._load_saved_version(commit_record, read_initial_state, deposed)
 
     @property
     def control(self) -> Control:
@@ -136,7 +157,9 @@ class Leader:
     @property
     def is_lagging(self) -> bool:
         """Whether the stage is slow, or cannot step for a reason of its own."""
-        if self._router.is_lagging or not self._stepper or self._is_paused(self._stepper):
+        if not self._stepper:
+            return self._router.is_lagging or self._first_term == self.term
+        if self._router.is_lagging or self._is_paused(self._stepper):
             return True
         return is_stall(self._plan, self._stepper.running_seconds, self._router.step_seconds)
 
@@ -163,8 +186,9 @@ class Leader:
         self._stepper = self._allocator = self._recomputation = None
         self._contributions.clear()
         self._committer.close()
+        self._keeper.on_update = ignore_event
         self.publisher.close()
-        for follower in self.followers.members + self.standbys.idle:
+        for follower in self.standbys.list_followers():
             follower.link.close()
 
     @property
@@ -176,11 +200,11 @@ class Leader:
 
     def prepare_exit(self) -> bool:
         """Stop making steps. Once all are saved, ask a follower to take over and return True."""
-        self._handover.is_leaving = True
+        self._handover.is_leaving = self._handover.is_exiting = True
         if self._update_routing():  # A standby may have to take over.
             self._send_syncs()
         stepper = None if self._recomputation else self._stepper
-        if stepper and not (self._committer.is_idle and self._snapshot.sequence == stepper.sequence):
+        if self._handover.is_transferring or not (self._is_saved(stepper) if stepper else self._is_base_saved()):
             return False
         self._handover.offer_term()
         return True
@@ -202,16 +226,23 @@ class Leader:
 
     def add_follower(self, link: Link, message: Join) -> None:
         member = message.replica.member
-        followers = self.followers.members + self.standbys.idle
-        for previous in [other for other in followers if other.report.member.worker_id == member.worker_id]:
-            previous.link.close()
-            self._remove_follower(previous)
-        follower = Follower(link, message.replica, decode_ids(message.held), self._host.now)
-        link.on_message, link.on_close = (
-            partial(self._handle_report, follower),
-            partial(self._remove_follower, follower),
-        )
-        self.standbys.add_follower(follower)
+        known = (item for item in self.standbys.list_followers() if item.report.member.worker_id == member.worker_id)
+        follower, held = next(known, None), decode_ids(message.held)
+        if follower and (follower.has_joined or follower.report.member != member):
+            follower.link.close()
+            self._remove_follower(follower)
+            follower = None
+        if follower:
+            if self._allocator:  # The batches that it was assigned in this term have not reached it.
+                self._allocator.take_back_batches(follower)
+            follower.link, follower.held, follower.reported_at = link, held, self._host.now
+            follower.is_silent, follower.synced_at, self._sync_due_at = False, None, -math.inf
+        else:
+            self.standbys.add_follower(follower := Follower(link, message.replica, held, self._host.now))
+        link.on_message = partial(self._handle_report, follower)
+        link.on_close = partial(self._remove_follower, follower)
+        if member.address == self._router.deposed_address:
+            self._router.deposed_address = None
         self._has_unsynced_follower |= member.worker_id in self._awaited_ids
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
@@ -221,6 +252,10 @@ class Leader:
     def handle_tick(self) -> None:
         now = self._host.now
         self._ticked_at, self._stalled_at, self._resumed_at = now, self._get_last_stall_end(), self._get_resume_time()
+        if now - self._started_at > self._plan.failure_timeout_seconds:
+            self._router.deposed_address = None
+            for follower in [item for item in self.standbys.list_followers() if not item.has_joined]:
+                self._remove_follower(follower)
         if self._loader:
             self._loader.handle_tick()
         if self._recomputation:
@@ -246,10 +281,14 @@ class Leader:
         )
         if self._update_routing() or now - self._synced_at >= self._plan.heartbeat_seconds:
             self._send_syncs()
-        self._handover.update_successor(self._stepper.step if self._stepper else self.saved_step)
-        if self._handover.successor:
+        elif self._sync:
+            self.standbys.send_due_syncs(self._sync)
+        self._update_successor()
+        if self._handover.successor and self._handover.is_exiting:
             self.prepare_exit()
-        elif self._allocator and self._can_place_advance_cut():
+        if self._handover.successor or self._handover.is_transferring:
+            return
+        if self._allocator and self._can_place_advance_cut():
             seconds = self._committer.period_seconds_min
             self._allocator.place_advance_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
         elif self._allocator and self._plan.rule == "backprop" and self._can_save() and not self._recomputation:
@@ -262,11 +301,12 @@ class Leader:
             self._sync_due_at = math.inf
             self._update_routing()
             self._send_syncs()
-        if not (stepper := self._stepper):
+        if not (stepper := self._stepper) or self._handover.is_transferring:
             return
         committer, recomputation = self._committer, self._recomputation
         while not (self._handover.is_leaving or self._is_paused(stepper)):
-            can_pin = not stepper.cuts or committer.is_idle or (self._can_save() and committer.can_queue)
+            can_pin = not stepper.cuts or committer.is_idle
+            can_pin = can_pin or (self._can_save() and committer.can_queue and not self._handover.successor)
             if not (can_pin or self._can_save()):
                 stepper.discard_reached_cut()
             if stepper.close_due_step(can_pin=can_pin):
@@ -276,6 +316,9 @@ class Leader:
                 self._accept_contribution(stepper, *self._contributions.popleft())
             else:
                 break
+        if self._handover.successor and self._can_transfer(stepper):
+            self._transfer_term(stepper, self._handover.successor)
+            return
         # Until its first sync, a follower would run its batches with the previous term's weights.
         is_deferred = (
             self._handover.is_leaving or self._has_unsynced_follower or self._host.now < self._assignment_due_at
@@ -290,6 +333,53 @@ class Leader:
     def check_invariants(self) -> None:
         if self._stepper:
             self._stepper.check_invariants()
+
+    def _is_saved(self, stepper: Stepper) -> bool:
+        return self._committer.is_idle and self._snapshot.sequence == stepper.sequence
+
+    def _is_base_saved(self) -> bool:
+        """Return whether the steps that the previous leader has transferred are saved."""
+        commit = self._writer.confirmed.commit
+        return not commit or commit.state.sequence >= self._base.sequence
+
+    def _update_successor(self) -> None:
+        if self._stepper and self._writer.confirmed.commit and not (self._recomputation or self.is_finished):
+            self._handover.weights_bytes = self.publisher.weights_bytes
+            self._handover.update_successor()
+
+    def _can_transfer(self, stepper: Stepper) -> bool:
+        commit = self._writer.confirmed.commit
+        if not commit or self._handover.is_exiting or self.control.is_stopped:
+            return False
+        if self._handover.is_leaving:
+            return self._is_saved(stepper)
+        return self._is_base_saved() and commit.state.pinned_cut == stepper.pinned_cut
+
+    def _transfer_term(self, stepper: Stepper, successor: Follower) -> None:
+        handover, allocator, address = self._handover, self._allocator, successor.report.member.address
+        is_direct, handover.is_leaving, handover.is_transferring = not handover.is_leaving, True, True
+        state, records = self._take_snapshot(stepper, [])
+        transfer = Transfer(
+            self._first_term,
+            self._unsaved_records + records,
+            self.standbys.dump_state(),
+            stepper.dump_state(),
+            allocator.dump_state(self._host.now) if allocator else None,
+        )
+
+        def send_transfer(data: bytes) -> None:
+            if self.is_fenced:
+                return
+            self._host.log_event(f"handing term {self.term} over to {address} at step {state.step}")
+            for follower in self.standbys.list_followers():
+                follower.link.on_message = follower.link.on_close = ignore_event
+                follower.link.send(Handover(transfer, data) if follower is successor else Redirect(address))
+                follower.link = NullLink()  # The receiver closes it, since closing may discard a message.
+            self._on_transfer()
+
+        label = "transfer", self._context.stage, state.step
+        dump_state = stepper.optimizer.dump_state
+        self._host.run_step(lambda: encode_version(state, dump_state()) if is_direct else b"", send_transfer, label)
 
     def _get_last_stall_end(self) -> float:
         is_stall = self._host.now - self._ticked_at > _STALL_TIMEOUTS * self._plan.failure_timeout_seconds
@@ -313,6 +403,23 @@ class Leader:
             self._host.now - follower.reported_at < timeout_seconds for follower in self.followers.list_others()
         )
 
+    def _load_saved_version(
+        self, commit_record: CommitRecord, read_initial_state: ReadInitialState, deposed: Member | None
+    ) -> None:
+        context, history = self._context, self._history
+        on_loaded: Callable[[Tensors], None] = partial(self._start_optimizer, self._snapshot)
+        if pin := select_start_pin(commit_record):
+            first_step = pin.state.pinned_cut // self._plan.batches_per_step
+            if not history.has_steps(range(first_step, first_step + self._snapshot.step - pin.state.step)):
+                self._recomputation = Recomputation(
+                    context, lambda: self._writer.confirmed, self._snapshot, pin, self._start_optimizer
+                )
+                self._base, on_loaded, self._transfer = pin.state, self._recomputation.start, None
+        commit = commit_record.commit
+        self._loader = Loader(context, commit, commit_record.replicas, on_loaded, deposed=deposed) if commit else None
+        if not commit_record.commit:
+            self._host.run_step(read_initial_state, self._start_initial_state)
+
     def _start_initial_state(self, initial: tuple[StageState, Tensors | None]) -> None:
         self._snapshot = replace(initial[0], weights_term=self.term)
         if self._plan.rule == "backprop":  # Every stage starts at this cut, and its first commit pins it.
@@ -328,21 +435,31 @@ class Leader:
             self._base, self._stepper, self._allocator = state, None, None
             self._recomputation = None if state is self._snapshot else self._recomputation
         self._starting_state = state
-        self._host.run_step(partial(self._create_optimizer, tensors), partial(self._start_stepping, state))
+        on_optimizer = partial(self._start_stepping, state, self._host.now)
+        self._host.run_step(partial(self._create_optimizer, tensors), on_optimizer)
 
     def _publish_recomputed(self, weights: Weights) -> None:
         if weights.step < self._snapshot.step:
             self.publisher.publish_weights(weights)
 
-    def _start_stepping(self, state: StageState, optimizer: StageOptimizer) -> None:
+    def _start_stepping(self, state: StageState, started_at: float, optimizer: StageOptimizer) -> None:
         if self.is_fenced or state is not self._starting_state:
             return
         self._loader = None
         publish = self._publish_recomputed if self._recomputation else self.publisher.publish_weights
-        self._stepper = Stepper(self._context, self.term, state, optimizer, publish)
+        transfer, self._transfer = self._transfer, None
+        self._handover.setup_seconds = self._host.now - started_at
+        self._stepper = Stepper(
+            self._context, self.term, state, optimizer, publish, transfer.stepper if transfer else None
+        )
+        if transfer and state != self._snapshot:
+            records = [record for record in transfer.records if record.sequence > self._snapshot.sequence]
+            self._start_commit(self._stepper, state, records)
         if self._context.stage == 0:
             self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._list_pinned_cuts())
             self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
+            if transfer and transfer.allocator:
+                self._allocator.load_state(transfer.allocator, self._host.now)
         if self._recomputation:
             self._host.log_event(f"recomputing the weights from step {state.step} to saved step {self.saved_step}")
         else:
@@ -352,7 +469,7 @@ class Leader:
         is_commit_due = not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX
         if state.pinned_cut < len(self._stepper.applied) == record.common_cut and not self._stepper.is_finished:
             self._stepper.pinned_cut, is_commit_due = record.common_cut, True  # A recovery has chosen this version.
-        if is_commit_due and not self._recomputation:
+        if is_commit_due and self._committer.is_idle and not self._recomputation:
             self._commit_changes(self._stepper)
 
     def _remove_follower(self, follower: Follower) -> None:
@@ -446,15 +563,21 @@ class Leader:
             return True
         return self._repairer.is_lost(commit) or not self._failed_disk_ids <= self._tested_disk_ids
 
-    def _commit_changes(self, stepper: Stepper) -> None:
+    def _take_snapshot(self, stepper: Stepper, pinned_cuts: list[int]) -> tuple[StageState, list[StepRecord]]:
         state, records = stepper.take_snapshot(self._snapshot)
         if self._allocator:
-            # A commit that waits serves no request with an earlier pin, which might be released before it.
-            cuts = self._list_pinned_cuts() if self._committer.is_idle else []
-            state, self._has_unsaved_completion = self._allocator.update_state(state, cuts), False
-        state = replace(state, upstream_id=self._poller.upstream_id)
+            state, self._has_unsaved_completion = self._allocator.update_state(state, pinned_cuts), False
+        return replace(state, upstream_id=self._poller.upstream_id), records
+
+    def _commit_changes(self, stepper: Stepper) -> None:
+        # A commit that waits serves no request with an earlier pin, which might be released before it.
+        cuts = self._list_pinned_cuts() if self._committer.is_idle else []
+        self._start_commit(stepper, *self._take_snapshot(stepper, cuts))
+
+    def _start_commit(self, stepper: Stepper, state: StageState, records: list[StepRecord]) -> None:
         self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
         self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
+        self._unsaved_records += records
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:
         self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
@@ -463,11 +586,12 @@ class Leader:
         if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:
             self._saved_id = commit.id
             self._repairer.record_commit(commit.id)
+            self._unsaved_records = [item for item in self._unsaved_records if item.sequence > commit.state.sequence]
         elif commit and self._loader:  # Only its locations have changed.
             self._loader.commit = commit
         self._committer.request_copies()
         self._send_syncs()
-        if self._handover.is_leaving:
+        if self._handover.is_exiting:
             self.prepare_exit()
 
     def _update_routing(self) -> bool:
@@ -549,8 +673,9 @@ class Leader:
         saved = self._base if self._recomputation else commit.state if commit else StageState()
         reports = self.followers.get_reports()
         self._history.allows_inexact_replays = self._writer.confirmed.allows_inexact_replays
-        sync = Sync(
+        self._sync = sync = Sync(
             term=self.term,
+            first_term=self._first_term,
             base_term=self._base.weights_term,
             base_step=self._base.step,
             saved_step=saved.step if commit else -1,
@@ -578,6 +703,7 @@ class Leader:
         for follower, message in zip(self.followers.members, syncs, strict=True):
             follower.link.send(message)
         self.standbys.send_due_syncs(sync)
+        self._update_successor()
 
     def _describe_commit_record(self, commit_record: CommitRecord) -> CommitRecord:
         routing, reports = self._router.routing, self.followers.get_reports()
@@ -610,6 +736,10 @@ class Leader:
         self._timekeeper.handle_poll(self.control, records)
         self._router.upstream_step_seconds = self._poller.upstream_step_seconds
         self._update_disks()
+        self._keeper.handle_tick(self._writer.confirmed.epoch, self._committer.list_candidates())
+        self._committer.request_copies()
+        if self._handover.is_transferring:
+            return
         if self._stepper:
             self._stepper.update_metrics()
         if self._plan.rule == "backprop":

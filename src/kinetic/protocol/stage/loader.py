@@ -1,5 +1,6 @@
 """Fetches the commit record's version for a new leader."""
 
+import math
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -7,7 +8,7 @@ import msgspec
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import Records
-from kinetic.protocol.records import WORKER_PREFIX, Commit, ReplicaReport, WorkerRecord
+from kinetic.protocol.records import WORKER_PREFIX, Commit, Member, ReplicaReport, WorkerRecord
 
 
 class Loader:
@@ -21,12 +22,14 @@ class Loader:
         on_loaded: Callable[[Tensors], None],
         *,
         is_pin: bool = False,
+        deposed: Member | None = None,
     ) -> None:
         self._context, self._host, self.commit, self._on_loaded = context, context.host, commit, on_loaded
         self._retry_at: float | None = context.host.now  # None while a request is outstanding
         self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
             context.member.worker_id: 0.0
         }
+        self._slowdowns |= {deposed.worker_id: math.inf} if deposed else {}
         self.stall, self._is_pin = Stall(), is_pin
         self.problem: str | None = None
 

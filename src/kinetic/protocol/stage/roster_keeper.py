@@ -1,12 +1,12 @@
 """A leader's part in the roster: it admits the disks that it may use, and at the first stage removes unused ones."""
 
 import math
-from collections.abc import Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Records
 from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
 from kinetic.protocol.records import Member
@@ -33,6 +33,7 @@ class RosterKeeper:
         self._procedure: Procedure | None = None
         self._checked_at = self._requested_at = self._removed_at = -math.inf
         self._retry_seconds, self._retry_timeouts_max = 0.0, 1
+        self.on_update: Callable[[], None] = ignore_event
         self._editor = RosterEditor(context.plan, context.host)
 
     @property
@@ -68,6 +69,7 @@ class RosterKeeper:
         async def run_steps() -> None:
             with suppress(StepError):
                 await steps
+                self.on_update()
 
         self._procedure = Procedure(run_steps())
 

@@ -21,6 +21,7 @@ class Router:
         self._cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (self._cycle_batches,), self._plan.cycle_steps, ())
         self._term = term
+        self.deposed_address: str | None = None  # the previous leader, until its links have timed out
         self.is_lagging = self.lacks_capacity = False  # the latter never counts retired replicas
         self._is_slow = self._is_slower_than_upstream = False
         self.step_seconds = 0.0  # with the next field, see `CommitRecord.step_seconds`
@@ -46,7 +47,8 @@ class Router:
         capacities = dict(zip(active, estimates, strict=True))
         counts = self._divide_cycle(followers, [capacities.get(item, 0.0) for item in followers])
         previous, number = self.routing, self.routing.version[1]
-        table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, _list_addresses(overdue)
+        overdue_addresses = _list_addresses(overdue) + ((self.deposed_address,) if self.deposed_address else ())
+        table = _list_addresses(followers), tuple(accumulate(counts)), previous.cycle_steps, overdue_addresses
         if Routing(previous.version, *table) != previous or (is_complete and not number):
             self.routing = Routing((self._term, number + 1) if is_complete or number else (0, 0), *table)
         return self.routing is not previous or (self.is_lagging, self.lacks_capacity) != previous_lag

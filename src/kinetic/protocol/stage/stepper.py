@@ -26,7 +26,7 @@ from kinetic.interfaces import Arrival, LeadLimit, StageOptimizer
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
-from kinetic.protocol.messages import Contribution, Kind, Weights
+from kinetic.protocol.messages import Contribution, Kind, StepperState, Weights
 from kinetic.protocol.records import StageState, StepRecord
 
 _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
@@ -49,6 +49,7 @@ class Stepper:
         state: StageState,
         optimizer: StageOptimizer,
         publish: Callable[[Weights], None],
+        transferred: StepperState | None = None,
     ) -> None:
         self._plan, self._host, self._stage, self._term = context.plan, context.host, context.stage, term
         self._has_predictor = context.plan.has_predictor(context.stage)
@@ -76,6 +77,9 @@ class Stepper:
         self._awaited_pass_at = -math.inf  # when the optimizer last waited for a pass, which is no hang of the step
         self._longest_step_seconds: float | None = None
         self._step_seconds = deque[float](maxlen=_TIMED_STEP_COUNT)
+        if transferred:
+            self.cuts, self._cut_batches = set(transferred.cuts), decode_ids(transferred.cut_batches)
+            self._feedback_at -= transferred.feedback_age_seconds
         self._advance_open_step()
         self._queue_publication(None)
 
@@ -200,6 +204,9 @@ class Stepper:
             interim=encode_ids(self._interim),
             pinned_cut=self.pinned_cut,
         ), records
+
+    def dump_state(self) -> StepperState:
+        return StepperState(sorted(self.cuts), encode_ids(self._cut_batches), self._host.now - self._feedback_at)
 
     def update_metrics(self) -> None:
         self._host.run_step(self.optimizer.get_metrics, partial(setattr, self, "metrics"))

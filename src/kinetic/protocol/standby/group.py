@@ -52,7 +52,8 @@ class NodeGroup:
         self._update_time_shares()
         for node in self.nodes:
             node.replica.blocked_at = self._builder.building_since
-            if not node.is_idle or now - self._ticked_at.get(node.context.stage, -math.inf) >= period_seconds:
+            is_due = now - self._ticked_at.get(node.context.stage, -math.inf) >= period_seconds
+            if is_due or not node.is_idle or node.is_leader_silent:
                 self._ticked_at[node.context.stage] = now
                 node.handle_tick()
 

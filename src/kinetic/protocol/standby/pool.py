@@ -4,8 +4,9 @@ An *active* standby is one of `Followers.members`. An *idle* one only exchanges 
 A *retired* member gets no batches: it is a replica that standbys replace, or a standby that is finishing its batches.
 """
 
-from kinetic.protocol.context import Context
-from kinetic.protocol.messages import Sync
+from kinetic.protocol.context import Context, NullLink
+from kinetic.protocol.ledger import decode_ids, encode_ids
+from kinetic.protocol.messages import FollowerState, Sync
 from kinetic.protocol.records import Member
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT
 from kinetic.protocol.stage.followers import Follower, Followers
@@ -27,6 +28,22 @@ class StandbyPool:
             self.idle.append(follower)
         else:
             self._followers.add_follower(follower)
+
+    def list_followers(self) -> list[Follower]:
+        return self._followers.members + self.idle
+
+    def dump_state(self) -> list[FollowerState]:
+        return [
+            FollowerState(item.report, encode_ids(item.held), item.is_retired, item.is_silent)
+            for item in self.list_followers()
+        ]
+
+    def load_state(self, states: list[FollowerState]) -> None:
+        """Continue with the previous leader's followers, so that no decision waits until they have joined."""
+        for state in states:
+            follower = Follower(NullLink(), state.report, decode_ids(state.held), self._context.host.now)
+            follower.is_retired, follower.is_silent = state.is_retired, state.is_silent
+            (self.idle.append if self._can_become_idle(follower) else self._followers.add_follower)(follower)
 
     def list_idle_members(self) -> tuple[Member, ...]:
         """Return those that would be activated first at the start."""

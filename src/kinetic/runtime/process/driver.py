@@ -22,6 +22,7 @@ from kinetic.protocol.standby.group import NodeGroup
 from kinetic.runtime.access import Access
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
+from kinetic.runtime.network.admission import probe_process
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
@@ -96,6 +97,9 @@ class Driver(ServiceHost):
     def wake_after(self, seconds: float) -> None:
         # uvloop counts whole milliseconds from the start of its iteration, so its timers may fire early.
         self._loop.call_later(math.ceil(1000 * seconds) / 1000, self._wake_at, time.monotonic() + seconds)
+
+    def probe_process(self, address: str, timeout_seconds: float, on_result: Callable[[bool], None]) -> None:
+        self._start_task(probe_process(address, timeout_seconds), lambda state: on_result(state is not None))
 
     def run_pass(
         self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
