@@ -83,30 +83,32 @@ def install_slow_links() -> None:
     connection_made = SocketLink.connection_made
 
     def connect_delayed_stream(link: SocketLink, transport: Any) -> None:
-        connection_made(link, _DelayedStream(link, transport))
+        connection_made(link, DelayedStream(link, transport))
 
     SocketLink.connection_made = connect_delayed_stream
 
 
-class _DelayedStream:
+class DelayedStream:
     """Delays the writes and the close of a transport whose peer is behind the slow link, and keeps their order."""
 
     def __init__(self, link: SocketLink, transport: asyncio.Transport) -> None:
         self._link, self._transport = link, transport
-        self._queue: deque[Callable[[], None]] = deque()
+        self.queue: deque[Callable[[], None]] = deque()
 
     def __getattr__(self, name: str) -> Any:
-        method, start = getattr(self._transport, name), _read_start() if name.startswith(("write", "close")) else None
-        if start and self._link.probe_address in start.slow_addresses.get(os.getpid(), ()):
-            return partial(self._queue_call, start.delay_s, method)
-        return method
+        method, delay_s = getattr(self._transport, name), name.startswith(("write", "close")) and self.get_delay()
+        return partial(self._queue_call, delay_s, method) if delay_s else method
+
+    def get_delay(self) -> float:
+        start = _read_start()
+        return start.delay_s if start and self._link.probe_address in start.slow_addresses.get(os.getpid(), ()) else 0.0
 
     def _queue_call(self, delay_s: float, method: Callable[..., None], *arguments: Any) -> None:
-        self._queue.append(partial(method, *arguments))
+        self.queue.append(partial(method, *arguments))
         asyncio.get_running_loop().call_later(delay_s, self._run_oldest_call)
 
     def _run_oldest_call(self) -> None:
-        call = self._queue.popleft()
+        call = self.queue.popleft()
         if not self._transport.is_closing():
             call()
 

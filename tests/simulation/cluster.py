@@ -42,7 +42,7 @@ class Machine:
     bytes_per_second: float
     process: Process | None = None
     slowdown: float = 1.0
-    is_contended: bool = False  # other processes cause the slowdown, so `ProcessLoad.slowdown` shows it
+    is_contended: bool = False  # other processes cause the slowdown, so `ProcessLoad.contention` shows it
     disk_slow_until: float = 0.0
     read_seconds: float = 0.002
     clock_rate: float = 1.0

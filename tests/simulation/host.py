@@ -20,7 +20,7 @@ class NodeHost:
         self._cluster, self.process, self.stage, self.address = cluster, process, stage, member.address
         self._claimed_term = 0
         self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
-        self.run_setup = process.passes.add_job
+        self.run_setup, self.detector = process.passes.add_job, process.detector
         self.copy_version, self.check_versions = process.files.copy_version, process.files.check_versions
         self.write_roster = process.files.write_roster
         on_forward = partial(cluster.checkers.check_forward, self)
@@ -41,6 +41,10 @@ class NodeHost:
     @property
     def now(self):
         return self.process.now
+
+    @property
+    def pass_clock(self):
+        return self.process.pass_clock
 
     @property
     def load(self):

@@ -5,6 +5,7 @@ from collections import deque
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.procedures import Procedure
 from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
 from kinetic.protocol.recovery.coordinator import Coordinator
@@ -101,6 +102,8 @@ class Process:
         )
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
+        self.detector = LagDetector(cluster.plan)
+        self._measured_at, self._stall_seconds = self.scheduler.now, 0.0
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
         self.epoch = self.node = self._group = None  # until the store needs no recovery
         self._tick_seconds = cluster.plan.tick_seconds / machine.clock_rate
@@ -163,9 +166,16 @@ class Process:
         return self._clock_offset + self.machine.clock_rate * self.scheduler.now
 
     @property
+    def contention(self):
+        return max(1.0, self.machine.slowdown) if self.machine.is_contended else 1.0
+
+    @property
+    def pass_clock(self):
+        return self.now - self._stall_seconds
+
+    @property
     def load(self):
-        machine = self.machine
-        return ProcessLoad(slowdown=machine.slowdown if machine.is_contended else 1.0, is_leaving=self.is_leaving)
+        return ProcessLoad(contention=self.contention, is_leaving=self.is_leaving)
 
     def get_running_job(self, queue):
         """Stands for the `Activity` that a `Watchdog` reads."""
@@ -233,6 +243,7 @@ class Process:
 
     def _run_events(self):
         events, (time, count) = self._events, self._instant
+        self._measure_stall()
         self._instant = (time, count + 1) if self.scheduler.now - time < 0.1 else (self.scheduler.now, 0)
         if count > _INSTANT_EVENTS_MAX:
             raise Violation("progress", f"{self.address} wakes up in a loop")
@@ -247,6 +258,15 @@ class Process:
             if self._group and self.is_alive:
                 self._group.advance(can_start_pass=self._can_start_pass)
         self._is_scheduled = False
+
+    def _measure_stall(self):
+        """Contention takes the same share of any interval."""
+        now, clock_rate = self.scheduler.now, self.machine.clock_rate
+        if seconds := now - self._measured_at:
+            stopped_seconds = min(seconds, max(0.0, self._paused_until - self._measured_at))
+            stall_seconds = clock_rate * (seconds - (seconds - stopped_seconds) / self.contention)
+            self._measured_at, self._stall_seconds = now, self._stall_seconds + stall_seconds
+            self.detector.record_stall(self.now, clock_rate * seconds, stall_seconds)
 
     def _force_recovery(self):
         store, value = self._cluster.store, msgspec.json.encode(RecoveryState(self.epoch, "a witness"))

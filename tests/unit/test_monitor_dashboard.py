@@ -180,7 +180,7 @@ def test_bottleneck_and_slow_replica_are_found_among_48_stages_on_a_phone(tmp_pa
     with SyntheticRun(tmp_path / "large", 48, 20, failure_timeout_seconds=3600) as run:
         run.change_replicas(37, inbox_batches=50)
         run.change_replicas(44, range(20), capacity=100.0)
-        run.change_replicas(44, [17], capacity=20.0)
+        run.change_replicas(44, [17], capacity=20.0, slowdown=5.0)
         with api.serve_dashboard(run.directory) as url:
             page.goto(url)
             card = page.wait_for_selector("#figures div:has-text('Stage 37')").bounding_box()

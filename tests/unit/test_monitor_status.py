@@ -287,10 +287,10 @@ def test_stage_that_has_saved_everything_is_not_paused(run):
 
 def test_slow_replica_is_named(run):
     run.change_replicas(2, [0], capacity=100.0)
-    run.change_replicas(2, [1], capacity=25.0)
+    run.change_replicas(2, [1], capacity=25.0, slowdown=4.0)
     status = read_status(run)
     assert [replica.state for replica in status.stages[2].replicas] == ["running", "slow"]
-    assert "Replica 127.0.0.1:2 (host) of stage 2 is slow: its passes take 4.0 times" in render_text(status, 120)
+    assert "Replica 127.0.0.1:2 (host) of stage 2 is slow: its work takes about 4.0 times" in render_text(status, 120)
 
 
 def test_commit_in_progress_is_a_declared_limit_and_not_a_stall(run):
@@ -393,18 +393,11 @@ def test_bottleneck_is_the_stage_whose_backlog_takes_longest_and_does_not_flicke
             assert observer.read_status().bottleneck_stage == 2
 
 
-def test_only_a_replica_that_stays_slow_beyond_the_usual_spread_is_named(tmp_path, clock):
-    with SyntheticRun(tmp_path / "run", 4, 3, failure_timeout_seconds=3600) as run, Run(run.directory) as client:
-        observer = Observer(client)
-        for index in range(20):
-            clock.seconds += 1
-            for stage in range(4):  # Every leader is three times slower, and each other replica is delayed at times.
-                run.change_replicas(stage, [0], capacity=33.0)
-                run.change_replicas(stage, [1, 2], capacity=100.0)
-            run.change_replicas(index % 4, [1], capacity=6.0 if index > 2 else 100.0)
-            run.change_replicas(2, [2], capacity=5.0)
-            stages = observer.read_status().stages
-            assert [item.worker_id for stage in stages for item in stage.replicas if item.state == "slow"] == ["2-2"]
+def test_replica_with_long_passes_is_not_named_unless_its_worker_reports_lag(run):
+    """Bug 482. On a busy machine, the wall times of healthy replicas differ tenfold."""
+    run.change_replicas(2, [0], capacity=100.0)
+    run.change_replicas(2, [1], capacity=10.0)
+    assert [replica.state for replica in read_status(run).stages[2].replicas] == ["running", "running"]
 
 
 def test_remaining_time_follows_the_mean_goodput_and_not_its_swings(tmp_path, clock):

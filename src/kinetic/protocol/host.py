@@ -9,6 +9,7 @@ from typing import Any, Literal, NamedTuple, Protocol, TypeVar
 from msgspec import Struct
 
 from kinetic.interfaces import Tensors
+from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
 
@@ -103,8 +104,14 @@ class StoreHost(Protocol):
 
 
 class Host(StoreHost, Protocol):
+    detector: LagDetector  # The host records the stalls, and calls `Node.advance` when `is_slow` changes.
+
     @property
     def load(self) -> ProcessLoad: ...
+
+    @property
+    def pass_clock(self) -> float:
+        """Seconds that advance while a pass runs, except in the process's stalls."""
 
     @property
     def overhead_seconds(self) -> float:

@@ -91,7 +91,7 @@ class Sync(_Message):
     routing: Routing
     is_lagging: bool
     may_shed: bool  # the stage lags although its active standbys are counted
-    upstream_contention: float  # the previous stage's `ReplicaReport.usual_contention`; infinite if unknown
+    usual_contention: float  # the other stages' median `ProcessLoad.contention`; 0 if unknown
     downstream: list[str]  # the addresses of the next stage's replicas
     downstream_standbys: list[str]  # of its idle standbys
     is_downstream_reachable: bool  # from any replica

@@ -28,7 +28,6 @@ from kinetic.protocol.records import CommitRecord, Control, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
-from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.stage.relay import Relay
@@ -80,7 +79,6 @@ class Node:
         self._early_joins: dict[Link, tuple[Join, float]] = {}  # with their deadlines; they wait for a claim
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
-        self._reported_slowdown = 1.0
         self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
         self._reported_state: tuple[bool, bool, bool, float, bool] | None = None
 
@@ -106,7 +104,7 @@ class Node:
     def set_time_share(self, time_share: float) -> None:
         if time_share != self.replica.time_share:
             self.replica.time_share = time_share
-            self._send_due_report()
+            self.send_due_report()
 
     def accept_link(self, link: Link, message: Message) -> None:
         """Take a link that another worker has opened with `message`, or close it if this node is not what it seeks."""
@@ -162,7 +160,7 @@ class Node:
             is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
         )
-        self._send_due_report()
+        self.send_due_report()
 
     def advance(self, *, can_start_pass: bool = True) -> None:
         """Deliver the messages within this process, and start whatever work has become possible."""
@@ -187,7 +185,7 @@ class Node:
         """Claim no further term. Return whether this node has no unsaved steps, so that it may exit."""
         self._election.suspend_claims(math.inf)
         self._report_deadline = self._host.now + self.context.plan.failure_timeout_seconds
-        self._send_due_report()
+        self.send_due_report()
         return not self.leader or self.leader.prepare_exit()
 
     def check_invariants(self) -> None:
@@ -207,7 +205,7 @@ class Node:
             self.batch_share = batch_share
             self.on_share_change()
 
-    def _send_due_report(self) -> None:
+    def send_due_report(self) -> None:
         replica, now = self.replica, self._host.now
         if now > self._report_deadline:
             return
@@ -215,8 +213,7 @@ class Node:
         is_due = state != self._reported_state or now - self._reported_at >= self.context.plan.heartbeat_seconds
         source = replica.inbox if isinstance(replica.inbox, SourceInbox) else None
         is_due |= source is not None and bool(source.returned)
-        if self._leader_link and (is_due or has_speed_changed(self._reported_slowdown, replica.slowdown)):
-            self._reported_slowdown = replica.slowdown
+        if self._leader_link and is_due:
             self._reported_at, self._reported_state = now, state
             complete, returned = EMPTY_IDS, list[int]()
             if source is not None:
@@ -305,7 +302,7 @@ class Node:
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
                 self._update_share()
-                self._send_due_report()
+                self.send_due_report()
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)
             case Handover():

@@ -135,7 +135,7 @@ class ProcessLoad(Struct, frozen=True, array_like=True):
     peak_rss_bytes: int = 0
     messages_sent: int = 0
     bytes_sent: int = 0
-    slowdown: float = 1.0  # wall time of the passes over the process's processor time in them
+    contention: float = 1.0  # the time in which it wanted a core over that in which it had one, in the last second
     numerics_share: float = 0.0  # of all threads' processor time, spent in the model and the optimizer
     is_disk_low: bool = False  # the data directory has no space for advance pins
     is_leaving: bool = False  # the process is exiting, and its disk may not return
@@ -161,15 +161,19 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     round_trips: dict[int, int]  # first stage only: counts by floor(8 * log2(milliseconds))
     load: ProcessLoad
     capacity: float = 0.0  # batches a second if its passes ran without a pause; 0 when unknown
-    slowdown: float = 1.0  # the duration of its recent passes over their usual duration
+    slowdown: float = 1.0  # see `LagDetector.slowdown`
     pass_share: float = 0.0  # of wall time
     overhead_share: float = 0.0  # of wall time, spent by the thread of the passes on other work
     running_seconds: float = 0.0  # the age of the pass that is running, or 0
     longest_pass_seconds: float = 0.0  # of the last few hundred steps
     is_shedding: bool = False
     time_share: float = 1.0  # of its process, which it has or, as an idle standby, would get
-    usual_contention: float = 1.0  # `load.slowdown`, or the previous stage's value if that is at most half as high
+    noise_seconds: float = 0.0  # see `LagDetector`
     is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
+
+    @property
+    def is_slow(self) -> bool:
+        return self.slowdown >= LAG_SLOWDOWN
 
 
 Fault = tuple[Literal["lag", "failure"], str]  # with the failure domain, which is empty for the least charged ones

@@ -15,6 +15,7 @@ from kinetic.protocol.messages import Message
 from kinetic.protocol.records import CONTROL_KEY, EARLIER_RELEASE_FAILURE, Control
 from kinetic.runtime.job import Job
 from kinetic.runtime.network.credentials import TlsContexts, load_tls_contexts
+from kinetic.runtime.network.echo import EchoReply, EchoRequest
 from kinetic.runtime.network.network import Network
 from kinetic.runtime.storage.embedded_store import open_embedded_store
 from kinetic.runtime.storage.store import GuardedStore, Store
@@ -62,7 +63,7 @@ class Access(Struct, frozen=True):
         on_error: Callable[[Exception], None],
     ) -> Network:
         return Network(
-            message_type=Message | TransferMessage,
+            message_type=Message | TransferMessage | EchoRequest | EchoReply,
             run_id=job.run_id,
             resume_id=job.resume_id,
             secret=Path(self.run_directory, SECRET_NAME).read_bytes() if self.run_directory else None,

@@ -11,7 +11,7 @@ _REPLICA_PROBLEMS = {
     "hung": "one pass has been running for {0.running_seconds:,.0f} s",
     "overdue": "its batches run on the other replicas",
     "stranded": "it alone cannot reach the next stage, and has given its batches back",
-    "slow": "its passes take {0.slowdown:.1f} times as long as the others'",
+    "slow": "its work takes about {0.slowdown:.1f} times as long as usual",
 }
 
 

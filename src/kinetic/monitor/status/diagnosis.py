@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from kinetic.monitor.status.schema import RunState, StageStatus
-from kinetic.monitor.status.stragglers import StragglerDetector
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
@@ -40,7 +39,6 @@ class Diagnoser:
         self._busiest_stage: int | None = None
         self._bottleneck_stage: int | None = None
         self._ran_at: dict[int, float] = {}
-        self._stragglers = StragglerDetector()
 
     def diagnose_stages(
         self,
@@ -56,7 +54,6 @@ class Diagnoser:
         not changed.
         """
         silence_seconds = 0.0
-        self._stragglers.mark_slow_replicas(stages, now)
         for stage in stages:
             _classify_replicas(stage)
             stage.stage_at_fault = stage.stage

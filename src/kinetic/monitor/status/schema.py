@@ -37,7 +37,7 @@ class ReplicaStatus(Struct, kw_only=True):
     utilization: float  # 0 in the state `unknown`
     pass_seconds: float  # the mean wall time of one batch's passes; 0 when unknown
     running_seconds: float  # the age of the pass that is running
-    slowdown: float = 1.0  # `pass_seconds` over the median of the stage's other replicas; the median of 10 s
+    slowdown: float = 1.0  # see `LagDetector.slowdown`
     rss_bytes: int
     peak_rss_bytes: int
     messages_sent: int

@@ -22,7 +22,7 @@ from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Backward, Kind, Route, Sync
-from kinetic.protocol.records import LAG_SLOWDOWN, TAG, Pause, ReplicaReport
+from kinetic.protocol.records import TAG, Pause, ReplicaReport
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.replica.buffer import Buffer, Spill
 from kinetic.protocol.replica.contributor import Contributor
@@ -31,7 +31,7 @@ from kinetic.protocol.replica.history import WeightsHistory
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.outbox import Outbox
 from kinetic.protocol.replica.passes import ForwardResult, Passes
-from kinetic.protocol.replica.speed import SpeedMeter
+from kinetic.protocol.replica.speed import PassKind, SpeedMeter
 from kinetic.protocol.routing import Routing
 
 # True gradients arrive in a burst after an outage. At this many for each forward pass it drains, and steps continue.
@@ -92,12 +92,8 @@ class Replica:
         return not (self._is_listed or self._attempts or len(self.inbox) or self._contributor.has_sums or self.is_busy)
 
     @property
-    def slowdown(self) -> float:
-        return self._meter.slowdown
-
-    @property
     def is_slow(self) -> bool:
-        return self._meter.slowdown >= LAG_SLOWDOWN
+        return self._host.detector.is_slow
 
     @property
     def is_full(self) -> bool:
@@ -111,6 +107,8 @@ class Replica:
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         self.history.handle_sync(message, leader_address)
+        if message.usual_contention:
+            self._host.detector.set_usual_contention(message.usual_contention)
         previous_term, self.term = self.term, message.term
         if previous_term < message.first_term:
             retained_step = min(self._saved_step, message.base_step - 1)
@@ -159,8 +157,7 @@ class Replica:
         if self.is_stranded:
             self.inbox.give_up_attempts()
         version = self._contributor.version
-        upstream_contention = self._sync.upstream_contention if self._sync else math.inf
-        self._meter.take_sample(version.message.step if version else None, upstream_contention)
+        self._meter.take_sample(version.message.step if version else None)
         self._is_leader_silent, self._lag_change_quota = is_leader_silent, 2  # one change each way
         self._buffer.retry_spill(self._host)
         self._outbox.handle_tick(is_heartbeat_overdue=self._sync is not None and self._sync.is_downstream_stalled)
@@ -219,14 +216,14 @@ class Replica:
             round_trips=dict(self._round_trips),
             load=self._host.load,
             capacity=self._meter.capacity,
-            slowdown=self._meter.slowdown,
+            slowdown=self._host.detector.slowdown,
             pass_share=self._meter.pass_share,
             overhead_share=self._meter.overhead_share,
             running_seconds=max(self._meter.running_seconds, self._host.now - self.blocked_at),
             longest_pass_seconds=self._meter.longest_seconds,
             is_shedding=self._is_shedding(),
             time_share=self.time_share,
-            usual_contention=self._meter.usual_contention,
+            noise_seconds=self._host.detector.noise_seconds,
             is_full=self.is_full,
         )
 
@@ -384,9 +381,11 @@ class Replica:
     def _finish_forward(
         self, attempt: Attempt, version: Version, result: ForwardResult, *, is_replay: bool, is_shedding: bool
     ) -> None:
-        meter, stash = self._meter, result[2]
-        times = meter.headless_forward if stash is not None and stash.is_head_unused else meter.forward
-        meter.finish_pass(None if is_shedding else meter.replay if is_replay else times)
+        payload, output, stash, _ = result
+        kind: PassKind = (
+            "replay" if is_replay else "headless" if stash is not None and stash.is_head_unused else "forward"
+        )
+        self._meter.finish_pass(None if is_shedding else kind, len(payload) + len(output))
         self.forward_count += 1
         if self._updates_on_forward:
             self._added_at = self._host.now
@@ -435,14 +434,14 @@ class Replica:
             if not (attempt.is_dropped or is_obsolete):
                 self._meter.start_pass()
                 accumulate = self._contributor.claim_batch(kind, attempt)
-                on_result = partial(self._finish_backward, attempt, kind, accumulate)
+                on_result = partial(self._finish_backward, attempt, kind, accumulate, len(gradient))
                 self._passes.run_backward(attempt, gradient, accumulate, is_interim, on_result)
                 return
             self._buffer.release_interim(attempt)
         self.start_work()
 
-    def _finish_backward(self, attempt: Attempt, kind: Kind, is_whole: bool, gradient: bytes) -> None:
-        self._meter.finish_pass(self._meter.backward if is_whole else None)
+    def _finish_backward(self, attempt: Attempt, kind: Kind, is_whole: bool, input_bytes: int, gradient: bytes) -> None:
+        self._meter.finish_pass("backward" if is_whole else None, input_bytes + len(gradient))
         if kind == Kind.UPDATE:
             self._added_at = self._host.now
         if attempt.is_dropped:

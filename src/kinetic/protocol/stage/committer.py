@@ -124,7 +124,7 @@ class Committer:
         """
         loads = {self._context.member: self._host.load} if self._context.member.stores_copies else {}
         loads |= {item.member: item.load for item in (*replicas, *borrowed) if not item.member.is_standby}
-        slowdowns = {disk: load.slowdown for disk, load in loads.items()}
+        slowdowns = {disk: load.contention for disk, load in loads.items()}
         self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
         limit = SLOWDOWN_RATIO * min(slowdowns.values(), default=1.0)
         self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)

@@ -17,7 +17,6 @@ from kinetic.protocol.messages import Handover, Sync
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     CONTROL_KEY,
-    LAG_SLOWDOWN,
     UNCOMMITTED_TERMS_MAX,
     CommitRecord,
     Control,
@@ -92,7 +91,7 @@ class Election:
         period_seconds = plan.heartbeat_seconds * (3 if is_leader_heard else 0.5)
         if self._is_busy or self.is_claiming or now - self._polled_at < period_seconds:
             return
-        is_slow = self._host.load.slowdown >= LAG_SLOWDOWN  # then it lets the others claim the term first
+        is_slow = self._host.detector.is_slow  # then it lets the others claim the term first
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
         if self._context.member.is_standby and plan.replica_count > 1:  # the stage's own replicas go first
             timeout += plan.failure_timeout_seconds

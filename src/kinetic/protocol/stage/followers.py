@@ -9,7 +9,7 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context, NullLink
 from kinetic.protocol.host import Link
-from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
+from kinetic.protocol.records import ReplicaReport
 
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
@@ -41,7 +41,7 @@ class Follower:
 
     @property
     def is_slow(self) -> bool:
-        return self.report.slowdown >= 1.5 * LAG_SLOWDOWN and self.report.pass_share > 0.01  # else it is outdated
+        return self.report.is_slow or self.is_silent
 
 
 class Followers:

@@ -36,7 +36,6 @@ from kinetic.protocol.records import (
     StepRecord,
 )
 from kinetic.protocol.replica.history import WeightsHistory
-from kinetic.protocol.replica.speed import has_speed_changed
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
@@ -488,7 +487,7 @@ class Leader:
 
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
-        has_changed |= has_speed_changed(follower.report.slowdown, message.replica.slowdown)
+        has_changed |= follower.is_silent or follower.report.is_slow != message.replica.is_slow
         was_leaving = follower.report.load.is_leaving
         has_changed |= was_leaving != message.replica.load.is_leaving
         has_changed |= follower.report.is_full != message.replica.is_full
@@ -687,7 +686,7 @@ class Leader:
             routing=self._router.routing,
             is_lagging=self.is_lagging,
             may_shed=self._router.lacks_capacity or not self._stepper or self._is_paused(self._stepper),
-            upstream_contention=self._poller.upstream_contention,
+            usual_contention=self._poller.usual_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             downstream_standbys=[item.address for item in next_commit_record.standbys] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),

@@ -98,7 +98,7 @@ class Router:
         for index, follower in enumerate(followers):
             is_unmeasured = now - follower.routed_at > self._plan.failure_timeout_seconds
             if follower.report.member == self._member:  # it hands over only if further passes show that it is slow
-                is_unmeasured |= follower.report.load.slowdown >= SLOWDOWN_RATIO
+                is_unmeasured |= follower.report.load.contention >= SLOWDOWN_RATIO
             if capacities[index] and not counts[index] and is_unmeasured:  # its speed may have changed
                 counts[counts.index(max(counts))] -= 1
                 counts[index] = 1

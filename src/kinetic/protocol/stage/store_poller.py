@@ -44,7 +44,7 @@ class StorePoller:
         self.control = Control()
         self.commit_records: dict[int, CommitRecord] = {}  # of the following stages
         self.first_record: CommitRecord | None = None
-        self.upstream_id, self.upstream_contention, self.upstream_step_seconds = upstream_id, math.inf, 0.0
+        self.upstream_id, self.usual_contention, self.upstream_step_seconds = upstream_id, 0.0, 0.0
         self.low_disk_stages: list[int] = []  # the others whose commit records had `has_low_disk` at the last poll
         self.polled_cut = 0  # the newest pinned cut at the start of the last successful poll
         self.is_downstream_stalled = self._is_polling = self._is_closed = False
@@ -99,18 +99,24 @@ class StorePoller:
         self.low_disk_stages = [
             stage for stage, item in polled_records.items() if item.has_low_disk and stage != self._context.stage
         ]
+        upstream_records = {}
         if record := records.get(get_commit_record_key(self._context.stage - 1)):
-            self._record_upstream(msgspec.msgpack.decode(record[0], type=CommitRecord))
+            upstream = msgspec.msgpack.decode(record[0], type=CommitRecord)
+            self.upstream_id, upstream_records = upstream.commit_id, {self._context.stage - 1: upstream}
+            self.upstream_step_seconds = upstream.step_seconds or self.upstream_step_seconds
+        self._record_contention(polled_records | upstream_records)
         self._on_poll(polled_records.values())
         if self._can_repair():
             self._repair_leaderless_stages(records)
 
-    def _record_upstream(self, upstream: CommitRecord) -> None:
-        self.upstream_id = upstream.commit_id
-        self.upstream_step_seconds = upstream.step_seconds or self.upstream_step_seconds
-        # Short passes are rarely preempted, so they do not show the contention among the job's own workers.
-        if values := [report.usual_contention for report in upstream.replicas]:
-            self.upstream_contention = max(statistics.median_high(values), self._plan.workers_per_core)
+    def _record_contention(self, records: dict[int, CommitRecord]) -> None:
+        """All replicas of a stage may be slow together, so its own count only in a job of one stage."""
+        values = [
+            statistics.median_low(report.load.contention for report in record.replicas)
+            for stage, record in records.items()
+            if record.replicas and (stage != self._context.stage or self._plan.stage_count == 1)
+        ]
+        self.usual_contention = statistics.median_low(values or [self.usual_contention])
 
     def _detect_downstream_stall(self, records: Records) -> None:
         stage = self._context.stage + 1

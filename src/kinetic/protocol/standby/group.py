@@ -21,7 +21,7 @@ class NodeGroup:
         self.nodes: list[Node] = []
         self._queue: list[Node] = []  # the nodes, from the one that has waited longest for a pass
         self._ticked_at: dict[int, float] = {}  # by stage
-        self._is_exiting = False
+        self._is_exiting = self._was_slow = False
         # Of the own stage's work. Until it is measured, the last stage counts as half as busy as the others.
         self._utilization = self._peak_utilization = 1.0 if self._plan.has_predictor(first_node.context.stage) else 0.5
         self._measured_after = self._host.now
@@ -59,6 +59,10 @@ class NodeGroup:
 
     def advance(self, *, can_start_pass: bool = True) -> None:
         """The nodes take turns, one pass at a time, so that none measures another's passes as its own."""
+        if self._was_slow != self._host.detector.is_slow:
+            self._was_slow = not self._was_slow
+            for node in self.nodes:
+                node.send_due_report()
         can_start_pass &= self._builder.building_since == math.inf
         for node in [node for node in self._queue if not node.is_idle]:
             running_node = self._queue[-1]

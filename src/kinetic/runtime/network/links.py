@@ -76,6 +76,11 @@ class SocketLink(asyncio.BufferedProtocol):
         else:
             append_frame(frames, message)
 
+    def send_uncounted(self, message: Any) -> None:
+        """Write a small message of one of `Network.interceptors` at once. It is in no trace or message count."""
+        append_frame(self._frames, message)
+        self.flush()
+
     def flush(self) -> None:
         stream = self._stream
         if stream is None or not self._is_authenticated or self._is_paused or stream.is_closing():
@@ -122,6 +127,12 @@ class SocketLink(asyncio.BufferedProtocol):
         if is_silent and self._extension_count < _EXTENSION_COUNT_MAX:
             self._extension_count += 1
             self._silent_ticks = 0
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether it is established, and a message would wait for no other in this process."""
+        is_established = self._is_authenticated and not self.is_closed
+        return is_established and not (self._parts or self._is_paused)
 
     def read_round_trip_seconds(self) -> float:
         """Return the kernel's smoothed round-trip time, or 0 without a connection."""
@@ -251,6 +262,9 @@ class SocketLink(asyncio.BufferedProtocol):
                         setattr(message, network.payload_fields[type(message)], payload)
                 except Exception as error:  # Besides DecodeError: RecursionError, MemoryError and KeyError.
                     raise PeerError(f"malformed message: {error!r}") from error
+                if interceptor := network.interceptors.get(type(message)):
+                    network.run_callback(interceptor, self, message)
+                    continue
                 has_delivered = True
                 if network.on_traced_message:
                     network.on_traced_message("received", self, message)

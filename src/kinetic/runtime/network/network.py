@@ -61,6 +61,7 @@ class Network:
         self.tick_seconds = failure_timeout_seconds / TICKS_PER_TIMEOUT
         self._on_link, self.on_event, self.on_error = on_link, on_event, on_error
         self.services: dict[type, LinkHandler] = {}
+        self.interceptors: dict[type, LinkHandler] = {}  # for messages that may arrive on any link
         self.on_traced_message: Callable[[str, SocketLink, Any], None] | None = None
         self.loop = asyncio.get_running_loop()
         self.read_buffer = memoryview(bytearray(_READ_BUFFER_BYTES))
@@ -99,6 +100,14 @@ class Network:
         if self.add_link(link):
             link.setup_task = self.loop.create_task(self._dial_link(link, address))
         return link
+
+    def list_peer_links(self) -> dict[str, SocketLink]:
+        """Return a drained link to each other worker that has one, by address."""
+        return {
+            link.probe_address: link
+            for link in self._links
+            if link.probe_address not in ("", self.address) and link.is_drained
+        }
 
     def flush(self) -> None:
         """Write the messages that were sent since the last call, with one system call for each link."""

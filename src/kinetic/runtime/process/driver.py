@@ -15,6 +15,7 @@ from kinetic.errors import StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import JobLabel, Link
+from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
 from kinetic.protocol.recovery.witness import StoreRollbackError
@@ -23,10 +24,12 @@ from kinetic.runtime.access import Access
 from kinetic.runtime.fenced_store import FencedStore
 from kinetic.runtime.job import Job
 from kinetic.runtime.network.admission import probe_process
+from kinetic.runtime.network.echo import EchoService
 from kinetic.runtime.process import job_thread
 from kinetic.runtime.process.job_thread import JobThread
 from kinetic.runtime.process.load_meter import LoadMeter
 from kinetic.runtime.process.service_host import ServiceHost
+from kinetic.runtime.process.stall_meter import StallMeter
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
 from kinetic.runtime.recovery.rollback import check_disk_periodically, force_recovery
 from kinetic.runtime.storage.disk import Disk
@@ -36,6 +39,7 @@ from kinetic.runtime.storage.versions import VersionService
 
 # After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
 _RECOVERY_SHARE = 0.02
+_WATCH_SECONDS = 0.004  # the longest wait for events, and so the shortest stall that an idle process sees
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -54,7 +58,9 @@ class Driver(ServiceHost):
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
         self.record_repair = RecordRepair(job.plan, store, self.network, disk)
-        self._meter = LoadMeter()
+        self._meter, self.detector = LoadMeter(), LagDetector(job.plan)
+        self._stall_meter, self._watched_until = StallMeter(self.detector), math.inf
+        self._echoes = EchoService(self.network, self.detector, self._measure_stall)
         self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._deliver_event, self._handle_error)
@@ -65,14 +71,15 @@ class Driver(ServiceHost):
         self._passes: deque[job_thread.Job] = deque()
         self._steps: deque[job_thread.Job] = deque()
         self._submit_pass, self._submit_step = self._passes.append, self._steps.append
-        self._is_turn_scheduled = self._is_brief = False
+        self._is_turn_scheduled = self._is_brief = self._was_slow = False
 
     def start_background_task(self, steps: Coroutine[Any, Any, None]) -> None:
         self._tasks.add(self._loop.create_task(steps))
 
     def start_nodes(self, group: NodeGroup, *, is_brief: bool) -> None:
         if not is_brief:
-            self._submit_pass = self.pass_thread.submit_job
+            self._submit_pass = self._submit_watched_pass
+            self._stall_meter.watch_thread(self.pass_thread.thread.native_id or 0)
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._deliver_event, self._handle_error)
             self._submit_step = step_thread.submit_job
         self.group, self._is_brief = group, is_brief
@@ -80,6 +87,7 @@ class Driver(ServiceHost):
             epoch, {node.context.stage: node.context.witness.progress.step for node in group.nodes}
         )
         self._handle_tick()
+        self._watch_process()
 
     @property
     def load(self) -> ProcessLoad:
@@ -89,6 +97,10 @@ class Driver(ServiceHost):
             is_leaving=self.versions.is_leaving,
             has_unsent_records=self.record_repair.has_unsent_blocks,
         )
+
+    @property
+    def pass_clock(self) -> float:
+        return self._meter.pass_thread_seconds if self._is_brief else time.monotonic() - self._stall_meter.stall_seconds
 
     @property
     def overhead_seconds(self) -> float:
@@ -192,11 +204,40 @@ class Driver(ServiceHost):
         if group := self.group:
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
             self._delay_passes_after_stall()
+            self._echoes.send_request()
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
-                self._meter.take_sample(self.network.messages_sent, self.network.bytes_sent)
+                self._meter.take_sample(
+                    self.network.messages_sent, self.network.bytes_sent, self._stall_meter.sample_contention()
+                )
             self._activity.has_standby_work = group.has_standby_work
             self._deliver_event(group.handle_tick)
+
+    def _watch_process(self) -> None:
+        if self.group:
+            detector = self.detector
+            self._stall_meter.measure_stall()
+            seconds = min(self._plan.tick_seconds, round(_WATCH_SECONDS * detector.contention, 3))
+            self._loop.call_later(seconds, self._watch_process)
+            self._watched_until = time.monotonic() + seconds
+            if detector.is_slow != self._was_slow or detector.is_probing:
+                self._schedule_turn()
+            self._update_idle_limit()
+
+    def _measure_stall(self) -> float:
+        self._stall_meter.measure_stall()
+        return self._stall_meter.stall_seconds
+
+    def _update_idle_limit(self) -> None:
+        self._stall_meter.idle_until = 0.0 if self._is_turn_scheduled else self._watched_until
+
+    def _submit_watched_pass(self, job: job_thread.Job) -> None:
+        def deliver_result(result: object) -> None:
+            self._stall_meter.finish_pass()
+            job[1](result)
+
+        self._stall_meter.start_pass()
+        self.pass_thread.submit_job((job[0], deliver_result))
 
     def _delay_passes_after_stall(self) -> None:
         previous_time, self._ticked_at = self._ticked_at, time.monotonic()
@@ -215,36 +256,38 @@ class Driver(ServiceHost):
         self._is_turn_scheduled = False
         if group := self.group:
             try:
+                self._stall_meter.measure_stall()
+                self._was_slow = self.detector.is_slow
                 group.advance(can_start_pass=self.can_start_pass and time.monotonic() >= self._recovered_at)
                 if self._passes or self._steps:
+                    self._stall_meter.idle_until = 0.0
                     self._run_brief_jobs(group)
+                    self._stall_meter.measure_stall()
                 self.network.flush()
                 self._record_states()
+                if self.detector.is_probing and not self._meter.running_since:
+                    self._schedule_turn()
+                self._update_idle_limit()
             except Exception as error:
                 self._handle_error(error)
 
     def _run_brief_jobs(self, group: NodeGroup) -> None:
         """Run the steps, and at most one pass, so that no neighbour waits for a message or for credit."""
-        meter, process_seconds = self._meter, time.process_time()
-        started_at = now = time.monotonic()
-        has_run_pass = False
+        meter, started_at, has_run_pass = self._meter, time.monotonic(), False
         self._activity.toggle_job(PASS_QUEUE)
         while self._steps or (self._passes and not has_run_pass):
             self.network.flush()
-            is_step, job_started_at, thread_seconds = bool(self._steps), time.monotonic(), time.thread_time()
+            is_step, started_seconds = bool(self._steps), time.thread_time()
             function, on_result = (self._steps if is_step else self._passes).popleft()
-            result, now = job_thread.call_job(function), time.monotonic()
-            if is_step:
-                meter.step_seconds += now - job_started_at
-            else:
-                meter.pass_seconds += now - job_started_at
-                meter.pass_thread_seconds += time.thread_time() - thread_seconds
+            result = job_thread.call_job(function)
+            meter.job_process_seconds += (seconds := time.thread_time() - started_seconds)
+            if not is_step:
+                meter.pass_thread_seconds += seconds
                 has_run_pass = True
             on_result(result)
             # The next pass is chosen after the poll, which may bring new weights.
             group.advance(can_start_pass=self.can_start_pass and not has_run_pass)
         self._activity.toggle_job(PASS_QUEUE)
-        meter.busy_seconds += now - started_at
-        meter.busy_process_seconds += time.process_time() - process_seconds
+        meter.busy_seconds += time.monotonic() - started_at
         if has_run_pass:
             self._schedule_turn()

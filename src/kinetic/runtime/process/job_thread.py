@@ -41,7 +41,10 @@ class JobThread:
         self._call_node, self._on_error = call_node, on_error
         self._loop = asyncio.get_running_loop()
         self._calls: SimpleQueue[Callable[[], None]] = SimpleQueue()
-        threading.Thread(target=self._run_calls, name="passes" if queue == PASS_QUEUE else "steps", daemon=True).start()
+        self.thread = threading.Thread(
+            target=self._run_calls, name="passes" if queue == PASS_QUEUE else "steps", daemon=True
+        )
+        self.thread.start()
 
     def submit_job(self, job: Job) -> None:
         self._calls.put(partial(self._run_job, *job))
@@ -70,18 +73,14 @@ class JobThread:
             self._loop.call_soon_threadsafe(self._on_error, error)
 
     def _run_job(self, function: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
-        meter, started_at, process_seconds = self._meter, time.monotonic(), time.process_time()
+        meter, started_at, thread_seconds = self._meter, time.monotonic(), time.thread_time()
         if self._queue == PASS_QUEUE:
             meter.running_since = started_at
         self._activity.toggle_job(self._queue)
         result = call_job(function)
         self._activity.toggle_job(self._queue)
-        seconds = time.monotonic() - started_at
+        meter.job_process_seconds += time.thread_time() - thread_seconds
         if self._queue == PASS_QUEUE:
             meter.running_since = None
-            meter.pass_seconds += seconds
-            meter.busy_seconds += seconds
-            meter.busy_process_seconds += time.process_time() - process_seconds
-        else:
-            meter.step_seconds += seconds
+            meter.busy_seconds += time.monotonic() - started_at
         self._loop.call_soon_threadsafe(self._call_node, on_result, result)
