@@ -23,7 +23,7 @@ from torchft import Manager, ProcessGroupGloo
 from torchft.coordination import LighthouseServer
 from torchft.local_sgd import DiLoCo
 
-from benchmarks.torch_model import Block, FlatAdamW
+from benchmarks.torch_model import Block, FlatOptimizer
 from benchmarks.torch_training import WARMUP_STEP_COUNT, StepReader
 from benchmarks.torch_trial import receive_messages, start_clock, start_ranks
 from benchmarks.trial import (
@@ -40,15 +40,26 @@ HOST = "127.0.0.1"
 QUORUM_TICK_MS = 5
 
 
-def create_manager(rank: int, lighthouse_address: str, store: dist.TCPStore, optimizer: FlatAdamW) -> Manager:
-    def load_state(state: dict[str, Any]) -> None:
-        optimizer.weights.copy_(state["weights"])
-        optimizer.adamw.load_state_dict(state["adamw"])
+class TimedProcessGroup(ProcessGroupGloo):
+    """Each change of the quorum builds a new Gloo group, which connects all pairs of its members."""
 
+    def __init__(self) -> None:
+        super().__init__(timedelta(seconds=TRIAL_TIMEOUT_S))
+        self.configure_seconds: list[float] = []
+
+    def configure(self, *arguments: Any) -> None:
+        start_time = time.time()
+        super().configure(*arguments)
+        self.configure_seconds.append(time.time() - start_time)
+
+
+def create_manager(
+    rank: int, lighthouse_address: str, store: dist.TCPStore, group: TimedProcessGroup, optimizer: FlatOptimizer
+) -> Manager:
     return Manager(
-        ProcessGroupGloo(timedelta(seconds=TRIAL_TIMEOUT_S)),
-        load_state,
-        lambda: {"weights": optimizer.weights, "adamw": optimizer.adamw.state_dict()},
+        group,
+        optimizer.load_state,
+        optimizer.dump_state,
         min_replica_size=1,
         use_async_quorum=False,
         quorum_timeout=timedelta(seconds=TRIAL_TIMEOUT_S),
@@ -75,9 +86,9 @@ def train_rank(trial: Trial, rank: int, reader: StepReader, directory: Path, pip
 
     for _ in range(WARMUP_STEP_COUNT):
         accumulate_gradient(0)
-    optimizer = FlatAdamW(module, training, None)
+    optimizer, group = FlatOptimizer(module, training, trial.output_rate_factor, None), TimedProcessGroup()
     store = dist.TCPStore(HOST, 0, is_master=True, wait_for_workers=False)
-    manager = create_manager(rank, pipe.recv(), store, optimizer)
+    manager = create_manager(rank, pipe.recv(), store, group, optimizer)
     flat_module = nn.ParameterList([optimizer.weights])  # shares their memory, so a round makes one all-reduce
     outer_optimizer = torch.optim.SGD(
         flat_module.parameters(), trial.outer_learning_rate, trial.outer_momentum, nesterov=trial.outer_momentum > 0
@@ -88,16 +99,16 @@ def train_rank(trial: Trial, rank: int, reader: StepReader, directory: Path, pip
     pipe.send(None)
     start_time = pipe.recv()
     time.sleep(max(0.0, start_time - time.time()))
-    with DiLoCo(manager, [flat_module], optimizer.adamw, outer_optimizer, trial.sync_steps, pin_memory=False):
+    with DiLoCo(manager, [flat_module], optimizer, outer_optimizer, trial.sync_steps, pin_memory=False):
         while (round_index := manager.current_step()) < round_count:
             for step in range(round_index * trial.sync_steps, (round_index + 1) * trial.sync_steps):
                 accumulate_gradient(step)
-                optimizer.apply_gradient(step, step / (round_count * trial.sync_steps))
+                optimizer.step(step, step / (round_count * trial.sync_steps))
             if np.any((round_index < snapshot_rounds) & (snapshot_rounds <= manager.current_step())):
                 with optimizer.suspend_lookahead():
                     parameters = dict(item for block in blocks for item in block.copy_parameters().items())
                 snapshots.append((time.time() - start_time, parameters))
-    pipe.send((snapshots, manager.batches_committed()))
+    pipe.send((snapshots, manager.batches_committed(), group.configure_seconds))
     pipe.recv()  # the process must exist for as long as the injector runs
 
 
@@ -110,13 +121,14 @@ def run_trial(trial: Trial, directory: Path) -> Result:
         with start_clock(trial, pipes, processes):
             ready = wait([*pipes, *(process.sentinel for process in processes)])
             first_pipe = next((pipe for pipe in pipes if pipe in ready), pipes[0])
-            ((snapshots, share_count),) = receive_messages([first_pipe], processes)
+            ((snapshots, share_count, configure_seconds),) = receive_messages([first_pipe], processes)
         lighthouse.shutdown()
     return Result(
         trial,
         duration_s=snapshots[-1][0],
         frame_count=share_count * trial.sync_steps * trial.step_frames // trial.process_count,
         curve=evaluate_snapshots(trial, snapshots),
+        metrics={"quorums": len(configure_seconds), "configure_s": sum(configure_seconds)},
     )
 
 

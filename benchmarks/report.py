@@ -23,6 +23,8 @@ COLUMNS: dict[str, tuple[Callable[[Sequence[float]], float], str]] = {
     "slowest_ms": (max, ".0f"),
     "gap_s": (max, ".2f"),
     "stall_s": (max, ".2f"),
+    "quorums": (max, ".0f"),
+    "configure_s": (max, ".1f"),
 }
 
 

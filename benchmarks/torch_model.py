@@ -1,4 +1,4 @@
-"""Kinetic's dense chain and optimizer in PyTorch, with Kinetic's initial weights and learning-rate schedule."""
+"""Kinetic's dense chain in PyTorch, with Kinetic's initial weights, optimizers and learning-rate schedule."""
 
 import contextlib
 from collections.abc import Iterator
@@ -9,8 +9,13 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from kinetic.interfaces import Model, Tensors
-from kinetic.learning.schedule import compute_schedule_factor
+from kinetic.learning.adamw import AdamW
+from kinetic.learning.layout import Layout
+from kinetic.learning.optimizer import _step_updater
+from kinetic.learning.schedule import StepRate, compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
+from kinetic.learning.soap import Soap
+from kinetic.learning.whitening import Whitener
 from kinetic.native.dense import NORM_EPSILON
 
 
@@ -45,14 +50,16 @@ class Block(nn.Module):
         return {name: tensor.detach().numpy().copy() for name, tensor in tensors.items() if tensor is not None}
 
 
-class FlatAdamW:
-    """Fused AdamW on one flat buffer, so that a step makes one all-reduce and one kernel call.
+class FlatOptimizer(torch.optim.Optimizer):
+    """Kinetic's compiled AdamW or SOAP, and its whitening, on one flat buffer, so that a step makes one all-reduce.
 
     With `training.lookahead_steps` = k, the module holds the weights plus k times their last change, as Kinetic's
     replicas do, and the gradient is taken there.
     """
 
-    def __init__(self, module: nn.Module, training: TrainingSettings, group: dist.ProcessGroup | None) -> None:
+    def __init__(
+        self, module: nn.Module, training: TrainingSettings, output_rate_factor: float, group: dist.ProcessGroup | None
+    ) -> None:
         parameters = list(module.parameters())
         self._module_weights = nn.utils.parameters_to_vector(parameters).detach()
         self.weights = self._module_weights.clone() if training.lookahead_steps else self._module_weights
@@ -61,29 +68,42 @@ class FlatAdamW:
         views = zip(parameters, self._module_weights.split(sizes), self.gradient.split(sizes), strict=True)
         for parameter, weights, gradient in views:
             parameter.data, parameter.grad = weights.view_as(parameter), gradient.view_as(parameter)
-        self.adamw = torch.optim.AdamW(
-            [self.weights], betas=training.betas, weight_decay=training.weight_decay, fused=True
+        super().__init__([self.weights], {})
+        layout = Layout({name: tuple(parameter.shape) for name, parameter in module.named_parameters()})
+        buffers = layout, self.weights.numpy(), self.gradient.numpy()
+        self._updater = (Soap if training.optimizer == "soap" else AdamW)(
+            *buffers,
+            learning_rate=training.learning_rate,
+            betas=training.betas,
+            weight_decay=training.weight_decay,
+            rate_factors={name: output_rate_factor for name in layout.shapes if name.endswith("output")},
         )
+        self._whitener = Whitener(*buffers, "whitening/") if training.whitening else None
+        self._has_gradient = [True] * len(parameters)
         self._training, self._group, self._mean_norm = training, group, 0.0
 
-    def apply_gradient(self, step: int, progress: float) -> None:
+    def step(self, step: int, progress: float) -> None:
         """Average the gradient over the replicas, clip it as Kinetic does, step and reset the gradient."""
         if self._group is not None:
             dist.all_reduce(self.gradient, group=self._group)
             self.gradient /= self._group.size()
         norm, limit = float(self.gradient.norm()), self._training.clip_ratio * self._mean_norm
-        if 0 < limit < norm:
-            self.gradient *= limit / norm
-            norm = limit
-        self._mean_norm += max(0.02, 1 / (step + 1)) * (norm - self._mean_norm)
-        factor = compute_schedule_factor(self._training, step, progress)
-        self.adamw.param_groups[0]["lr"] = self._training.learning_rate * factor
-        if lookahead_steps := self._training.lookahead_steps:
-            self._module_weights.copy_(self.weights)
-        self.adamw.step()
-        if lookahead_steps:
-            self._module_weights.lerp_(self.weights, 1 + lookahead_steps)
+        scale = limit / norm if 0 < limit < norm else 1.0
+        self._mean_norm += max(0.02, 1 / (step + 1)) * (scale * norm - self._mean_norm)
+        rate = StepRate(step, compute_schedule_factor(self._training, step, progress), 1.0)
+        _step_updater(self._updater, self._whitener, scale, self._has_gradient, rate)
+        if lookahead_steps := self._training.lookahead_steps:  # The gradient's buffer now holds the change.
+            torch.add(self.weights, self.gradient, alpha=lookahead_steps, out=self._module_weights)
         self.gradient.zero_()
+
+    def dump_state(self) -> dict[str, Tensor]:
+        state = self._updater.dump_state() | (self._whitener.dump_state() if self._whitener else {})
+        return {name: torch.tensor(values) for name, values in state.items()} | {"weights": self.weights}
+
+    def load_state(self, state: dict[str, Tensor]) -> None:
+        self.weights.copy_(state["weights"])
+        for owner in filter(None, (self._updater, self._whitener)):
+            owner.load_state({name: values.numpy() for name, values in state.items()})
 
     @contextlib.contextmanager
     def suspend_lookahead(self) -> Iterator[None]:

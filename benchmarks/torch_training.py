@@ -17,8 +17,8 @@ from torch.distributed.pipelining import PipelineStage
 from torch.distributed.pipelining.schedules import PipelineScheduleMulti, get_schedule_class
 from torch.nn.functional import cross_entropy
 
-from benchmarks.torch_model import Block, FlatAdamW
-from benchmarks.trial import Result, Snapshot, Trial, evaluate_snapshots, open_job
+from benchmarks.torch_model import Block, FlatOptimizer
+from benchmarks.trial import Result, Snapshot, Trial, evaluate_snapshots, open_job, summarize_step_times
 
 WARMUP_STEP_COUNT = 2
 
@@ -29,6 +29,7 @@ StepFunction = Callable[[Tensor, Tensor], None]
 @dataclass
 class RankReport:
     snapshots: list[Snapshot]
+    step_times: list[float]
     cpu_s: float
 
 
@@ -114,7 +115,7 @@ class RankTrainer:
         self._accumulate_gradient, group = create_step(trial, module, rank)
         for _ in range(WARMUP_STEP_COUNT):
             self._accumulate_gradient(*reader.read_step(0, rank))
-        self._optimizer = FlatAdamW(module, training, group)  # after the warm-up, whose gradients it discards
+        self._optimizer = FlatOptimizer(module, training, trial.output_rate_factor, group)  # without those gradients
         self._recorded_blocks = [] if rank % (trial.replicas if is_pipeline else trial.process_count) else blocks
         gc.freeze()
 
@@ -123,17 +124,18 @@ class RankTrainer:
         step_count = self._reader.step_count
         snapshot_steps = set(np.linspace(0, step_count - 1, self._trial.snapshot_count + 1)[1:].round().tolist())
         time.sleep(max(0.0, start_time - time.time()))
-        snapshots, start_cpu_s = [], time.process_time()
+        snapshots, step_times, start_cpu_s = [], [], time.process_time()
         for step in range(step_count):
             self._accumulate_gradient(*self._reader.read_step(step, self._rank))
-            self._optimizer.apply_gradient(step, step / step_count)
+            self._optimizer.step(step, step / step_count)
+            step_times.append(time.time())
             if step in snapshot_steps:
                 with self._optimizer.suspend_lookahead():
                     items = [item for block in self._recorded_blocks for item in block.copy_parameters().items()]
                 snapshots.append((time.time() - start_time, dict(items)))
         cpu_s = time.process_time() - start_cpu_s
         dist.barrier()
-        return RankReport(snapshots, cpu_s)
+        return RankReport(snapshots, step_times, cpu_s)
 
 
 def merge_reports(trial: Trial, reports: Sequence[RankReport]) -> Result:
@@ -150,4 +152,5 @@ def merge_reports(trial: Trial, reports: Sequence[RankReport]) -> Result:
         frame_count=open_job(trial)[1].microbatch_count // trial.microbatches_per_step * trial.step_frames,
         curve=evaluate_snapshots(trial, snapshots),
         busy_fractions=(cpu_s / duration_s).round(3).tolist(),
+        metrics=summarize_step_times(np.diff([report.step_times for report in reports]).ravel()),
     )

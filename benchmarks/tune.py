@@ -1,4 +1,4 @@
-"""Run untimed trials side by side, and print each result as a line of JSON.
+"""Run untimed trials side by side, and print the settings that differ and the final held-out loss of each.
 
     python -m benchmarks.tune --data data/depth-tune "system=single_process step_frames=4096 learning_rate=0.004,0.008"
 
@@ -8,13 +8,13 @@ A synchronous system's loss against frames does not depend on timing, so `single
 import argparse
 import os
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
-import msgspec
-
+from benchmarks.report import group_results
 from benchmarks.runner import run_trial
-from benchmarks.trial import TRIAL_TIMEOUT_S, Trial, parse_grid
+from benchmarks.trial import TRIAL_TIMEOUT_S, parse_grid
 
 
 def main() -> None:
@@ -30,13 +30,11 @@ def main() -> None:
     for start in range(0, len(cores), size):
         free_cores.put(cores[start : start + size])
 
-    def print_result(trial: Trial) -> None:
-
-        print(msgspec.json.encode(run_trial(trial, options.timeout_s)).decode(), flush=True)
-
     # A trial's processes inherit the affinity of the thread that starts them.
     with ThreadPoolExecutor(free_cores.qsize(), initializer=lambda: os.sched_setaffinity(0, free_cores.get())) as pool:
-        list(pool.map(print_result, trials))
+        results = list(pool.map(partial(run_trial, timeout_s=options.timeout_s), trials))
+    for (name, _), group in group_results(results).items():
+        print(f"{name}:", *(result.error or result.final_loss for result in group))
 
 
 if __name__ == "__main__":

@@ -59,7 +59,7 @@ CASES = [
         NEEDS_NAMESPACES,
     ),
     create_case("stage_size", ["--parameters=1e3", "--replicas=1", "--steps=400"], '"is_audit_clean": true'),
-    create_case("tune", ["--data=shards", f"system=single_process {TINY_TRIAL}"], r'"curve":\[\['),
+    create_case("tune", ["--data=shards", f"system=single_process {TINY_TRIAL}"], r"single_process: \d\.\d"),
 ]
 # These have their own tests below, or in test_benchmark_trials.py.
 OTHER_MODULES = {

@@ -143,6 +143,13 @@ def test_pipeline_on_cluster_has_same_losses_as_single_process():
     assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], abs=1e-3)
 
 
+@pytest.mark.parametrize("overrides", [{"training.optimizer": "soap"}, {"training.whitening": True}])
+def test_peer_learns_like_kinetic_backprop_with_the_same_optimizer(overrides):
+    pytest.importorskip("torch")
+    expected, result = (run_trial(create_trial(name, overrides=overrides)) for name in ("backprop", "single_process"))
+    assert result.final_loss == pytest.approx(expected.final_loss, rel=0.02)
+
+
 def test_diloco_that_averages_every_step_without_momentum_learns_from_every_rank():
     pytest.importorskip("torchft")
     fields = {"sync_steps": 1, "outer_learning_rate": 1.0, "outer_momentum": 0.0, "join_timeout_s": 120.0}
