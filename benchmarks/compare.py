@@ -45,10 +45,13 @@ def expand_suite(suite: Suite, settings: str = "") -> list[tuple[str, Trial]]:
 
 
 def add_references(trials: list[tuple[str, Trial]]) -> list[tuple[str, Trial]]:
+    """Precede each trial by the same one without lag and spares, unless that is already there."""
     result: list[tuple[str, Trial]] = []
     for label, trial in trials:
-        for item in (("none-etcd" if trial.uses_etcd else "none", remove_lag(trial)), (label, trial)):
-            result += [item] if all(item[1] != other for _, other in result) else []
+        reference = remove_lag(trial)
+        if reference != trial and all(reference != other for _, other in result):
+            result.append(("none-etcd" if trial.uses_etcd else "none", reference))
+        result.append((label, trial))
     return result
 
 

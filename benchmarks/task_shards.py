@@ -18,15 +18,21 @@ VALIDATION_FRAMES = 32_768
 def write_task_shards(task_name: str, purpose: str, train_frames: int, output_directory: Path) -> None:
     for index, (split, frame_count) in enumerate({"train": train_frames, "validation": VALIDATION_FRAMES}.items()):
         seed = 1000 + 2 * PURPOSES.index(purpose) + index
-        batch = open_task(task_name, None, seed, frame_count, 1).read_microbatches(range(1))
         (output_directory / split).mkdir(parents=True)
+        if task_name == "sequence":
+            from benchmarks.sequence_task import CLIP_FRAMES, SequenceTask  # It imports PyTorch.
+
+            batch = SequenceTask(seed, frame_count, 1).read_microbatches(range(1))
+            np.save(output_directory / split / "0000.lengths.npy", np.full(frame_count // CLIP_FRAMES, CLIP_FRAMES))
+        else:
+            batch = open_task(task_name, None, seed, frame_count, 1).read_microbatches(range(1))
         np.save(output_directory / split / "0000.features.npy", batch.features)
         np.save(output_directory / split / "0000.labels.npy", batch.labels)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("task", choices=("depth", "pendulum"))
+    parser.add_argument("task", choices=("depth", "pendulum", "sequence"))
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--purpose", choices=PURPOSES, default="report")
     parser.add_argument("--train-frames", type=int, default=2**23)

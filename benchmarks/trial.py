@@ -192,7 +192,10 @@ def evaluate_snapshots(trial: Trial, snapshots: Sequence[Snapshot]) -> list[tupl
     """Return (time, loss on the whole held-out set) for each (time, parameters). Call it after the timed run."""
     model, dataset, _ = open_job(trial)
     batches = list(dataset.iterate_validation())
-    with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    thread_count = (
+        1 if "model.factory" in trial.overrides else len(os.sched_getaffinity(0))
+    )  # it has one set of modules
+    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as pool:
         losses = pool.map(lambda snapshot: model.evaluate(snapshot[1], batches)["loss"], snapshots)
         return [(round(time_s, 3), round(loss, 4)) for (time_s, _), loss in zip(snapshots, losses, strict=True)]
 
