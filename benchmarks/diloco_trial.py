@@ -86,7 +86,7 @@ def train_rank(trial: Trial, rank: int, reader: StepReader, directory: Path, pip
 
     for _ in range(WARMUP_STEP_COUNT):
         accumulate_gradient(0)
-    optimizer, group = FlatOptimizer(module, training, trial.output_rate_factor, None), TimedProcessGroup()
+    optimizer, group = FlatOptimizer(module, training, trial, None), TimedProcessGroup()
     store = dist.TCPStore(HOST, 0, is_master=True, wait_for_workers=False)
     manager = create_manager(rank, pipe.recv(), store, group, optimizer)
     flat_module = nn.ParameterList([optimizer.weights])  # shares their memory, so a round makes one all-reduce

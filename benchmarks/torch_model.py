@@ -8,6 +8,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.nn import functional
 
+from benchmarks.trial import Trial
 from kinetic.interfaces import Model, Tensors
 from kinetic.learning.adamw import AdamW
 from kinetic.learning.layout import Layout
@@ -50,6 +51,15 @@ class Block(nn.Module):
         return {name: tensor.detach().numpy().copy() for name, tensor in tensors.items() if tensor is not None}
 
 
+def all_reduce_directly(values: Tensor, group: dist.ProcessGroup) -> None:
+    """Each rank sums one slice and sends it to all others. That takes 2 hops, where Gloo's ring takes 2 (n - 1)."""
+    slices = functional.pad(values, (0, -len(values) % group.size())).view(group.size(), -1)
+    received = torch.empty_like(slices)
+    dist.all_to_all_single(received, slices, group=group)
+    dist.all_to_all_single(slices, received.sum(0).expand_as(slices).contiguous(), group=group)
+    values.copy_(slices.ravel()[: len(values)])
+
+
 class FlatOptimizer(torch.optim.Optimizer):
     """Kinetic's compiled AdamW or SOAP, and its whitening, on one flat buffer, so that a step makes one all-reduce.
 
@@ -58,7 +68,7 @@ class FlatOptimizer(torch.optim.Optimizer):
     """
 
     def __init__(
-        self, module: nn.Module, training: TrainingSettings, output_rate_factor: float, group: dist.ProcessGroup | None
+        self, module: nn.Module, training: TrainingSettings, trial: Trial, group: dist.ProcessGroup | None
     ) -> None:
         parameters = list(module.parameters())
         self._module_weights = nn.utils.parameters_to_vector(parameters).detach()
@@ -76,16 +86,17 @@ class FlatOptimizer(torch.optim.Optimizer):
             learning_rate=training.learning_rate,
             betas=training.betas,
             weight_decay=training.weight_decay,
-            rate_factors={name: output_rate_factor for name in layout.shapes if name.endswith("output")},
+            rate_factors={name: trial.output_rate_factor for name in layout.shapes if name.endswith("output")},
         )
         self._whitener = Whitener(*buffers, "whitening/") if training.whitening else None
+        self._all_reduce = dist.all_reduce if trial.all_reduce == "ring" else all_reduce_directly
         self._has_gradient = [True] * len(parameters)
         self._training, self._group, self._mean_norm = training, group, 0.0
 
     def step(self, step: int, progress: float) -> None:
         """Average the gradient over the replicas, clip it as Kinetic does, step and reset the gradient."""
         if self._group is not None:
-            dist.all_reduce(self.gradient, group=self._group)
+            self._all_reduce(self.gradient, group=self._group)
             self.gradient /= self._group.size()
         norm, limit = float(self.gradient.norm()), self._training.clip_ratio * self._mean_norm
         scale = limit / norm if 0 < limit < norm else 1.0

@@ -21,6 +21,7 @@ from benchmarks.torch_model import Block, FlatOptimizer
 from benchmarks.trial import Result, Snapshot, Trial, evaluate_snapshots, open_job, summarize_step_times
 
 WARMUP_STEP_COUNT = 2
+CHUNK_ROWS = 1024  # of one pass through the whole model, whose activations then fit in the processor's cache
 
 Rows = tuple[Tensor, Tensor]  # features and labels
 StepFunction = Callable[[Tensor, Tensor], None]
@@ -95,7 +96,9 @@ def create_local_step(trial: Trial, module: nn.Module, rank: int) -> tuple[StepF
     """Like `create_pipeline_step`, for a process that holds the whole model."""
 
     def accumulate_gradient(features: Tensor, labels: Tensor) -> None:
-        cross_entropy(module(features), labels).backward()
+        chunk_count = -(-len(labels) // CHUNK_ROWS)
+        for inputs, targets in zip(features.chunk(chunk_count), labels.chunk(chunk_count), strict=True):
+            (cross_entropy(module(inputs), targets, reduction="sum") / len(labels)).backward()
 
     return accumulate_gradient, dist.group.WORLD if trial.process_count > 1 else None
 
@@ -115,7 +118,7 @@ class RankTrainer:
         self._accumulate_gradient, group = create_step(trial, module, rank)
         for _ in range(WARMUP_STEP_COUNT):
             self._accumulate_gradient(*reader.read_step(0, rank))
-        self._optimizer = FlatOptimizer(module, training, trial.output_rate_factor, group)  # without those gradients
+        self._optimizer = FlatOptimizer(module, training, trial, group)  # without those gradients
         self._recorded_blocks = [] if rank % (trial.replicas if is_pipeline else trial.process_count) else blocks
         gc.freeze()
 

@@ -143,6 +143,12 @@ def test_pipeline_on_cluster_has_same_losses_as_single_process():
     assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], abs=1e-3)
 
 
+def test_data_parallel_has_same_losses_as_single_process():
+    pytest.importorskip("torch")
+    expected, result = (run_trial(create_trial(name, replicas=3)) for name in ("single_process", "data_parallel"))
+    assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], abs=3e-3)
+
+
 @pytest.mark.parametrize("overrides", [{"training.optimizer": "soap"}, {"training.whitening": True}])
 def test_peer_learns_like_kinetic_backprop_with_the_same_optimizer(overrides):
     pytest.importorskip("torch")
