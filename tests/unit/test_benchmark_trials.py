@@ -149,9 +149,9 @@ def test_data_parallel_has_same_losses_as_single_process():
     assert [loss for _, loss in result.curve] == pytest.approx([loss for _, loss in expected.curve], abs=3e-3)
 
 
-@pytest.mark.parametrize("overrides", [{"training.optimizer": "soap"}, {"training.whitening": True}])
-def test_peer_learns_like_kinetic_backprop_with_the_same_optimizer(overrides):
+def test_peer_learns_like_kinetic_backprop_with_the_same_optimizer():
     pytest.importorskip("torch")
+    overrides = {"training.optimizer": "soap", "training.whitening": True}
     expected, result = (run_trial(create_trial(name, overrides=overrides)) for name in ("backprop", "single_process"))
     assert result.final_loss == pytest.approx(expected.final_loss, rel=0.02)
 
