@@ -15,7 +15,7 @@ from upath import UPath
 from kinetic.errors import ConfigError, DataError, FileAccessError, KineticError
 from kinetic.paths import convert_storage_errors, parse_location
 from kinetic.runtime.job import Job
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, TENSOR_FILE_NAMES, Checkpoint
+from kinetic.runtime.storage.checkpoint_format import DATA_FILE_NAMES, MANIFEST_NAME, Checkpoint
 from kinetic.runtime.storage.object_storage import delete_checkpoint, list_names, upload_files
 from kinetic.training.retention import list_checkpoints
 from kinetic.training.scores import BEST_NAME, FINAL_NAME
@@ -126,7 +126,8 @@ class _Uploader:
             if digest:  # the result of steps that a rollback has undone
                 target.fs.copy(target.path, (self._prefix / f"superseded-{digest[:8]}").path, recursive=True)
             delete_checkpoint(target)
-            upload_files(target, ((item, _read_chunks(path / item)) for item in (*TENSOR_FILE_NAMES, MANIFEST_NAME)))
+            names = [item for item in DATA_FILE_NAMES if item in checkpoint.manifest.files or (path / item).exists()]
+            upload_files(target, ((item, _read_chunks(path / item)) for item in (*names, MANIFEST_NAME)))
         self._uploaded_names[key] = name
         return name
 

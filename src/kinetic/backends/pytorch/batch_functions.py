@@ -25,6 +25,13 @@ def takes_batch(function: object) -> bool:
     return callable(function) and "batch" in get_signature(function).parameters
 
 
+def takes_model(function: object) -> bool:
+    if not (callable(function) and takes_batch(function)):
+        return False
+    parameter = get_signature(function).parameters.get("model")
+    return parameter is not None and parameter.default is parameter.empty
+
+
 def compute_causal_lm_loss(outputs: Tensor | Sequence[Tensor], batch: dict[str, Tensor]) -> tuple[Tensor, Tensor]:
     """Return the summed cross-entropy of each position's logits with the next label, and the number of those labels."""
     logits, labels = outputs if isinstance(outputs, Tensor) else outputs[0], batch["labels"]

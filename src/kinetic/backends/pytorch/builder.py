@@ -73,7 +73,7 @@ class PipelineBuilder:
 
     def call_factory(self, seed: int) -> Pipeline:
         with seed_generators(self.training.seed, None):  # for the values that the module draws when it is imported
-            return call_factory(self.model, self.dataset, seed)
+            return call_factory(self.model, self.dataset, seed, is_new=self.profile.chain is None)
 
     def complete_pipeline(self, pipeline: Pipeline, seed: int, stages: Container[int] | None = None) -> Pipeline:
         """Split or build the stages of a factory's result, and load the initial weights."""
@@ -107,6 +107,7 @@ class PipelineBuilder:
         if self.training.rule != "synthetic" or stage == len(pipeline.stages) - 1:
             return None
         chain, seed = self.chain, self.training.seed
+        pipeline = dataclasses.replace(pipeline, loss=pipeline.head_loss or pipeline.loss)
         create_head = partial(Head, device=device, order=self._get_tensor_order(stage))
         options: dict[str, Any] = {
             "hidden_width": self.predictor.hidden_width,

@@ -14,6 +14,7 @@ from kinetic.backends.pytorch.ctc import CtcMask
 from kinetic.backends.pytorch.factory import load_tensors, report_user_errors
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.metrics import MetricTotals
+from kinetic.backends.pytorch.model_metrics import ModelMetrics
 from kinetic.backends.pytorch.named_inputs import convert_first_inputs, copy_named_inputs
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
 from kinetic.backends.pytorch.probe import disable_compilation, use_evaluation_mode
@@ -44,11 +45,13 @@ class PipelineEvaluator:
         self._loss = Loss(pipeline, self._chain)  # It keeps class weights, which may be among the parameters.
         meter = DenominatorMeter(self._loss, self._dataset, self._devices[-1])
         totals = MetricTotals(pipeline, self._loss, meter, self._dataset, predictions)
+        model_metrics = ModelMetrics(pipeline, self._devices[-1])
         modules = [get_unsplit_model(pipeline), *pipeline.stages, self._loss.module]
         with use_evaluation_mode(modules), use_device(self._devices[-1]):
             batches = list(batches) if predictions else batches
             for batch in batches:
                 totals.add_batch(*self._run_stages(batch), batch)
+                model_metrics.add_batch(batch)
             if not (metrics := totals.compute_means()):
                 raise DataError("the held-out set has no labels")
             if (
@@ -57,7 +60,7 @@ class PipelineEvaluator:
                 and self._is_ctc_auxiliary(list(batches), metrics["loss"])
             ):
                 predictions.clear_transcripts()
-        return metrics
+        return metrics | model_metrics.compute_means()
 
     def _load_parameters(self, parameters: Mapping[str, Array]) -> None:
         """As in plain PyTorch, a training pass precedes the evaluation: a layer may keep a cache until its next one."""

@@ -14,7 +14,9 @@ import torch
 from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 
+from kinetic.backends.pytorch.batch_functions import takes_batch
 from kinetic.backends.pytorch.cached_modules import list_running_tensor_ids
+from kinetic.backends.pytorch.huggingface.splitting import is_transformers_model, split_model
 from kinetic.backends.pytorch.loading import load_module_state
 from kinetic.backends.pytorch.memory import is_out_of_memory
 from kinetic.backends.pytorch.pipeline import Pipeline, StageWithLoss, get_unsplit_model
@@ -27,6 +29,7 @@ from kinetic.backends.pytorch.torch_internals import (
     set_children,
 )
 from kinetic.data.descriptions import describe_batch
+from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError, KineticError
 from kinetic.interfaces import Batch, Dataset, Tensors
 from kinetic.learning.settings import ModelSettings
@@ -51,8 +54,11 @@ def report_user_errors(description: str, batch: Batch | None = None) -> Iterator
         raise ConfigError(f"{description} raised {type(error).__name__}: {error}\n{''.join(lines)}") from error
 
 
-def call_factory(settings: ModelSettings, dataset: Dataset, seed: int) -> Pipeline:
-    """Return the factory's result as a `Pipeline`, whose stages are an `nn.Sequential`, modules or functions."""
+def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new: bool = True) -> Pipeline:
+    """Return the factory's result as a `Pipeline`, whose stages are an `nn.Sequential`, modules or functions.
+
+    `is_new` means that no process has validated the model yet.
+    """
     name = settings.factory or ""
     if name.count(":") != 1 or not all(part.isidentifier() for part in name.replace(":", ".").split(".")):
         raise ConfigError(f'model.factory must have the form "package:function", got {name!r}')
@@ -77,6 +83,16 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int) -> Pipeli
     if pipeline.average_decay is not None and not 0 < pipeline.average_decay < 1:
         raise ConfigError(f"Pipeline.average_decay must be between 0 and 1, got {pipeline.average_decay!r}")
     stages: Any = pipeline.stages
+    if pipeline.head_loss and not all(map(takes_batch, (pipeline.head_loss, pipeline.loss or pipeline.head_loss))):
+        raise ConfigError("Pipeline.head_loss and Pipeline.loss must both have a parameter `batch`")
+    if is_transformers_model(stages):
+        if settings.stages is None:
+            raise ConfigError(f"{name} returned a {type(stages).__name__}: set model.stages to split it")
+        if isinstance(dataset, FactoryDataset):
+            dataset.keeps_labels = pipeline.loss is None or takes_batch(pipeline.loss)
+        batch = dataset.read_microbatches(range(1))
+        with report_user_errors(f"splitting the {type(stages).__name__}"), seed_generators(seed, None):
+            return split_model(pipeline, settings.stages, batch, is_verified=is_new)
     if isinstance(stages, nn.Sequential):
         if settings.stages is None:
             raise ConfigError(f"{name} returned an nn.Sequential: set model.stages to split it")
@@ -86,7 +102,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int) -> Pipeli
         found = [type(stage).__name__ for stage in stages[:8]] if is_list else type(stages).__name__
         raise ConfigError(
             f"{name} must return an nn.Sequential, a non-empty list of nn.Module stages or of functions that build "
-            f"them, or a kinetic.pytorch.Pipeline of these, got {found}"
+            f"them, a Transformers model, or a kinetic.pytorch.Pipeline of these, got {found}"
         )
     if settings.stages is not None and settings.stages != len(stages):
         raise ConfigError(f"model.stages is {settings.stages}, but {name} returned {len(stages)} stages")

@@ -14,6 +14,7 @@ from kinetic.backends.pytorch.checks import limit_threads, run_chain
 from kinetic.backends.pytorch.definition import StageDefinition
 from kinetic.backends.pytorch.evaluation import PipelineEvaluator
 from kinetic.backends.pytorch.factory import is_lazy, load_saved_parameters
+from kinetic.backends.pytorch.huggingface.splitting import list_model_files
 from kinetic.backends.pytorch.losses import Loss
 from kinetic.backends.pytorch.memory import convert_memory_errors
 from kinetic.backends.pytorch.optimizer import PytorchOptimizer
@@ -76,6 +77,7 @@ class PytorchModel:
             if not is_trained:  # Otherwise `evaluate` builds the model again, because the dry run may have left caches.
                 del pipeline
                 self._unused = pipeline = validator.check_new_build()
+                builder.update_chain(model_files=list_model_files(pipeline.model))
         elif not is_lazy(pipeline):
             self._unused = builder.complete_pipeline(pipeline, training.seed)
         self._optimizer_options = read_optimizer_options(pipeline)

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from kinetic.backends.pytorch.boundary import Targets, convert_batch
+from kinetic.backends.pytorch.huggingface.stage import ModelStage
 from kinetic.backends.pytorch.pipeline import StageWithLoss
 from kinetic.backends.pytorch.torch_internals import get_uncompiled
 from kinetic.errors import ConfigError
@@ -23,6 +24,8 @@ def get_signature(function: Callable[..., Any]) -> inspect.Signature:
     if isinstance(function, StageWithLoss):
         return get_signature(function.stage)
     function = get_uncompiled(function)
+    if isinstance(function, ModelStage):
+        return function.forward_signature
     try:
         return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
     except ValueError:  # a built-in function or a traced module

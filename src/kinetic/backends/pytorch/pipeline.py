@@ -28,7 +28,8 @@ class Pipeline:
     """A model as a chain of stages, with its loss and optimizer.
 
     Attributes:
-        stages: The modules, in order. A stage that returns a tuple has it unpacked into the next stage's arguments.
+        stages: A model of Hugging Face Transformers or an `nn.Sequential`, which is split into `model.stages`. Or the
+            modules, in order. A stage that returns a tuple has it unpacked into the next stage's arguments.
             If they are functions that each return a module, a worker calls only that of its own stage.
         model: The unsplit model that owns the stages' parameters. Its `state_dict` keys name the tensors in
             checkpoints. The default is the `nn.Sequential` that was split, or else `nn.Sequential(*stages)`.
@@ -54,9 +55,11 @@ class Pipeline:
             updated after each step with this decay rate.
         create_head: Called as `create_head(stage)` for every stage but the last. The module is a small substitute for
             all later stages: it takes the stage's outputs and returns outputs that `loss` accepts.
+        head_loss: Replaces a `loss` with a parameter `batch` for the heads, if that needs outputs that they lack.
         pass_lengths: Whether the first stage gets `(features, lengths)` or only `features` when the data is clips.
         metrics: Held-out metrics by name. Each is called like `loss`, and returns its value for the given rows or a
             tuple of a sum and a count. An object with `reset`, `update` and `compute` gets each batch in `update`.
+            A `function(model, batch)` gets the unsplit model instead of its outputs, and returns a sum and a count.
         decode_tokens: Converts token ids to text, for `word_error_rate`. The default joins the data set's tokens.
         verify_passes: Whether each process checks with extra passes that the stages depend on no unsaved state.
     """
@@ -74,6 +77,7 @@ class Pipeline:
     stateful: Mapping[str, Any] = field(default_factory=dict)
     average_decay: float | None = None
     create_head: HeadFactory | None = None
+    head_loss: LossFunction | None = None
     pass_lengths: bool = True
     metrics: Mapping[str, Callable[..., Any]] = field(default_factory=dict)
     decode_tokens: TokenDecoder | None = None

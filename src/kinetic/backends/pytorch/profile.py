@@ -73,4 +73,5 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
     factory_probes: bytes = b""  # those with drawn buffers and frozen parameters, for a build that lacks the job's
+    model_files: dict[str, str] = {}  # the texts that a checkpoint has beside its tensors, by name
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

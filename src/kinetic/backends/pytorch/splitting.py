@@ -22,7 +22,7 @@ def split_by_parameters(layers: Layers, stage_count: int) -> list[int]:
     if not 1 <= stage_count <= len(layers):
         raise ConfigError(f"cannot split {len(layers)} layers into {stage_count} stages")
     sizes = [sum(parameter.numel() for parameter in layer.parameters()) for _, layer in layers]
-    indices, allowed = _balance_sizes(sizes, stage_count), _list_untied_indices(layers)
+    indices, allowed = balance_sizes(sizes, stage_count), _list_untied_indices(layers)
     if set(indices) <= set(allowed):
         return indices
     if len(allowed) < stage_count - 1:
@@ -95,10 +95,10 @@ def _list_untied_indices(layers: Layers) -> list[int]:
 
 def _balance_groups(sizes: list[int], allowed: list[int], stage_count: int) -> list[int]:
     group_sizes = [sum(sizes[start:stop]) for start, stop in pairwise([0, *allowed, len(sizes)])]
-    return [allowed[index - 1] for index in _balance_sizes(group_sizes, stage_count)]
+    return [allowed[index - 1] for index in balance_sizes(group_sizes, stage_count)]
 
 
-def _balance_sizes(sizes: list[int], stage_count: int) -> list[int]:
+def balance_sizes(sizes: list[int], stage_count: int) -> list[int]:
     """Return the split indices that minimize the largest sum. Layers of size 0 stay with the preceding layer."""
 
     def split_greedily(limit: int) -> list[int]:

@@ -19,6 +19,7 @@ STEP_FLAG_NAME = "_opt_called"  # an optimizer's attribute; a scheduler warns if
 
 # Each takes lists of tensors, and starts one kernel for all of them on a GPU.
 add_tensors, copy_tensors, multiply_tensors = torch._foreach_add_, torch._foreach_copy_, torch._foreach_mul_
+disable_tensor_subclasses = torch._C.DisableTorchFunctionSubclass
 compute_norms = torch._foreach_norm
 
 
@@ -43,6 +44,12 @@ def get_children(module: nn.Module) -> Mapping[str, nn.Module | None]:
 def set_children(module: nn.Module, children: dict[str, nn.Module | None]) -> None:
     """Unlike `add_module`, this leaves a shallow copy's original unchanged."""
     module._modules = children
+
+
+def remove_tensor(layer: nn.Module, name: str) -> None:
+    """Unlike `del`, this also works for a parametrized tensor's original."""
+    layer._parameters.pop(name, None)
+    layer._buffers.pop(name, None)
 
 
 def is_persistent(layer: nn.Module, buffer_name: str) -> bool:

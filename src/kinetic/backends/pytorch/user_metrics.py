@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor, nn
 
-from kinetic.backends.pytorch.batch_functions import BATCH_REMEDY, split_result, takes_batch
+from kinetic.backends.pytorch.batch_functions import BATCH_REMEDY, split_result, takes_batch, takes_model
 from kinetic.backends.pytorch.boundary import Targets
 from kinetic.backends.pytorch.denominators import Arguments, join_arguments
 from kinetic.backends.pytorch.losses import Loss, move_module
@@ -159,6 +159,7 @@ def create_user_metrics(pipeline: Pipeline, loss: Loss, label_padding: int = 0) 
     return [
         StatefulMetric(name, metric, loss) if name in stateful else UserMetric(name, metric, loss, label_padding)
         for name, metric in pipeline.metrics.items()
+        if not takes_model(metric)
     ]
 
 

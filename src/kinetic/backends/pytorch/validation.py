@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from kinetic.backends.probe_record import decode_any_probes, decode_probes, encode_probes
-from kinetic.backends.pytorch.batch_functions import takes_batch
+from kinetic.backends.pytorch.batch_functions import takes_batch, takes_model
 from kinetic.backends.pytorch.boundary import move_outputs
 from kinetic.backends.pytorch.buffers import FixedState
 from kinetic.backends.pytorch.builder import PipelineBuilder
@@ -25,12 +25,14 @@ from kinetic.backends.pytorch.heads import Head
 from kinetic.backends.pytorch.loss_checks import check_loss
 from kinetic.backends.pytorch.losses import Loss, collect_loss_modules
 from kinetic.backends.pytorch.metrics import MetricTotals
+from kinetic.backends.pytorch.model_metrics import ModelMetrics
 from kinetic.backends.pytorch.named_inputs import reject_dropped_inputs
 from kinetic.backends.pytorch.naming import select_trainable
 from kinetic.backends.pytorch.optimizer_checks import check_updater
 from kinetic.backends.pytorch.optimizer_factory import has_attached_code, read_optimizer_options
 from kinetic.backends.pytorch.parameters import create_layout
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers, get_unsplit_model, split_sequential
+from kinetic.backends.pytorch.probe import use_evaluation_mode
 from kinetic.backends.pytorch.provenance import has_random_weights, has_trained_weights, sample_matrices
 from kinetic.backends.pytorch.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.seeding import CPU, seed_generators
@@ -83,6 +85,9 @@ class ModelValidator:
             if is_trained:
                 return
             head_sizes = self._check_heads(pipeline, prepared_runs)
+            if any(map(takes_model, pipeline.metrics.values())):
+                with borrow_module(model := get_unsplit_model(pipeline), devices[-1]), use_evaluation_mode([model]):
+                    ModelMetrics(pipeline, devices[-1]).add_batch(batches[range(1)])
         if training.microbatches_per_step > 1:
             require_linear_hooks(get_unsplit_model(pipeline))
         samples = list(zip(batches.values(), runs, strict=True))

@@ -33,6 +33,7 @@ MANIFEST_NAME = "manifest.json"
 MODEL_NAME = "model.safetensors"
 _STAGE_FILE_KINDS = ("predictor", "optimizer")
 TENSOR_FILE_NAMES = (MODEL_NAME, *(f"{kind}.safetensors" for kind in _STAGE_FILE_KINDS))
+DATA_FILE_NAMES = (*TENSOR_FILE_NAMES, "config.json", "generation_config.json")  # the last for `from_pretrained`
 
 
 class StageEntry(Struct, frozen=True):
@@ -93,6 +94,9 @@ def encode_checkpoint(
         }
     for name, tensors in contents.items():
         yield name, encode_tensors(tensors)
+    for name, text in (job.model_profile.chain or {}).get("model_files", {}).items():
+        if name in DATA_FILE_NAMES and name not in contents:
+            yield name, [text.encode()]
     manifest = Manifest(
         format_version=FORMAT_VERSION,
         microbatch_count=count_microbatches(job.plan, applied),

@@ -13,8 +13,8 @@ from kinetic.paths import Location
 from kinetic.protocol.records import Commit
 from kinetic.runtime.job import Job
 from kinetic.runtime.storage.checkpoint_format import (
+    DATA_FILE_NAMES,
     MANIFEST_NAME,
-    TENSOR_FILE_NAMES,
     encode_checkpoint,
     require_unused,
     write_checkpoint,
@@ -61,7 +61,7 @@ def _remove_killed_export(directory: Path) -> None:
     directories, files = set(directory.glob(f".{_PARTIAL_NAME}.partial-*")), set()
     if (partial_directory / MANIFEST_NAME).is_file():
         directories.add(partial_directory)
-        files = entries & {directory / name for name in TENSOR_FILE_NAMES if not (partial_directory / name).exists()}
+        files = entries & {directory / name for name in DATA_FILE_NAMES if not (partial_directory / name).exists()}
     if entries == directories | files:
         for path in files:
             path.unlink()

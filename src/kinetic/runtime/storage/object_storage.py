@@ -7,7 +7,7 @@ from upath import UPath
 
 from kinetic.errors import ConfigError
 from kinetic.paths import convert_storage_errors
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, TENSOR_FILE_NAMES
+from kinetic.runtime.storage.checkpoint_format import DATA_FILE_NAMES, MANIFEST_NAME
 
 
 def list_names(prefix: UPath) -> list[str]:
@@ -24,7 +24,7 @@ def list_names(prefix: UPath) -> list[str]:
 
 def require_empty_prefix(prefix: UPath) -> None:
     if names := set(list_names(prefix)):
-        cause = "; it holds an unfinished upload, which you may delete" if names <= set(TENSOR_FILE_NAMES) else ""
+        cause = "; it holds an unfinished upload, which you may delete" if names <= set(DATA_FILE_NAMES) else ""
         raise ConfigError(f"the output {prefix} already exists{cause}")
 
 
@@ -56,6 +56,6 @@ def delete_checkpoint(prefix: UPath) -> None:
     """Delete only a checkpoint's own files, and the manifest first."""
     with convert_storage_errors(f"delete {prefix}"):
         names = list_names(prefix)
-        for name in (MANIFEST_NAME, *TENSOR_FILE_NAMES):
+        for name in (MANIFEST_NAME, *DATA_FILE_NAMES):
             if name in names:
                 (prefix / name).unlink()

@@ -1,0 +1,1 @@
+"""Splits a model of Hugging Face Transformers into stages that each run the model's own `forward`."""

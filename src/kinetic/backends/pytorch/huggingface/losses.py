@@ -1,0 +1,55 @@
+"""The loss of a split model. Its last stage returns the logits and the model's own mean loss."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from kinetic.backends.pytorch.batch_functions import compute_causal_lm_loss
+from kinetic.interfaces import IGNORED_LABEL
+
+
+@dataclass(frozen=True)
+class ModelLoss:
+    kind: Literal["causal", "ctc_sum", "ctc_mean", "labels"]
+    blank: int = 0
+
+    def weight_loss(self, outputs: Sequence[Tensor], batch: dict[str, Tensor]) -> tuple[Tensor, int]:
+        """Weight a microbatch by the denominator of its mean, so that a step's loss is that of one large batch."""
+        count = self._count_labels(batch["labels"])
+        return outputs[1] * count if count else outputs[0].sum() * 0, count
+
+    def compute_head_loss(self, outputs: Sequence[Tensor], batch: dict[str, Tensor]) -> tuple[Tensor, int]:
+        """A head has only logits. The usual loss of the model's task stands in for the model's own."""
+        logits, labels = outputs[0], batch["labels"]
+        count = self._count_labels(labels)
+        if self.kind == "causal":
+            return compute_causal_lm_loss(logits, batch)[0], count
+        if self.kind == "labels" and labels.is_floating_point():
+            return functional.mse_loss(logits.flatten(), labels.flatten(), reduction="sum"), count
+        if self.kind == "labels":
+            return functional.cross_entropy(logits.flatten(0, -2), labels.flatten(), reduction="sum"), count
+        is_token, lengths = labels >= 0, batch.get("lengths", labels.new_ones(len(labels)))
+        losses = functional.ctc_loss(
+            *(logits.log_softmax(-1).transpose(0, 1), labels[is_token]),
+            *(-(-lengths * logits.shape[1] // lengths.max()), is_token.sum(1)),
+            blank=self.blank,
+            reduction="none",
+            zero_infinity=True,
+        )
+        return torch.sum(losses if self.kind == "ctc_sum" else losses / is_token.sum(1).clamp(min=1)), count
+
+    def _count_labels(self, labels: Tensor) -> int:
+        if self.kind.startswith("ctc"):
+            return 1 if self.kind == "ctc_sum" else len(labels)
+        return int((labels[:, 1:] if self.kind == "causal" else labels).ne(IGNORED_LABEL).sum())
+
+
+def select_model_loss(model: Any) -> ModelLoss:
+    config = model.config
+    if any(item.__name__.endswith("ForCTC") for item in type(model).__mro__):
+        return ModelLoss("ctc_sum" if config.ctc_loss_reduction == "sum" else "ctc_mean", config.pad_token_id or 0)
+    return ModelLoss("causal" if model.can_generate() and not config.is_encoder_decoder else "labels")

@@ -1,0 +1,48 @@
+"""A tensor that has a shape but no values. It stands for what another stage computes or owns."""
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from kinetic.backends.pytorch.torch_internals import disable_tensor_subclasses, tree_leaves, tree_map_only
+
+_METADATA_NAMES = frozenset(["__get__", "__set__", "__len__", "size", "dim", "numel", "is_floating_point"])
+
+
+class Placeholder(Tensor):
+    """Every operation that involves one is skipped, and returns a `Placeholder` of the result's shape."""
+
+    @classmethod
+    def __torch_function__(
+        cls, function: Callable[..., Any], types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        name = getattr(function, "__name__", "")
+        if name == "__setitem__" and isinstance(args[0], cls):  # A boolean index has no shape without its values.
+            return None
+        with disable_tensor_subclasses():
+            if name in _METADATA_NAMES:
+                result = function(*args, **(kwargs or {}))
+                return result.as_subclass(cls) if isinstance(result, Tensor) else result
+            if name == "__setitem__" or (name.endswith("_") and name[0] != "_" and not isinstance(args[0], cls)):
+                raise ValueError(f"{name} writes values of another stage into a tensor of this stage")
+            devices = [item.device for item in tree_leaves((args, kwargs)) if isinstance(item, Tensor)]
+            device = max(devices, key=lambda item: item.type != "cpu")
+            args, kwargs = tree_map_only((Tensor, torch.device), _convert_to_meta, (args, kwargs or {}))
+            result = function(*args, **kwargs)
+            return tree_map_only(Tensor, lambda item: create_placeholder(item.shape, item.dtype, device), result)
+
+
+def create_placeholder(shape: torch.Size, dtype: torch.dtype, device: torch.device) -> Placeholder:
+    """Its one stored value is NaN, so that code which bypasses `__torch_function__` cannot give a plausible result."""
+    value = torch.full((), torch.nan if dtype.is_floating_point else 0, dtype=dtype, device=device)
+    return value.expand(shape).as_subclass(Placeholder)
+
+
+def _convert_to_meta(value: Any) -> Any:
+    return (
+        torch.empty(value.shape, dtype=value.dtype, device="meta")
+        if isinstance(value, Tensor)
+        else torch.device("meta")
+    )

@@ -1,0 +1,177 @@
+"""A stage that runs a whole model's `forward`, in which only its own blocks compute.
+
+The code before the blocks runs on placeholders, so the model itself derives each block's masks and positions. The
+previous block then returns the previous stage's outputs, and the stage's last block ends the call.
+"""
+
+import copy
+import inspect
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.backends.pytorch.huggingface.placeholder import Placeholder, create_placeholder
+from kinetic.backends.pytorch.torch_internals import remove_tensor, tree_leaves, tree_map_only
+from kinetic.errors import ConfigError
+
+SPLIT_REMEDY = "Write its stages as modules (docs/own-model.md)"
+
+
+class StageEnd(BaseException):
+    """Carries a block's result out of the model's `forward`, through any handler of errors."""
+
+
+@dataclass(frozen=True)
+class ModelLayout:
+    blocks_name: str
+    input_names: Sequence[str]  # the extra inputs of a batch that `forward` accepts
+    result_template: Any  # a block's result, with an empty tensor for each of its tensors
+    returns_loss: bool
+
+
+@dataclass
+class _Call:
+    block_outputs: list[Tensor] = field(default_factory=list)  # of the previous stage
+
+
+class _Block(nn.Module):
+    """Stands for `block`, whose attributes the model's loop may read."""
+
+    def __init__(self, block: nn.Module) -> None:
+        super().__init__()
+        self.block = block
+
+    def __getattr__(self, name: str) -> Any:
+        try:
+            return super().__getattr__(name)
+        except AttributeError:
+            return getattr(super().__getattr__("block"), name)
+
+
+class _EarlierBlock(_Block):
+    def __init__(self, block: nn.Module, call: _Call, template: Any, *, is_previous: bool) -> None:
+        super().__init__(block)
+        self._call, self._template, self._is_previous = call, template, is_previous
+
+    def forward(self, *_: Any, **__: Any) -> Any:
+        outputs = self._call.block_outputs
+        tensors = iter(outputs if self._is_previous else map(_hide_values, outputs))
+        return tree_map_only(Tensor, lambda _: next(tensors), self._template)
+
+
+class _OwnBlock(_Block):
+    def __init__(self, block: nn.Module, template: Any, drop_rate: float, *, is_end: bool) -> None:
+        super().__init__(block)
+        self._template, self._drop_rate, self._is_end = template, drop_rate, is_end
+
+    def forward(self, *args: Any, **kwargs: Any) -> Any:
+        if self.training and self._drop_rate and torch.rand([]) < self._drop_rate:
+            result = tree_map_only(Tensor, lambda _: args[0], self._template)
+        else:
+            result = self.block(*args, **kwargs)
+        if self._is_end:
+            raise StageEnd(result)
+        return result
+
+
+class ModelStage(nn.Module):
+    """Maps the first stage's features, or the previous stage's outputs, to the outputs of the blocks `indices`.
+
+    The last tensor at a boundary is the model's input if that is tokens, and otherwise holds only its shape.
+    """
+
+    def __init__(self, model: Any, layout: ModelLayout, indices: range, own_tensors: Collection[Tensor]) -> None:
+        super().__init__()
+        blocks, self._call = model.get_submodule(layout.blocks_name), _Call()
+        self._is_first, self._is_last = indices.start == 0, indices.stop == len(blocks)
+        self.model = _copy_structure(model, {id(tensor) for tensor in own_tensors}, blocks)
+        parent = self.model.get_submodule(layout.blocks_name.rpartition(".")[0])
+        drop_rate, copies = _disable_layer_drop(parent), self.model.get_submodule(layout.blocks_name)
+        if drop_rate and len(list_tensors(layout.result_template)) > 1:
+            raise ConfigError(f"the blocks of {type(model).__name__} pass on several tensors; set its layerdrop to 0")
+        for index, block in enumerate(list(copies)):
+            if index < indices.start:
+                is_previous = index == indices.start - 1
+                copies[index] = _EarlierBlock(block, self._call, layout.result_template, is_previous=is_previous)
+            elif index in indices:
+                is_end = index == indices.stop - 1 and not self._is_last
+                copies[index] = _OwnBlock(block, layout.result_template, drop_rate, is_end=is_end)
+            copies[index].training = block.training
+        self.training, self._returns_loss = model.training, layout.returns_loss
+        self._options = list_forward_options(model)
+        parameters = [inspect.Parameter("tensors", inspect.Parameter.VAR_POSITIONAL)]
+        parameters += [
+            inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None) for name in layout.input_names
+        ]
+        parameters += [inspect.Parameter("labels", inspect.Parameter.KEYWORD_ONLY)] * self._is_last
+        self.forward_signature = inspect.Signature(parameters)
+
+    def forward(self, *tensors: Tensor, **inputs: Tensor) -> tuple[Tensor, ...]:
+        *self._call.block_outputs, source = tensors
+        if self._is_first and source.is_floating_point():
+            features, source = source, torch.empty((*source.shape, 0), dtype=torch.bool, device=source.device)
+        elif source.dtype == torch.bool:
+            features = create_placeholder(source.shape[:-1], torch.float32, source.device)
+        else:
+            features = source
+        try:
+            result = self.model(**{self.model.main_input_name: features}, **inputs, **self._options)
+        except StageEnd as end:
+            outputs = (*list_tensors(end.args[0]), source)
+        else:
+            if not self._is_last:
+                raise ConfigError(f"{type(self.model).__name__} has skipped a block. {SPLIT_REMEDY}")
+            outputs = (result.logits, result.loss) if self._returns_loss else (result.logits,)
+        finally:
+            self._call.block_outputs = []
+        if any(isinstance(item, Placeholder) for item in outputs):
+            raise ConfigError(
+                f"{type(self.model).__name__} uses an earlier stage's values other than its blocks' results. "
+                + SPLIT_REMEDY
+            )
+        return outputs
+
+
+def list_tensors(value: Any) -> list[Tensor]:
+    return [item for item in tree_leaves(value) if isinstance(item, Tensor)]
+
+
+def list_forward_options(model: Any) -> dict[str, bool]:
+    return {"use_cache": False} if "use_cache" in inspect.signature(model.forward).parameters else {}
+
+
+def _hide_values(tensor: Tensor) -> Placeholder:
+    return create_placeholder(tensor.shape, tensor.dtype, tensor.device)
+
+
+def _copy_structure(model: nn.Module, own_ids: Collection[int], blocks: nn.Module) -> Any:
+    """Return a copy that shares the modules and tensors of `own_ids`, and has placeholders for the other saved ones."""
+    memo: dict[int, Any] = {id(item): item for item in model.state_dict(keep_vars=True).values()}
+    for module in model.modules():
+        tensor_ids = list(map(id, module.state_dict(keep_vars=True).values()))
+        is_copied = any(item is blocks for item in module.modules())
+        if not is_copied and tensor_ids and all(item in own_ids for item in tensor_ids):
+            memo[id(module)] = module
+        if (config := vars(module).get("config")) is not None:
+            memo[id(config)] = config
+    saved_ids = set(memo)
+    result = copy.deepcopy(model, memo)
+    for module in result.modules():
+        for name, tensor in [*module.named_parameters(recurse=False), *module.named_buffers(recurse=False)]:
+            if id(tensor) in saved_ids and id(tensor) not in own_ids:
+                remove_tensor(module, name)
+                vars(module)[name] = _hide_values(tensor)
+    return result
+
+
+def _disable_layer_drop(parent: Any) -> float:
+    """Return the rate at which the loop of `parent` skipped blocks. It would skip a stage's boundary too."""
+    if not hasattr(parent, "layerdrop") and hasattr(getattr(parent, "config", None), "layerdrop"):
+        parent.config = copy.copy(parent.config)
+        parent = parent.config
+    if rate := getattr(parent, "layerdrop", 0.0):
+        parent.layerdrop = 0.0
+    return float(rate)
