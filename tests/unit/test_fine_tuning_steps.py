@@ -62,7 +62,8 @@ def reload_optimizers(chain, average_count=None):
 @pytest.mark.parametrize("whitening", [False, True])
 @pytest.mark.parametrize("wire_dtype", ["float32", "bfloat16"])
 def test_pretrained_stages_without_delay_reach_the_weights_of_backpropagation(wire_dtype, whitening):
-    chains = [create_chain(rule=rule, wire_dtype=wire_dtype, whitening=whitening) for rule in ("synthetic", "backprop")]
+    settings = {"wire_dtype": wire_dtype, "whitening": whitening, "lookahead_steps": 2}
+    chains = [create_chain(rule=rule, **settings) for rule in ("synthetic", "backprop")]
     for _ in range(2):
         np.testing.assert_array_equal(*map(train_parameters, chains))
         reload_optimizers(chains[0])

@@ -11,7 +11,6 @@ from kinetic.interfaces import Arrival
 from kinetic.learning.filters import FULL_WEIGHT_STEPS
 from kinetic.learning.rule import SyntheticRule
 from kinetic.learning.sums import Statistics, encode_sums
-from tests.known_bugs.support import PromiseError, check_promise
 from tests.learning_support import build_model, copy_state, decode_sums, evaluate_chain, train_chain
 
 SYNTHETIC = np.array([1, 0.5, 0], np.float32)
@@ -213,26 +212,34 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
     assert np.abs(state["predictor/first_filter/corrections"]).max() < 0.02 * 3000
 
 
-SLOW_DECREASE = pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 561: at a delay of 200 it falls slowly")
+def measure_plateau(get_delay, seed, **training):
+    """Return the mean held-out losses around the steps 2,250 and 3,250 of a job with a constant learning rate."""
+    dataset, losses = open_task("generator", None, 0, 128, 3500), []
+    model = build_model(4, dataset, learning_rate=0.01, decay_fraction=0, seed=seed, **training)
+    chain = Chain(model, 3500, get_delay)
+    while chain.step < 3500:
+        chain.run_step()
+        if chain.step > 2000 and chain.step % 25 == 0:
+            losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
+    return np.mean(losses[:20]), np.mean(losses[-20:])
 
 
+@pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
-    "get_delay",
-    [pytest.param(lambda stage, step: 200, marks=SLOW_DECREASE), lambda stage, step: 5 if step < 2000 else 10**6],
+    ("get_delay", "weight_decay"),
+    [(lambda stage, step: 200, 0.0), (lambda stage, step: 5 if step < 2000 else 10**6, 0.1)],
+    ids=["late", "absent"],
 )
-def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay):
-    def measure_decrease(seed):
-        dataset, losses = open_task("generator", None, 0, 128, 3500), []
-        chain = Chain(build_model(4, dataset, learning_rate=0.01, decay_fraction=0, seed=seed), 3500, get_delay)
-        while chain.step < 3500:
-            chain.run_step()
-            if chain.step > 2000 and chain.step % 25 == 0:
-                losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
-        return np.mean(losses[:20]) - np.mean(losses[-20:])
+def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay, weight_decay, seed):
+    earlier_loss, loss = measure_plateau(get_delay, seed, weight_decay=weight_decay)
+    assert earlier_loss - loss > 0.015
 
-    decreases = list(map(measure_decrease, range(3)))
-    assert min(decreases) > 0
-    check_promise(min(decreases) > 0.015, f"the loss fell by {decreases} in 1,000 steps")
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_loss_with_late_feedback_levels_off_below_that_of_backpropagation(seed):
+    """With a rate of 0.01 and a weight decay of 0.1, every rule nears its equilibrium within 2,000 steps."""
+    earlier_loss, loss = measure_plateau(lambda stage, step: 200, seed)
+    assert loss < earlier_loss < min(measure_plateau(lambda stage, step: 0, seed, rule="backprop"))
 
 
 def test_pretrained_weights_ignore_the_untrained_head_and_then_improve(tmp_path):
@@ -249,13 +256,14 @@ def test_pretrained_weights_ignore_the_untrained_head_and_then_improve(tmp_path)
 
 
 def test_interim_gradients_recover_quality_behind_a_lagging_stage():
-    losses = []
-    for interim_stage in (None, 4):
-        chain = Chain(build_model(6, learning_rate=3e-3), 1000, parse_delay("last:400", 6, 1000), interim_stage)
+    def measure_final_loss(seed, interim_stage):
+        model = build_model(6, seed=seed, learning_rate=3e-3, decay_fraction=1, predictor={"hidden_width": 4})
+        chain = Chain(model, 1000, parse_delay("last:400", 6, 1000), interim_stage)
         for _ in range(1000):
             chain.run_step()
-        losses.append(evaluate_chain(chain)["loss"])
-    assert losses[1] < 0.95 * losses[0]
+        return evaluate_chain(chain)["loss"]
+
+    assert np.mean([measure_final_loss(seed, 4) / measure_final_loss(seed, None) for seed in range(3)]) < 0.95
 
 
 @pytest.mark.parametrize("is_monitored", [False, True])

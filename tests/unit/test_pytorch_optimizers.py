@@ -256,8 +256,9 @@ def build_sgd_pipeline():
     return Pipeline([nn.Linear(6, 4)], create_optimizer=lambda parameters, _: torch.optim.SGD(parameters.values(), 0.2))
 
 
-def test_sgd_at_the_last_stage_takes_the_steps_of_pytorch_without_whitening():
-    chain, model = Chain(build_sgd_pipeline, "regression", whitening=False), nn.Sequential(*build_sgd_pipeline().stages)
+def test_sgd_at_the_last_stage_takes_the_steps_of_pytorch_without_whitening_and_look_ahead():
+    chain = Chain(build_sgd_pipeline, "regression", whitening=False, lookahead_steps=0)
+    model = nn.Sequential(*build_sgd_pipeline().stages)
     model.load_state_dict(convert_to_tensors(chain.get_parameters()))
     optimizer = torch.optim.SGD(model.parameters(), 0.2)
     for step in range(20):

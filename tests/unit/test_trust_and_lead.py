@@ -58,7 +58,8 @@ def test_steps_without_trust_or_delay_equal_those_of_backpropagation(name):
         stages = [nn.Sequential(nn.Linear(FEATURE_COUNT, 8), nn.Tanh()), nn.Linear(8, CLASS_COUNT)]
         return Pipeline(stages, create_optimizer=OPTIMIZERS[name])
 
-    models = (create_model(build_pipeline, rule=rule, whitening=True) for rule in ("synthetic", "backprop"))
+    settings = {"whitening": True, "lookahead_steps": 2}
+    models = (create_model(build_pipeline, rule=rule, **settings) for rule in ("synthetic", "backprop"))
     actual, expected = (train_chain(model, 30, 0, total_steps=1000).get_parameters() for model in models)
     for parameter_name, values in expected.items():
         np.testing.assert_allclose(actual[parameter_name], values, atol=1e-5)

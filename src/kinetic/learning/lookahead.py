@@ -2,12 +2,20 @@
 
 A replica may run a batch with weights that are one step old. With a momentum of 0.9, that delay lowers the largest
 stable curvature from 38 to 1 times the inverse learning rate, and the extrapolation damps the resulting oscillation.
+It also amplifies any faster oscillation. So it fades unless consecutive steps are alike, as they are with momentum.
 """
+
+import math
+
+import numpy as np
 
 from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array
 from kinetic.learning.wire import allocate_items, write_items
+
+_FULL_COSINE = 0.7  # between consecutive steps; from it, the extrapolation has its full length
+_COSINE_RATE, _SAMPLE_SIZE_MAX = 0.5, 1024
 
 
 class Lookahead:
@@ -16,12 +24,15 @@ class Lookahead:
     def __init__(self, weights: Array, wire_dtype: str, name: str) -> None:
         self._weights, self._name = weights, name
         self._items, self._has_items = allocate_items(len(weights), wire_dtype), False  # unused, it costs no memory
+        self._stride = len(weights) // _SAMPLE_SIZE_MAX + 1 | 1  # odd, so that it visits all columns of most matrices
+        self._history = np.zeros(len(weights[:: self._stride]) + 1, np.float32)
+        self._last_sample, self._cosine = self._history[:-1], self._history[-1:]
 
     def observe_step(self, change: Array, step_count: float) -> None:
         """Overwrite `change`, unless `step_count` is 0."""
         self._has_items = bool(step_count)
         if step_count:
-            native.extrapolate_weights(self._weights, change, step_count)
+            native.extrapolate_weights(self._weights, change, step_count * self._measure_persistence(change))
             write_items(change, self._items)
 
     def write_weights(self, out: Array) -> None:
@@ -31,9 +42,22 @@ class Lookahead:
             write_items(self._weights, out)
 
     def dump_state(self) -> Tensors:
-        return {self._name: self._items} if self._has_items else {}
+        return ({self._name: self._items} if self._has_items else {}) | (
+            {f"{self._name}_history": self._history} if self._history.any() else {}
+        )
 
     def load_state(self, state: Tensors) -> None:
         saved, items = state.get(self._name), self._items
         if saved is not None and (saved.shape, saved.dtype) == (items.shape, items.dtype):
             items[:], self._has_items = saved, True
+        history = state.get(f"{self._name}_history")
+        if history is not None and history.shape == self._history.shape:
+            self._history[:] = history
+
+    def _measure_persistence(self, change: Array) -> float:
+        """Return a factor from 0 to 1, from a sample of the elements of `change` and of the previous change."""
+        sample, last_sample = change[:: self._stride].copy(), self._last_sample
+        if norms := math.sqrt(native.sum_squares(sample) * native.sum_squares(last_sample)):
+            self._cosine += _COSINE_RATE * (native.sum_products(sample, last_sample) / norms - self._cosine.item())
+        last_sample[:] = sample
+        return min(1.0, max(0.0, self._cosine.item() / _FULL_COSINE))

@@ -15,6 +15,7 @@ from kinetic.learning.divergence import DivergenceDetector, read_detector_state
 from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
+from kinetic.learning.limiter import GradientLimiter
 from kinetic.learning.lookahead import Lookahead
 from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
@@ -132,6 +133,7 @@ class FlatOptimizer:
             )
         self._lookahead = Lookahead(self._weights, training.wire_dtype, "optimizer/lookahead_weights")
         self._head_lookahead = Lookahead(self._head_weights, training.wire_dtype, "optimizer/predictor_lookahead")
+        self._limiter = GradientLimiter()
         self._rule, self._lead = None, LeadController(stage.stage_count)
         if head_layout.size:
             self._rule = SyntheticRule(
@@ -169,6 +171,7 @@ class FlatOptimizer:
             self._lead.observe_gradient(gap, loss, arrival.delay_steps, statistics.row_count / step_rows)
         rate = min(1.0, _AVERAGE_RATE * statistics.row_count / step_rows) if averages.real_loss else 1.0
         averages.real_loss += rate * (loss - averages.real_loss)
+        self._limiter.observe_loss(loss, averages.real_loss)
         averages.delay_steps = get_delay_steps(arrival)
 
     def add_interim(self, sums: bytes, arrival: Arrival) -> None:
@@ -190,16 +193,16 @@ class FlatOptimizer:
         averages.step_rows += rate * (statistics.row_count - averages.step_rows)
         if statistics.has_vector:
             rate = max(_AVERAGE_RATE, 1 / (averages.update_count - averages.shed_step_count))
-            averages.loss += rate * (
-                statistics.loss_sum / (statistics.row_count - statistics.shed_rows) - averages.loss
-            )
+            loss = statistics.loss_sum / (statistics.row_count - statistics.shed_rows)
+            averages.loss += rate * (loss - averages.loss)
+            self._limiter.observe_loss(loss, averages.loss)
         else:
             averages.shed_step_count += 1
             self._open.vector.fill(0)
         flags, parameter_count = self._open.flags.tolist(), len(self._late_flags)
         has_gradient, rule_factor = flags[:parameter_count], 1.0
-        # The last stage has no late gradients, and in a model with held stages no old weights either.
-        lookahead_steps = 0.0 if self._stage.is_held else SYNTHETIC_LOOKAHEAD_STEPS
+        # The last stage's weights are old when its gradients reach the earlier stages, so it looks ahead too.
+        lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS
         if rule := self._rule:
             has_gradient = [flag or late for flag, late in zip(flags, self._late_flags, strict=False)]
             if statistics.has_vector:
@@ -218,9 +221,13 @@ class FlatOptimizer:
             # Without trust, a step takes about its own rows' worth of gradients, and a recipe divides by that count.
             is_current = not self._get_trust(rule) if rule else self._training.rule == "synthetic"
             row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
-            scale, averages.gradient_norm = self._scale_gradient(
+            scale, norm, averages.gradient_norm = self._scale_gradient(
                 self._gradient, row_count, averages.gradient_norm, averages.weight_step_count
             )
+            # The other rules are references, and AdamW's second moment limits its steps.
+            if self._training.rule == "synthetic" and not self._updater.is_scale_invariant and norm:
+                self._limiter.observe_norm(norm)
+                scale *= self._limiter.factor
             if averages.allows_normalization:
                 scale *= self._compute_normalization_factor(self._updater, averages.gradient_norm)
         else:
@@ -249,7 +256,7 @@ class FlatOptimizer:
             state |= self._lead.dump_state()
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             state |= whitener.dump_state()
-        state |= self._lookahead.dump_state() | self._head_lookahead.dump_state()
+        state |= self._lookahead.dump_state() | self._head_lookahead.dump_state() | self._limiter.dump_state()
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
         return state
@@ -257,6 +264,8 @@ class FlatOptimizer:
     def get_metrics(self) -> dict[str, float]:
         averages = self._averages
         metrics = {"loss": averages.loss, "gradient_norm": averages.gradient_norm}
+        if self._limiter.factor < 1:
+            metrics["gradient_factor"] = self._limiter.factor
         if rule := self._rule:
             metrics |= {"trust": self._get_trust(rule), "agreement": rule.true_agreement.cosine}
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
@@ -288,7 +297,7 @@ class FlatOptimizer:
 
     def _step_head(self, has_gradient: list[bool], step: int, progress: float) -> None:
         averages, step_count = self._averages, self._averages.update_count - self._averages.shed_step_count
-        scale, averages.head_gradient_norm = self._scale_gradient(
+        scale, _, averages.head_gradient_norm = self._scale_gradient(
             self._head_gradient, averages.step_rows, averages.head_gradient_norm, step_count
         )
         scale *= self._compute_normalization_factor(self._head_updater, averages.head_gradient_norm)
@@ -328,8 +337,8 @@ class FlatOptimizer:
 
     def _scale_gradient(
         self, gradient: Array, row_count: float, usual_norm: float, step_count: float
-    ) -> tuple[float, float]:
-        """Return the factor on the summed `gradient`, and the new moving average of the norm.
+    ) -> tuple[float, float, float]:
+        """Return the factor on the summed `gradient`, the norm with that factor, and the norm's new moving average.
 
         With the usual row count as `row_count`, each row has the same weight, also in a partial step.
         """
@@ -338,7 +347,7 @@ class FlatOptimizer:
         if limit < norm * scale:
             scale = limit / norm
         usual_norm += max(_AVERAGE_RATE, 1 / step_count) * (norm * scale - usual_norm)
-        return scale, usual_norm
+        return scale, norm * scale, usual_norm
 
     def _compute_normalization_factor(self, updater: Updater, usual_norm: float) -> float:
         """A loss such as CTC starts with gradients far larger than its later ones.
@@ -374,6 +383,7 @@ class FlatOptimizer:
             self._lookahead.load_state(state)
             self._head_lookahead.load_state(state)
         self._lead.load_state(state)
+        self._limiter.load_state(state)
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             whitener.load_state(state)
         if self._rule and version == 5 and not self._has_saved_head(state):  # the built-in PyTorch head had other sizes

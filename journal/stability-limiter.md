@@ -1,0 +1,41 @@
+# SGD at high rates, and a loss that levels off (bugs 550 and 561)
+
+Numbers are final held-out losses over backpropagation's, in one process, on the SGD regression of `benchmarks/quality/suite` unless stated.
+"3x" is three times its tuned rate. Backpropagation survives 3.5x, and 2x without a warm-up. The rule diverged from 2.5x.
+
+## Bug 550
+
+**Cause.** A trace showed two oscillations: one with a period of 14 steps that began at a fifth of the peak rate, and one with a period of 3.
+The first couples the stages. The last stage had no look-ahead, although its weights are as old as any when its gradient arrives upstream.
+Clipping stopped neither, because its limit follows the norm up, and it acts only while the norm is high.
+
+| Attempt | Result |
+|---|---|
+| Cut the rate when the gradient points uphill along the last step | Too late at 3x: a period of 3 has a small cosine with the last step |
+| Cut it while the norm is twice its usual value | Stable, but 1.31 instead of 0.70 at 1x, and Muon 1.10: the norm also grows in healthy jobs |
+| ... and the loss is above its average, for every optimizer | AdamW's rate fell to 0.00, since a lower rate does not lower a stage's gradient |
+| Cut it while the *step* is 1.5 times its usual length and the loss is high | 0.38 at 3x, but the model died with a warm-up of 100 steps. Momentum hides the growth for 25 steps. |
+| A look-ahead of 1 at the last stage, with that cut | 0.21 at 3x; diverges without a warm-up |
+| Scale the gradient by the square of the excess over 1.7 | Stable everywhere, but 1.54 instead of 1.07 for a short job that leaves a plateau |
+| ... only with a high loss | Diverges without a warm-up (3 of 6) |
+| **... or in the first 50 steps** | **0.17 to 0.22 at 3x, 0.15 at 3.5x, 0.21 to 0.37 without a warm-up; the short job 1.08** |
+
+The factor is on the gradient, so Muon ignores it. AdamW is exempt, because a threshold of 1.5 cost the dense regression 28%.
+The LSTM and Nesterov tasks took part in these choices, so they are no longer held out.
+
+**Wrong guess:** a fixed look-ahead of 2 at the last stage is harmless. It divides the stable rate of SGD without momentum by 5, and a linear model ended 18 times too high.
+The look-ahead now follows the cosine of consecutive steps, which needs no knowledge of the optimizer.
+
+## Bug 561
+
+The test required a fall of 0.015 between the steps 2,250 and 3,250, at a constant rate of 0.01 with a weight decay of 0.1. That recipe forgets in 1,000 steps,
+so every rule is near its equilibrium by then. The rule fell less than in 0.3.1 because it was already lower. Three seeds each:
+
+| Rule | Fall | Final loss | Fall without weight decay |
+|---|---|---|---|
+| Backpropagation | 0.009 to 0.015 | 1 | 0.042 to 0.054 |
+| No whitening, a delay of 200 | 0.036 to 0.047 | 0.97 to 0.98 | |
+| The default, a delay of 200 | 0.008 to 0.024 | 0.96 to 0.98 | 0.034 to 0.043 |
+
+So the code did not change. The test now has no weight decay, and a second one requires the old recipe to stay below backpropagation.
+A weight decay of 0.01 was tried first; one seed fell by 0.0148.
