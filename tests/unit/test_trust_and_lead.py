@@ -120,7 +120,8 @@ def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     assert [long_plan.get_lag_limit(step) for step in (0, 34_000)] == [390, 125]
     text = describe_binding_limit(plan, [Footprint(10, 10)] * 3)
     assert "1/16 of the remaining steps, at most 100, and 12 before a slow stage" in text
-    assert text.endswith("the lead limit binds first.")
+    assert text.endswith("the lead limit binds first.") and "final loss" not in text
+    assert "has raised the final loss" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
 
 
 def test_audit_reports_a_step_beyond_the_lead_limit():
