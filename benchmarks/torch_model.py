@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
@@ -51,17 +52,11 @@ class Block(nn.Module):
         return {name: tensor.detach().numpy().copy() for name, tensor in tensors.items() if tensor is not None}
 
 
-def all_reduce_directly(values: Tensor, group: dist.ProcessGroup) -> None:
-    """Each rank sums one slice and sends it to all others. That takes 2 hops, where Gloo's ring takes 2 (n - 1)."""
-    slices = functional.pad(values, (0, -len(values) % group.size())).view(group.size(), -1)
-    received = torch.empty_like(slices)
-    dist.all_to_all_single(received, slices, group=group)
-    dist.all_to_all_single(slices, received.sum(0).expand_as(slices).contiguous(), group=group)
-    values.copy_(slices.ravel()[: len(values)])
-
-
 class FlatOptimizer(torch.optim.Optimizer):
     """Kinetic's compiled AdamW or SOAP, and its whitening, on one flat buffer, so that a step makes one all-reduce.
+
+    With `Trial.is_sharded`, each rank instead sums and steps a part of the tensors, and sends their weights to all
+    others. That takes 2 hops, where Gloo's ring takes 2 (n - 1), and no rank repeats another's optimizer step.
 
     With `training.lookahead_steps` = k, the module holds the weights plus k times their last change, as Kinetic's
     replicas do, and the gradient is taken there.
@@ -89,22 +84,38 @@ class FlatOptimizer(torch.optim.Optimizer):
             rate_factors={name: trial.output_rate_factor for name in layout.shapes if name.endswith("output")},
         )
         self._whitener = Whitener(*buffers, "whitening/") if training.whitening else None
-        self._all_reduce = dist.all_reduce if trial.all_reduce == "ring" else all_reduce_directly
-        self._has_gradient = [True] * len(parameters)
+        self._is_sharded = group is not None and trial.is_sharded
+        rank, shard_count = (group.rank(), group.size()) if self._is_sharded else (0, 1)
+        shards = np.array_split(np.arange(len(sizes)), shard_count)
+        self._has_gradient = [index in shards[rank] for index in range(len(sizes))]
+        self._shard_sizes = [sum(sizes[index] for index in shard) for shard in shards]
+        self._own_weights, self._own_gradient = (
+            values.split(self._shard_sizes)[rank] for values in (self.weights, self.gradient)
+        )
         self._training, self._group, self._mean_norm = training, group, 0.0
 
     def step(self, step: int, progress: float) -> None:
         """Average the gradient over the replicas, clip it as Kinetic does, step and reset the gradient."""
-        if self._group is not None:
-            self._all_reduce(self.gradient, group=self._group)
+        if self._is_sharded:
+            own_sizes = [len(self._own_gradient)] * self._group.size()
+            received = torch.empty(len(own_sizes), own_sizes[0])
+            dist.all_to_all_single(received.view(-1), self.gradient, own_sizes, self._shard_sizes, self._group)
+            torch.mean(received, 0, out=self._own_gradient)
+        elif self._group is not None:
+            dist.all_reduce(self.gradient, group=self._group)
             self.gradient /= self._group.size()
-        norm, limit = float(self.gradient.norm()), self._training.clip_ratio * self._mean_norm
+        norm, limit = float(self._own_gradient.norm()), self._training.clip_ratio * self._mean_norm
         scale = limit / norm if 0 < limit < norm else 1.0
         self._mean_norm += max(0.02, 1 / (step + 1)) * (scale * norm - self._mean_norm)
         rate = StepRate(step, compute_schedule_factor(self._training, step, progress), 1.0)
+        if lookahead_steps := self._training.lookahead_steps:
+            self._module_weights.copy_(self.weights)
         _step_updater(self._updater, self._whitener, scale, self._has_gradient, rate)
-        if lookahead_steps := self._training.lookahead_steps:  # The gradient's buffer now holds the change.
-            torch.add(self.weights, self.gradient, alpha=lookahead_steps, out=self._module_weights)
+        if self._is_sharded:
+            sent = self._own_weights.repeat(len(own_sizes))
+            dist.all_to_all_single(self.weights, sent, self._shard_sizes, own_sizes, self._group)
+        if lookahead_steps:
+            self._module_weights.lerp_(self.weights, 1 + lookahead_steps)
         self.gradient.zero_()
 
     def dump_state(self) -> dict[str, Tensor]:

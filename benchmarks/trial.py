@@ -53,7 +53,7 @@ class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     snapshot_count: int = 40  # points of the held-out loss curve
     pipeline_schedule: str = "GPipe"  # a name that torch.distributed.pipelining.schedules.get_schedule_class accepts
     is_compiled: bool = False  # apply torch.compile to the PyTorch model
-    all_reduce: Literal["ring", "direct"] = "direct"  # of a synchronous PyTorch peer
+    is_sharded: bool = True  # see `benchmarks.torch_model.FlatOptimizer`
     output_rate_factor: float = 1.0  # on a PyTorch peer's learning rate of the output layer
     sync_steps: int = 8  # this and the next three configure `benchmarks.diloco_trial`
     outer_learning_rate: float = 0.7
