@@ -11,6 +11,7 @@ import ctypes
 import fcntl
 import heapq
 import json
+import math
 import multiprocessing
 import os
 import random
@@ -24,13 +25,14 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmarks.multi_machine.timeline import open_run
-from benchmarks.stage_size import add_job_options, list_overrides
+from benchmarks.wide_model import LAYER_COUNT
 from kinetic.errors import StoreUnavailableError
 from kinetic.protocol.records import CommitRecord
 from kinetic.runtime.network.credentials import create_credentials
 from kinetic.runtime.run import Run
 
 _CLONE_NEWNET, _TUNSETIFF, _IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
+_STEP_COUNT = 10_000  # more than a run can make
 _SUBNET = "10.0.0."  # host i has the address i + 1
 _DESTINATION_OFFSET = 19  # of the last byte of an IPv4 packet's destination
 
@@ -79,13 +81,27 @@ def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
                 enqueue_packet(count + receiver, due_at, packet, 0.0)
 
 
+def list_overrides(options: argparse.Namespace) -> list[str]:
+    return [
+        "model.factory=benchmarks.wide_model:build_model",
+        f"model.arguments.width={8 * int(math.sqrt(options.parameters / LAYER_COUNT) / 8)}",
+        f"model.stages={options.stages}",
+        f"cluster.replicas={options.replicas}",
+        f"data.microbatch_frames={options.frames}",
+        f"training.microbatches_per_step={options.replicas}",
+        f"training.total_frames={_STEP_COUNT * options.replicas * options.frames}",
+        "training.learning_rate=2e-4",
+        *options.overrides,
+    ]
+
+
 def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[CommitRecord], list[CommitRecord]]:
     """Return the stages' records once all workers have joined, and at the end."""
     worker_count, job_file = options.stages * options.replicas, directory / "job.toml"
     store_address = f"{_SUBNET}{worker_count + 1}:2379"
     create_credentials(directory / "credentials")
     overrides = [f"cluster.store=etcd://{store_address}/job", "cluster.credentials=credentials"]
-    settings = (override.split("=", 1) for override in overrides + list_overrides(options, 10_000))
+    settings = (override.split("=", 1) for override in overrides + list_overrides(options))
     job_file.write_text("".join(f"{key} = {value if value[0].isdigit() else repr(value)}\n" for key, value in settings))
     worker_command = [sys.executable, "-m", "kinetic", "worker", str(job_file)]
     commands = [
@@ -118,8 +134,11 @@ def read_commit_records_after(run: Run, seconds: float) -> list[CommitRecord]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    add_job_options(parser)
-    parser.set_defaults(stages=3, replicas=2, frames=256)
+    parser.add_argument("--parameters", type=float, default=20e6, help="of each stage's hidden layers")
+    parser.add_argument("--stages", type=int, default=3)
+    parser.add_argument("--replicas", type=int, default=2)
+    parser.add_argument("--frames", type=int, default=256, help="of each replica and step")
+    parser.add_argument("--set", action="append", default=[], dest="overrides", metavar="TABLE.KEY=VALUE")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--mbit", type=float, default=100, help="of each host, each way")
     parser.add_argument("--round-trip-ms", type=float, default=30)

@@ -42,7 +42,6 @@ CASES = [
     ),
     create_case("data_checks", ["recordings", "--seconds=0.01", "--scale=0.01"], r"files, 150, augmented \| [\d.]+-"),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
-    create_case("link_cost", ["--count=2"], r'"tls": \{"30": \d+'),
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
     create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
     create_case("quality.large_stage", ["--width=16"], r"saved state [\d.]+ copies"),
@@ -58,7 +57,6 @@ CASES = [
         r'"steps": \[\d+, \d+\]',
         NEEDS_NAMESPACES,
     ),
-    create_case("stage_size", ["--parameters=1e3", "--replicas=1", "--steps=400"], '"is_audit_clean": true'),
     create_case("tune", ["--data=shards", f"system=single_process {TINY_TRIAL}"], r"single_process: \d\.\d"),
 ]
 # These have their own tests below, or in test_benchmark_trials.py.
