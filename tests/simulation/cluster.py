@@ -68,7 +68,7 @@ class Cluster:
         self.statistics = Counter()
         self.overdue_addresses = set()  # of the replicas whose batches a leader has ever had run elsewhere
         self.reroutable_count = 0  # the sum of the incomplete batches at the times when a replica became overdue
-        self._overdue_by_stage = {}
+        self._overdue_by_stage, self._stalled_by_stage = {}, {}
         self.standby_pass_counts = Counter()  # by stage
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
@@ -177,6 +177,7 @@ class Cluster:
         if type(message) is Sync:
             self.checkers.durability.check_sync(end.stage, message)
             self._record_overdue_replicas(end.stage, set(message.routing.overdue))
+            self._record_stalled_replicas(end.stage, set(message.routing.stalled))
         elif type(message) is Report:
             self.checkers.window.check_report(end.stage, message.replica)
         elif type(message) in (Assign, Forward):
@@ -193,6 +194,14 @@ class Cluster:
             self.reroutable_count += self.checkers.issued_count - self.checkers.complete.bit_count()
             self.reroutable_count += self.plan.window_steps * self.plan.batches_per_step  # issued until senders know
         self._overdue_by_stage[stage] = addresses
+        self.overdue_addresses |= addresses
+
+    def _record_stalled_replicas(self, stage, addresses):
+        """Only the batches that the stage has not accepted may run again."""
+        if addresses - self._stalled_by_stage.get(stage, set()):
+            step_count = self.plan.max_staleness_steps if self.plan.rule == "delayed" else 2
+            self.reroutable_count += min(step_count * self.plan.batches_per_step, self.checkers.issued_count)
+        self._stalled_by_stage[stage] = addresses
         self.overdue_addresses |= addresses
 
     def _observe_receipt(self, end, message):

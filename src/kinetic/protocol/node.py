@@ -297,7 +297,7 @@ class Node:
                     self._relay.close()
                     self._relay = None
                 elif self._relay:
-                    self._relay.sync = message
+                    self._relay.handle_sync(message)
                 self._election.is_redirected = False
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)

@@ -20,6 +20,8 @@ class Routing(Struct, frozen=True, array_like=True):
     ends: tuple[int, ...]  # the cumulative sums of their batches in a cycle
     cycle_steps: int
     overdue: tuple[str, ...]  # the replicas whose batches must run elsewhere
+    stalled: tuple[str, ...] = ()  # the replicas that keep only the batches in `accepted`, so that no step waits
+    accepted: bytes = b""  # the stage's ledger of updates when the newest of them stalled
 
     def select_replica(self, batch: int) -> tuple[str, int]:
         """Return the address of the batch's replica, and that replica's number of batches in the batch's step."""

@@ -21,6 +21,7 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.replica.attempt import Attempt, Version
+from kinetic.protocol.share_timer import ShareTimer
 from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.subscription import Subscription, count_bytes
 
@@ -65,6 +66,7 @@ class Contributor:
         self._claimed_at = self._host.now  # the start of the newest pass that can add to the update
         # The two longest gaps between such passes while updates accumulate. The longest may be an outage.
         self._gap_seconds = self._longest_gap_seconds = 0.0
+        self.timer = ShareTimer(context)
         self._share = 1  # of the newest attempt's step
 
     @property
@@ -111,6 +113,7 @@ class Contributor:
 
     def handle_sync(self, message: Sync, leader_address: str, *, needs_weights: bool) -> None:
         ledgers, self.received_at = [decode_ids(data) for data in message.accepted], self._host.now
+        self.timer.handle_sync(message)
         if message.term != self._term:
             self._start_term(message, leader_address)
         for kind, accepted in enumerate(ledgers):
@@ -130,7 +133,7 @@ class Contributor:
             self._parent_address, self._closed_at = message.parent, float("-inf")
         for subscription, address in list(self._retired.items()):
             # A relay whose pass holds the interpreter lock keeps its links open, but forwards nothing.
-            is_blocked = address in message.routing.overdue and address != leader_address
+            is_blocked = address in message.routing.overdue + message.routing.stalled and address != leader_address
             if is_blocked or all(item.subscription is not subscription for item in self._pending):
                 self._close_subscription(subscription)
         if needs_weights or self.has_sums:
@@ -176,7 +179,7 @@ class Contributor:
         if self._count_pending_updates() < _PROMPT_UPDATES_MAX:
             return True
         timeout_seconds = min(2 * self._gap_seconds, _GAP_TIMEOUTS_MAX * self._plan.failure_timeout_seconds)
-        return self._host.now - self._claimed_at >= timeout_seconds
+        return self.timer.is_past(self._claimed_at + timeout_seconds)
 
     def _measure_gap(self) -> None:
         gaps = [self._gap_seconds, self._longest_gap_seconds, self._host.now - self._claimed_at]
@@ -294,6 +297,7 @@ class Contributor:
         if not self.version or message.step > self.version.message.step:
             self.version, self.received_at = Version(message), self._host.now
             self._weights_id = message.weights_term, message.step
+            self.timer.record_step()
             self._on_weights(message)
 
     def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.host import Link
@@ -127,7 +126,6 @@ class _Sender:
     unsent: Acknowledge = field(default_factory=lambda: Acknowledge([], [], []))
     gradient_sizes: deque[int] = field(default_factory=deque)  # of those without a receipt
     gradient_bytes: int = 0  # their sum
-    has_old_route: bool = False  # it was idle when the shares changed, and gets them with its next batch
 
 
 class HopInbox(Inbox):
@@ -137,7 +135,6 @@ class HopInbox(Inbox):
         super().__init__(plan, drop_attempt, is_replay)
         self._senders: list[_Sender] = []
         self._route: Route | None = None
-        self._role = False, False
         self._gradient_count_max = plan.window_steps * plan.get_share(plan.replica_count)
 
     def has_gradient_credit(self, attempt: Attempt) -> bool:
@@ -152,20 +149,11 @@ class HopInbox(Inbox):
         if self._route:
             link.send(self._route)
 
-    def announce_route(self, route: Route, *, role: tuple[bool, bool]) -> None:
-        """The first call tells the senders that this replica is ready. `role`: it is in the table, and has batches."""
+    def announce_route(self, route: Route) -> None:
+        """The first call tells the senders that this replica is ready."""
         previous, self._route = self._route, route
-        if route == previous:
-            return
-        is_urgent = not previous or previous.routing.overdue != route.routing.overdue
-        is_urgent |= role != self._role
-        self._role = role
-        is_urgent = is_urgent or (previous is not None and replace(previous, routing=route.routing) != route)
-        is_urgent |= previous is not None and previous.routing.version[0] < route.routing.version[0]
-        for sender in self._senders:
-            sender.has_old_route = not (is_urgent or sender.attempts)
-            if not sender.has_old_route:
-                sender.link.send(route)
+        for sender in self._senders if route != previous else ():
+            sender.link.send(route)
 
     def pop_attempt(self, attempt: Attempt) -> None:
         super().pop_attempt(attempt)
@@ -199,9 +187,6 @@ class HopInbox(Inbox):
     def _handle_message(self, sender: _Sender, message: Forward | Cancel | Receipt) -> None:
         match message:
             case Forward():
-                if sender.has_old_route and self._route:
-                    sender.has_old_route = False
-                    sender.link.send(self._route)
                 step = message.batch // self._plan.batches_per_step
                 attempt = Attempt(message.batch, step, message.cuts, message.share, message.payload)
                 attempt.sender, attempt.sender_ticket, attempt.needs_credit = (

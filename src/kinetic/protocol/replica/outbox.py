@@ -16,6 +16,7 @@ from functools import partial
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
 from kinetic.protocol.invariants import require_equal
+from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Acknowledge, Backward, Cancel, Forward, OpenHop, Receipt, Route
 from kinetic.protocol.replica.attempt import Attempt, AttemptQueue, skip_dropped
 from kinetic.protocol.routing import Routing
@@ -196,6 +197,7 @@ class Outbox:
             if self._routing and message.routing.version[0] > self._routing.version[0]:
                 self._join_deadline = self._context.host.now + self._plan.failure_timeout_seconds / 2
             self._routing = message.routing
+            self._reroute_stalled_batches(message.routing)
         self._update_lag()
         self._close_deposed_links()
         if any(other.is_ready and other.address not in self._routing.overdue for other in self._receivers.values()):
@@ -203,6 +205,14 @@ class Outbox:
                 if (overdue := self._receivers.get(address)) and overdue.attempts:
                     self._handle_close(overdue)
         self._dispatch_attempts()
+
+    def _reroute_stalled_batches(self, routing: Routing) -> None:
+        """The receiver keeps its other attempts, whose replay would repeat passes at every later stage."""
+        for receiver in filter(None, map(self._receivers.get, routing.stalled)):
+            accepted = decode_ids(routing.accepted)
+            for attempt in [item for item in receiver.attempts.values() if item.batch not in accepted]:
+                self.cancel_attempt(attempt)
+                self._on_lost(attempt)
 
     def _close_deposed_links(self) -> None:
         """A new term's first table may lack a standby that is joining, so the check waits for `_join_deadline`."""

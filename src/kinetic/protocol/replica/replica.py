@@ -187,7 +187,7 @@ class Replica:
         elif returnable and not contributor.is_open_step(returnable.step):
             contributor.send_update(self._buffer.recorded_bytes, is_final=True)  # each step has its own sums
             has_backward = not contributor.has_open_update
-        is_final = contributor.has_open_update and not is_adding and self._is_share_final(version)
+        is_final = contributor.is_mid_share and not is_adding and self._is_share_final(version)
         contributor.send_update(self._buffer.recorded_bytes, is_final=is_final)
         if is_adding and self._updates_on_forward and contributor.is_update_full:  # it awaits credit
             attempt = None
@@ -288,10 +288,8 @@ class Replica:
             is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
             self._had_lag_downstream = self._outbox.has_lag_downstream
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
-            routing = self._sync.routing
-            route = Route(routing, is_lagging and self._is_listed, has_lag_downstream and self._is_listed)
-            has_share = routing.get_count(self._context.member.address) > 0
-            self.inbox.announce_route(route, role=(self._is_listed, has_share))
+            route = Route(self._sync.routing, is_lagging and self._is_listed, has_lag_downstream and self._is_listed)
+            self.inbox.announce_route(route)
 
     def _return_surplus(self, routing: Routing) -> None:
         """A replica whose share has fallen by more than half does not keep the other replicas' steps waiting."""
@@ -303,7 +301,8 @@ class Replica:
 
     def _is_share_final(self, version: Version | None) -> bool:
         """Return whether to stop waiting for the rest of a share, which a failure or a new table may have rerouted."""
-        if self._host.now - self._added_at >= max(self._plan.tick_seconds / 2, 1 / (self._meter.capacity or math.inf)):
+        batch_seconds = 1 / (self._meter.capacity or math.inf)
+        if self._contributor.timer.has_expired(self._added_at, self._plan.tick_seconds / 2, batch_seconds):
             return True
         return not (self._has_space(version) if self._updates_on_forward else self._buffer.attempts)
 

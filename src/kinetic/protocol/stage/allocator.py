@@ -63,6 +63,13 @@ class Allocator:
         follower.held = BitMap() if batches is None else follower.held - batches
         self._has_orphans |= len(follower.held) < count
 
+    def take_back_late_batches(self, followers: list[Follower], routing: Routing) -> None:
+        for follower in followers:
+            if follower.report.member.address in routing.overdue:
+                self.take_back_batches(follower)
+            elif follower.report.member.address in routing.stalled:
+                self.take_back_batches(follower, follower.held - self._stepper.accepted[Kind.UPDATE])
+
     def place_cut(self, control: Control, followers: list[Follower], pinned_cuts: list[int], *, can_save: bool) -> bool:
         """Return whether one of `pinned_cuts` serves a new request instead, which the next commit records."""
         self._request, self._rejected_cut = control.checkpoint_request, control.rejected_cut

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import statistics
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -14,7 +13,6 @@ from kinetic.protocol.records import ReplicaReport
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
-_RELAY_SLOWDOWN_RATIO = 4.0
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +32,10 @@ class Follower:
     def has_joined(self) -> bool:
         """Until then it is known only from the previous leader."""
         return not isinstance(self.link, NullLink)
+
+    @property
+    def relay_priority(self) -> tuple[bool, ...]:
+        return self.is_present, not self.is_slow, not self.is_retired, self.is_relay
 
     @property
     def is_present(self) -> bool:
@@ -78,14 +80,8 @@ class Followers:
         return [self._order_group(group) for group in groups.values() if len(group) > 1]
 
     def _order_group(self, group: list[int]) -> list[int]:
-        """Put the relay first. A change delays the group's sums, so only a relay that is far slower is replaced."""
-        capacities = {
-            index: self.members[index].is_present * (self.members[index].report.capacity or math.inf) for index in group
-        }
-        median = statistics.median_high([value for value in capacities.values() if value < math.inf] or [0.0])
-        relay = max(
-            group, key=lambda index: (_RELAY_SLOWDOWN_RATIO * capacities[index] >= median, self.members[index].is_relay)
-        )
+        """Put the relay first. A change delays the group's sums, so only a slow or absent relay is replaced."""
+        relay = max(group, key=lambda index: self.members[index].relay_priority)
         for index in group:
             self.members[index].is_relay = index == relay
         return sorted(group, key=lambda index: index != relay)

@@ -61,7 +61,7 @@ ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
 
 _COMMITS_PER_HORIZON = 4
 _STALL_TIMEOUTS = 4  # the failure timeouts without a tick from which a stall of this process can look like a hung step
-_SYNC_SECONDS_PER_FOLLOWER = 0.005
+_SYNC_SECONDS_PER_FOLLOWER = 0.0005
 _DISK_TEST_PERIODS = 20  # between an idle stage's test commits, since a nearly full disk accepts some writes
 _IDLE_COMMIT_PERIODS = 2  # a version that differs only in its feedback waits this long for a step to join it
 _BACKPROP_COMMIT_PERIODS = 1.5  # so that the cut of each period is usually its only commit
@@ -596,12 +596,12 @@ class Leader:
     def _update_routing(self) -> bool:
         optimizer_seconds = self._stepper.optimizer_seconds if self._stepper else 0.0
         has_changed = self.standbys.update_members(is_complete=self.has_members)
+        accepted = self._stepper.accepted[Kind.UPDATE] if self._stepper else None
         has_changed |= self._router.update_routing(
-            self.followers.members, optimizer_seconds, is_complete=self.has_members
+            self.followers.members, optimizer_seconds, accepted, is_complete=self.has_members
         )
-        for follower in self.followers.members:
-            if self._allocator and follower.report.member.address in self._router.routing.overdue:
-                self._allocator.take_back_batches(follower)
+        if self._allocator:
+            self._allocator.take_back_late_batches(self.followers.members, self._router.routing)
         return has_changed
 
     def _update_disks(self) -> None:

@@ -1,11 +1,11 @@
 """Tree reduction: a replica that merges its group's sums for the leader, and passes the weights on to the group."""
 
-import math
 from functools import partial
 
 from kinetic.interfaces import SumReducer
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
+from kinetic.protocol.share_timer import ShareTimer
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
 
@@ -13,8 +13,9 @@ class Relay:
     """If its link to the leader closes, it closes its group's links, whose sums then count as lost."""
 
     def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: SumReducer) -> None:
-        self._plan, self._host, self.sync, self._reducer = context.plan, context.host, sync, reducer
-        self._stage = context.stage
+        self._plan, self._host, self._reducer = context.plan, context.host, reducer
+        self._stage, self._timer = context.stage, ShareTimer(context)
+        self.handle_sync(sync)
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._parent = Subscription(
             context.open_link(leader_address),
@@ -27,8 +28,8 @@ class Relay:
         self._pending: list[list[tuple[Subscription, Contribution]]] = [[] for _ in Kind]
         self._is_due = [False for _ in Kind]
         self._needs_feedback = False
-        self._received_at = self._published_at = self._host.now
-        self._step_seconds = (math.inf, math.inf)  # of the last two steps; an outage lengthens only one
+        self._received_at = self._updated_at = self._host.now  # of the newest sum, and of the newest update
+        self._contributors: dict[int, set[Subscription]] = {}  # of updates, by step
         self._is_summing = self.is_closed = False
 
     def close(self) -> None:
@@ -36,9 +37,13 @@ class Relay:
         self._parent.link.close()
         self.publisher.close()
 
+    def handle_sync(self, sync: Sync) -> None:
+        self.sync = sync
+        self._timer.handle_sync(sync)
+
     def handle_tick(self) -> None:
-        """After a whole step's time without a contribution, nothing waits for the rest of the group."""
-        if self._host.now - self._received_at > min(*self._step_seconds, self._plan.failure_timeout_seconds):
+        """After a whole step's time without a contribution, no sum waits for the rest of the group."""
+        if self._timer.has_expired(self._received_at, self._plan.failure_timeout_seconds):
             self._is_due = [bool(pending) for pending in self._pending]
 
     def send_due_sums(self) -> None:
@@ -46,6 +51,8 @@ class Relay:
             return
         updates, interim, feedback = self._pending
         is_late_due = self._is_due[Kind.INTERIM] or self._is_due[Kind.FEEDBACK] or self._needs_feedback
+        if updates and not self._is_due[Kind.UPDATE]:
+            self._is_due[Kind.UPDATE] = self._timer.has_expired(self._updated_at, self._plan.failure_timeout_seconds)
         if updates and self._is_due[Kind.UPDATE] and self._parent.has_reserve:
             self._merge_sums(Kind.UPDATE)
         elif (interim or feedback) and is_late_due and self._parent.has_credit:
@@ -56,14 +63,20 @@ class Relay:
         pending, step = self._pending[message.kind], message.batches[0] // self._plan.batches_per_step
         is_repeated = any(other is child for other, _ in pending)
         pending.append((child, message))
-        self._received_at = self._host.now
+        self._received_at, count = self._host.now, len(pending)
+        if message.kind == Kind.UPDATE:  # A part of the step's updates may have been sent already.
+            (contributors := self._contributors.setdefault(step, set())).add(child)
+            self._updated_at, count = self._received_at, max(count, len(contributors))
         child_count = sum(self.sync.routing.count_batches(index, step) > 0 for index in self.sync.children)
-        self._is_due[message.kind] |= is_repeated or len(pending) >= min(child_count, len(self.publisher.sent_steps))
+        self._is_due[message.kind] |= is_repeated or count >= min(child_count, len(self.publisher.sent_steps))
 
     def _handle_message(self, message: Weights | Refusal) -> None:
         if isinstance(message, Weights):
-            self._step_seconds = self._step_seconds[1], self._host.now - self._published_at
-            self._published_at, self._needs_feedback = self._host.now, message.needs_feedback
+            self._timer.record_step()
+            self._contributors = {
+                step: item for step, item in self._contributors.items() if step >= message.open_step - 1
+            }
+            self._needs_feedback = message.needs_feedback
             self._parent.return_credit(count_bytes(message))
             self.publisher.publish_weights(message)
         else:
