@@ -1,0 +1,157 @@
+"""Handovers and early elections on the simulator, whose checkers watch every promise. All times are simulated."""
+
+import pytest
+from msgspec.structs import replace
+
+from kinetic.protocol.messages import Handover
+from kinetic.protocol.stage.leader import Leader
+from tests.simulation.faults import Faults
+from tests.simulation.handovers import inject_faults_among_handovers, repeat_handovers, request_handover
+from tests.simulation.model import Violation
+from tests.simulation.progress import run_for, run_until
+from tests.simulation.runs import await_checkpoint, check_audit, finish_job, start_training
+from tests.simulation.scenario import create_cluster
+from tests.simulation.test_stalls import measure_longest_gap
+
+FAST_JOB = {"pass_seconds": 0.002, "latency_seconds": 0.0005, "fsync_seconds": 0.003, "failure_timeout_seconds": 1.5}
+
+
+def start_job(seed=0, **changes):
+    cluster = start_training(create_cluster(seed, **FAST_JOB | {"microbatch_count": 10**6} | changes))
+    run_for(cluster, 1)
+    return cluster
+
+
+def count_terms(cluster):
+    return sum(record.term - record.epoch for record in cluster.commit_records.values())
+
+
+def count_restarts(cluster):
+    return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts())
+
+
+def measure_step_gap(cluster, stage, seconds):
+    """Return the longest time within the next `seconds` in which no leader of `stage` makes a step, saved or not."""
+    times, check_step = [cluster.scheduler.now], cluster.checkers.check_step
+
+    def record_step(state):
+        times.extend([cluster.scheduler.now] * (state.stage == stage))
+        check_step(state)
+
+    cluster.checkers.check_step = record_step
+    cluster.scheduler.run_for(seconds)
+    return max(end - start for start, end in zip(times, [*times[1:], cluster.scheduler.now], strict=True))
+
+
+def test_promises_hold_under_two_thousand_handovers_with_kills_partitions_and_checkpoints():
+    cluster = start_job(stage_count=3, replica_count=3, batches_per_step=3, pass_seconds=0.02)
+    while count_terms(cluster) < 2000:
+        faults = inject_faults_among_handovers(cluster, 10, ["crash", "partition", "pause"], 4, 0.02)
+        await_checkpoint(cluster, faults)
+    check_audit(cluster)
+    assert len(cluster.checkpoints) > 5
+
+
+@pytest.mark.parametrize("rule", ["synthetic", "delayed", "backprop"])
+def test_continual_handovers_repeat_no_pass_miss_no_cut_and_keep_saving(rule):
+    cluster = start_job(rule=rule, max_staleness_steps=8)
+    repeat_handovers(cluster, 0.01, lambda: False)
+    for _ in range(4):
+        cluster.request_checkpoint()
+        await_checkpoint(cluster)
+    assert measure_longest_gap(cluster, 1, 2) < 0.5
+    assert count_terms(cluster) > 60 and len(cluster.checkpoints) == 4
+    assert not (count_restarts(cluster) or cluster.statistics["missed cuts"])
+    check_audit(cluster)
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_handover_does_not_wait_for_a_disk(stage):
+    cluster = start_job(fsync_seconds=0.3)
+    request_handover(cluster, stage)
+    assert measure_step_gap(cluster, stage, 1) < 0.1 and cluster.commit_records[stage].term == 2
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 0.002, 0.02, 0.04])
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_stage_rolls_back_if_the_successor_dies_with_the_transferred_steps(is_power_loss, delay_seconds):
+    cluster = start_job(microbatch_count=2000, fsync_seconds=0.05)
+    faults, machine = Faults(cluster), cluster.find_machine(1, is_leader=False)
+    request_handover(cluster, 1)
+    cluster.scheduler.run_for(delay_seconds)
+    faults.restart_machine(machine, 3, is_power_loss=is_power_loss)
+    assert measure_step_gap(cluster, 1, 2.5) < 1.6
+    finish_job(cluster, faults)
+    check_audit(cluster)
+
+
+def test_successor_saves_the_transferred_steps_although_it_is_exiting():
+    cluster = start_job(commit_seconds=30)
+    successor, leader = cluster.find_machine(1, is_leader=False).process, cluster.get_leader(1).process.node.leader
+    step = leader._stepper.step
+    request_handover(cluster, 1)
+    successor.prepare_exit()
+    cluster.scheduler.run_for(0.005)
+    run_until(cluster, successor.prepare_exit)
+    assert cluster.commit_records[1].commit.state.step >= step
+
+
+def test_checkers_notice_a_transfer_of_steps_that_an_earlier_term_has_not_saved(monkeypatch):
+    monkeypatch.setattr(Leader, "_is_base_saved", lambda leader: True)
+    with pytest.raises(Violation, match=r"P1|P2|audit"):
+        cluster = start_job(fsync_seconds=0.05)
+        inject_faults_among_handovers(cluster, 3, [], 1, 0.05)
+        run_for(cluster, 1)
+        check_audit(cluster)
+
+
+def test_checkers_notice_a_transfer_without_its_step_records():
+    def drop_records(_end, message):
+        if type(message) is Handover:
+            message.transfer = replace(message.transfer, records=[])
+
+    cluster = start_job()
+    cluster.network.on_receive = drop_records
+    with pytest.raises(Violation, match="P1: the step records"):
+        inject_faults_among_handovers(cluster, 1, [], 1, 0.2)
+
+
+@pytest.mark.parametrize("shape", [{"replica_count": 3}, {"replica_count": 1, "has_standbys": True}], ids=str)
+@pytest.mark.parametrize("stage", range(3))
+@pytest.mark.parametrize(("is_power_loss", "gap_seconds_max"), [(False, 0.25), (True, 1.15)])
+def test_steps_resume_soon_after_the_leader_dies(is_power_loss, gap_seconds_max, stage, shape):
+    cluster = start_job(**shape)
+    run_for(cluster, 4)
+    cluster.stop_process(cluster.get_leader(stage), is_power_loss=is_power_loss)
+    assert measure_step_gap(cluster, stage, 3) < gap_seconds_max
+
+
+@pytest.mark.parametrize("fault", ["held lock", "brief pauses", "reset links", "paused job"])
+def test_running_leader_is_not_replaced(fault):
+    cluster = start_job(replica_count=3)
+    process, terms = cluster.get_leader(1).process, []
+    process.node.leader._handover._find_successor = lambda: None
+    for _ in range(5):
+        if fault == "held lock":
+            process.block_for(2)
+        elif fault == "brief pauses":
+            process.pause_for(0.45)
+        elif fault == "reset links":
+            for end in cluster.network.get_ends(process):
+                end.break_link()
+        for other in cluster.get_processes() if fault == "paused job" else ():
+            other.pause_for(1.1)
+        cluster.scheduler.run_for(2.5)
+        terms.append(cluster.commit_records[1].term)
+    assert terms == [1] * 5
+
+
+def test_early_elections_back_off_while_every_leader_seems_dead():
+    """A firewall resets the connections between the two replicas, which both reach the store."""
+    cluster = start_job(stage_count=1, durable_copies=1, pass_seconds=0.02)
+    cluster.network.probe_process = lambda process, _, __, on_result: process.queue_event(on_result, False)
+    cluster.network.filters.append(lambda *_: float("inf"))
+    cluster.scheduler.run_for(30)
+    term = cluster.commit_records[0].term
+    cluster.scheduler.run_for(30)
+    assert term > 2 and cluster.commit_records[0].term - term <= 4
