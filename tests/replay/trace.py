@@ -86,7 +86,7 @@ class DumpWeights(OptimizerCall):
 
 
 class DumpState(OptimizerCall):
-    commit_id: CommitId | None
+    commit_id: CommitId  # number 0 for a handover
     output: str
 
 

@@ -6,7 +6,7 @@ import os
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,8 @@ import msgspec
 from kinetic.interfaces import Arrival, Model, StageModel, StageOptimizer, SumReducer, Tensors
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId, StageState
+from kinetic.protocol.stage.leader import Leader
+from kinetic.protocol.stage.stepper import Stepper
 from kinetic.runtime.process import stage_builder, worker
 from kinetic.runtime.process.driver import Driver
 from tests.replay import trace
@@ -165,8 +167,7 @@ class _TracedOptimizer(_Proxy):
         _write_call(trace.DumpWeights(self._id, compute_digest(weights)))
         return weights
 
-    def dump_state(self, commit_id: CommitId | None = None) -> Tensors:
-        """`commit_id` is None for a handover."""
+    def dump_state(self, commit_id: CommitId) -> Tensors:
         state = self._target.dump_state()
         _write_call(trace.DumpState(self._id, commit_id, compute_state_digest(state)))
         return state
@@ -214,5 +215,11 @@ def install_tracer() -> None:
     ) -> None:
         create_snapshot(driver, stage, commit_id, state, lambda: dump_state(commit_id), on_result)
 
+    def transfer_traced_term(leader: Leader, stepper: Stepper) -> None:
+        optimizer: Any = stepper.optimizer
+        optimizer.dump_state = partial(optimizer.dump_state, CommitId(leader.term, 0))
+        transfer_term(leader, stepper)
+
+    transfer_term, Leader._transfer_term = Leader._transfer_term, transfer_traced_term
     stage_builder.create_job_model, worker.create_job_reducer = create_traced_model, create_traced_reducer
     Driver.create_snapshot = create_traced_snapshot

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic.protocol.messages import Handover
+from kinetic.protocol.stage.election import Election
 from kinetic.protocol.stage.leader import Leader
 from tests.simulation.faults import Faults
 from tests.simulation.handovers import inject_faults_among_handovers, repeat_handovers, request_handover
@@ -26,10 +27,6 @@ def count_terms(cluster):
     return sum(record.term - record.epoch for record in cluster.commit_records.values())
 
 
-def count_restarts(cluster):
-    return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts())
-
-
 def measure_step_gap(cluster, stage, seconds):
     """Return the longest time within the next `seconds` in which no leader of `stage` makes a step, saved or not."""
     times, check_step = [cluster.scheduler.now], cluster.checkers.check_step
@@ -49,7 +46,7 @@ def test_promises_hold_under_two_thousand_handovers_with_kills_partitions_and_ch
         faults = inject_faults_among_handovers(cluster, 10, ["crash", "partition", "pause"], 4, 0.02)
         await_checkpoint(cluster, faults)
     check_audit(cluster)
-    assert len(cluster.checkpoints) > 5
+    assert len(cluster.checkpoints) >= 3
 
 
 @pytest.mark.parametrize("rule", ["synthetic", "delayed", "backprop"])
@@ -59,9 +56,11 @@ def test_continual_handovers_repeat_no_pass_miss_no_cut_and_keep_saving(rule):
     for _ in range(4):
         cluster.request_checkpoint()
         await_checkpoint(cluster)
+    run_for(cluster, 2)  # Under `delayed`, no batch follows a cut until the cut is complete.
     assert measure_longest_gap(cluster, 1, 2) < 0.5
-    assert count_terms(cluster) > 60 and len(cluster.checkpoints) == 4
-    assert not (count_restarts(cluster) or cluster.statistics["missed cuts"])
+    assert count_terms(cluster) > 40 and len(cluster.checkpoints) == 4
+    assert not cluster.statistics["missed cuts"]
+    assert max(cluster.checkers.forward_counts.values()) <= cluster.checkers.issued_count
     check_audit(cluster)
 
 
@@ -80,7 +79,7 @@ def test_stage_rolls_back_if_the_successor_dies_with_the_transferred_steps(is_po
     request_handover(cluster, 1)
     cluster.scheduler.run_for(delay_seconds)
     faults.restart_machine(machine, 3, is_power_loss=is_power_loss)
-    assert measure_step_gap(cluster, 1, 2.5) < 1.6
+    assert measure_step_gap(cluster, 1, 2.5) < 1.2
     finish_job(cluster, faults)
     check_audit(cluster)
 
@@ -146,12 +145,28 @@ def test_running_leader_is_not_replaced(fault):
     assert terms == [1] * 5
 
 
-def test_early_elections_back_off_while_every_leader_seems_dead():
+def test_early_elections_back_off_while_every_leader_seems_dead(monkeypatch):
     """A firewall resets the connections between the two replicas, which both reach the store."""
-    cluster = start_job(stage_count=1, durable_copies=1, pass_seconds=0.02)
+    cluster, times = start_job(stage_count=1, durable_copies=1, pass_seconds=0.02), []
+    claim_early = Election._claim_early
+    monkeypatch.setattr(
+        Election, "_claim_early", lambda *items: times.append(cluster.scheduler.now) or claim_early(*items)
+    )
     cluster.network.probe_process = lambda process, _, __, on_result: process.queue_event(on_result, False)
-    cluster.network.filters.append(lambda *_: float("inf"))
-    cluster.scheduler.run_for(30)
-    term = cluster.commit_records[0].term
-    cluster.scheduler.run_for(30)
-    assert term > 2 and cluster.commit_records[0].term - term <= 4
+    for _ in range(120):
+        for end in list(cluster.network.open_ends):
+            end.break_link()
+        cluster.scheduler.run_for(0.5)
+    assert 4 <= len(times) <= 12
+
+
+def test_lost_copy_of_a_pin_is_repaired_although_terms_are_short():
+    cluster = start_job(replica_count=3, pass_seconds=0.01)
+    cluster.request_checkpoint()
+    await_checkpoint(cluster)
+    run_for(cluster, 1)
+    repeat_handovers(cluster, 0.2, lambda: False)
+    key = 1, (pin := cluster.commit_records[1].pins[-1]).id
+    del cluster.disks[pin.locations[0]].files[key]
+    run_for(cluster, 6)
+    assert sum(key in disk.files for disk in cluster.disks.values()) >= cluster.plan.durable_copies

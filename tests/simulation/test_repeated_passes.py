@@ -17,6 +17,7 @@ def test_replicas_that_restart_after_their_leader_cause_one_replay(seed):
     run_until(cluster, lambda: cluster.checkers.forward_counts[1] >= cluster.plan.batch_count)
     assert not cluster.checkers.complete
     leader = cluster.get_leader(1)
+    cluster.store.outages.append(lambda _: True)  # It grants no term until it is rebuilt.
     for machine in sorted(cluster.get_machines(1), key=lambda machine: machine is not leader):
         cluster.stop_process(machine, is_power_loss=False)
         cluster.scheduler.run_for(0.02)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from kinetic.protocol.records import ReplicaReport, StepRecord
+from kinetic.protocol.records import Member, ReplicaReport, StepRecord
 from kinetic.protocol.routing import Routing
 
 Index = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -137,6 +137,7 @@ class Transfer(Struct, array_like=True, gc=False):
     followers: list[FollowerState]
     stepper: StepperState
     allocator: AllocatorState | None
+    repair_seconds: float  # until the next check of the copies; 0 if some are missing
 
 
 class Handover(_Message):
@@ -149,7 +150,7 @@ class Handover(_Message):
 class Redirect(_Message):
     """Names the successor, who is about to claim the next term."""
 
-    address: str
+    successor: Member
 
 
 # A subscription: from a replica or a relay to its parent. Sums go up, and weights come down.

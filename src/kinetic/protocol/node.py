@@ -155,7 +155,7 @@ class Node:
         elif self._relay:
             self._relay.handle_tick()
         replica.handle_tick(
-            is_leader_silent=not (sync or self._election.is_redirected)
+            is_leader_silent=not (sync or self._election.successor)
             or now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds,
             is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
@@ -171,7 +171,7 @@ class Node:
                 link.deliver_message(message)
             if self.leader and self.leader.is_fenced:
                 self._end_term("it has ended")
-                self._election.suspend_claims(2 * self.context.plan.failure_timeout_seconds)
+                self._election.record_deposal()
             elif self.leader:
                 self.leader.advance()
             if self._relay:
@@ -186,7 +186,7 @@ class Node:
         self._election.suspend_claims(math.inf)
         self._report_deadline = self._host.now + self.context.plan.failure_timeout_seconds
         self.send_due_report()
-        return not self.leader or self.leader.prepare_exit()
+        return self.leader.prepare_exit() if self.leader else not self._election.has_transferred_steps
 
     def check_invariants(self) -> None:
         """Raise `InvariantError` if the state is inconsistent. Only tests call this, since it visits every attempt."""
@@ -234,7 +234,7 @@ class Node:
         self.replica.history.claimed_term = commit_record.term
         self._close_leader_link()
         self._follow_leader(commit_record.term, self.context.member.address)
-        self._election.is_redirected = offer is not None
+        self._election.successor = self.context.member if offer else None
         joins, self._early_joins = self._early_joins, {}
         for link, (message, _) in joins.items():
             self.accept_link(link, message)
@@ -254,26 +254,27 @@ class Node:
         del self._early_joins[link]
         link.close()
 
-    def _follow_leader(self, term: int, address: str, *, is_redirected: bool = False) -> None:
-        if self._election.is_redirected and term == self._leader_term and address != self._leader_address:
+    def _follow_leader(self, term: int, address: str, successor: Member | None = None) -> None:
+        if self._election.successor and term == self._leader_term and address != self._leader_address:
             self._close_leader_link()  # Another replica has claimed the successor's term.
         if self._leader_link and term <= self._leader_term:
             return
         self._close_leader_link()
         self._leader_link = link = self._open_link(address)
-        self._leader_term, self._leader_address, self._election.is_redirected = term, address, is_redirected
+        self._leader_term, self._leader_address, self._election.successor = term, address, successor
+        self._reported_state = None  # The previous leader may have missed the last report.
         link.on_message, link.on_close = self._handle_leader_message, self._handle_leader_close
         inbox = self.replica.inbox
         held = BitMap(inbox.attempts) | inbox.complete if isinstance(inbox, SourceInbox) else BitMap()
         link.send(
-            Join(self.context.stage, self.replica.create_report(has_leader=False), encode_ids(held), is_redirected)
+            Join(self.context.stage, self.replica.create_report(has_leader=False), encode_ids(held), bool(successor))
         )
 
     def _close_leader_link(self) -> None:
         if self._leader_link:
             self._leader_link.close()
         self._leader_link = self._sync = None
-        self._election.is_redirected = False
+        self._election.successor = None
         self.is_idle = False
 
     def _handle_leader_close(self) -> None:
@@ -298,7 +299,7 @@ class Node:
                     self._relay = None
                 elif self._relay:
                     self._relay.handle_sync(message)
-                self._election.is_redirected = False
+                self._election.successor = None
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
                 self._update_share()
@@ -308,7 +309,7 @@ class Node:
             case Handover():
                 if message.transfer:  # Its sender no longer leads.
                     self._close_leader_link()
-                    self._election.is_redirected = True
+                    self._election.successor = self.context.member
                 self._election.accept_offer(self._leader_term, message)
             case Redirect():
-                self._follow_leader(self._leader_term + 1, message.address, is_redirected=True)
+                self._follow_leader(self._leader_term + 1, message.successor.address, message.successor)

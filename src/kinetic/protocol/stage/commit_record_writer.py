@@ -34,7 +34,7 @@ class CommitRecordWriter:
         self._revision: int | None = revision
         self._is_busy = self.is_fenced = False
         self.has_removed_disk = False  # it is fenced because a disk of its newest commit has left the roster
-        self._swapped_at = float("-inf")
+        self.swapped_at = float("-inf")
         self._silent_ticks = 0  # a stall of this process counts as one tick
 
     def get_silence_seconds(self) -> float:
@@ -49,9 +49,7 @@ class CommitRecordWriter:
         self.write_due_commit_record()
 
     def write_due_commit_record(self) -> None:
-        is_due = (
-            self.proposed is not self.confirmed or self._host.now - self._swapped_at >= self._plan.heartbeat_seconds
-        )
+        is_due = self.proposed is not self.confirmed or self._host.now - self.swapped_at >= self._plan.heartbeat_seconds
         if self._is_busy or self.is_fenced or not is_due:
             return
         self._is_busy, commit_record = True, self.proposed
@@ -63,7 +61,7 @@ class CommitRecordWriter:
         def handle_swap(revision: int | None) -> None:
             self._is_busy, self._revision = False, revision
             if revision is None:
-                self._swapped_at = float("-inf")
+                self.swapped_at = float("-inf")
             else:
                 previous, self.confirmed, self._silent_ticks = self.confirmed, commit_record, 0
                 self._stored = commit_record
@@ -73,7 +71,7 @@ class CommitRecordWriter:
                     self._on_saved()
             self.write_due_commit_record()
 
-        self._swapped_at = self._host.now
+        self.swapped_at = self._host.now
         value = msgspec.msgpack.encode(self._describe_commit_record(commit_record))
         guards = list_location_guards(self._stored, commit_record)
         self._host.swap_record(self._key, self._revision, value, handle_swap, guards)

@@ -1,4 +1,4 @@
-"""Finds the stage's leader through the store, and replaces one whose link has closed and whose heartbeat has stopped.
+"""Finds the stage's leader through the store, and replaces one that hands over, fails a probe or stops its heartbeat.
 
 Timeouts decide only when a replica tries. The compare-and-swap decides whether it may, so safety needs no clock.
 """
@@ -49,11 +49,11 @@ class Election:
         self.control = Control()
         self.offered_term = 0  # the term whose leader has asked this replica to take over
         self._offer: Handover | None = None
-        self.is_redirected = False  # it has a link to the successor that its leader has named, and no sync yet
+        self.successor: Member | None = None  # whom the leader has named, until its first sync or a closed link
         self._probe = LeaderProbe(context)
         # A leader whose pass holds the interpreter lock writes no heartbeat, but its links and new dials stay open.
         self.suspected_term = 0  # the term whose leader's link has closed, or who says that it cannot reach the store
-        self._is_busy = self.is_claiming = False
+        self._is_busy = self._was_silent = self.is_claiming = False
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
@@ -62,8 +62,13 @@ class Election:
         self._isolation_timeout, self._saved_at = self._isolation_timeout_min, -math.inf
         self._synced_saved_step = -1  # the highest that a leader has announced
 
+    @property
+    def has_transferred_steps(self) -> bool:
+        """Whether it holds the unsaved steps of a leader, whose term it has yet to claim."""
+        return self._offer is not None and len(self._offer.data) > 0
+
     def record_sync(self, sync: Sync) -> None:
-        self._progress = None
+        self._progress, self._was_silent = None, False
         self._probe.record_sync()
         self._context.witness.record_progress(sync.term, sync.saved_step)
         if (step_count := sync.saved_step - self._synced_saved_step) > 0:
@@ -73,6 +78,10 @@ class Election:
 
     def suspend_claims(self, seconds: float) -> None:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
+
+    def record_deposal(self) -> None:
+        self._probe.record_deposal()
+        self.suspend_claims(2 * self._plan.failure_timeout_seconds)
 
     def accept_offer(self, term: int, offer: Handover) -> None:
         if term > self.offered_term:
@@ -89,7 +98,8 @@ class Election:
         plan, now = self._plan, self._host.now
         # In an outage of the store every replica of the job polls, so those whose leader answers do it slowly.
         period_seconds = plan.heartbeat_seconds * (3 if is_leader_heard else 0.5)
-        if self._is_busy or self.is_claiming or now - self._polled_at < period_seconds:
+        is_due = now - self._polled_at >= period_seconds or (is_leader_silent and not self._was_silent)
+        if self._is_busy or self.is_claiming or not is_due:
             return
         is_slow = self._host.detector.is_slow  # then it lets the others claim the term first
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
@@ -97,7 +107,7 @@ class Election:
             timeout += plan.failure_timeout_seconds
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
-        self._is_busy, self._polled_at = True, now
+        self._is_busy, self._polled_at, self._was_silent = True, now, is_leader_silent
         on_records = partial(self._handle_records, timeout, self._context.witness.progress, is_leader_silent)
         self._host.read_records([self._key, CONTROL_KEY], on_records)
 
@@ -132,36 +142,42 @@ class Election:
             has_failed = is_suspected and is_dead and self._synced_saved_step >= 0 and not commit_record.is_vacant
         else:
             has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
-        if may_claim and commit_record.term == self.offered_term:
-            self._claim_next_term(commit_record, revision, is_dead=False)
+        if (may_claim or self.has_transferred_steps) and commit_record.term == self.offered_term:
+            self._claim_next_term(commit_record, revision)
             return
         self._offer, may_claim = None, may_claim and now >= self._suspended_until
-        if may_claim and ((is_own and not self.is_redirected) or has_failed):
-            self._claim_next_term(commit_record, revision, is_dead=is_dead)
-        elif not (is_own or commit_record.is_vacant):
+        if may_claim and ((is_own and not self.successor) or has_failed):
+            self._claim_next_term(commit_record, revision, commit_record.leader if is_dead else None)
+            return
+        if not (is_own or commit_record.is_vacant):
             self._on_leader(commit_record.term, commit_record.leader.address)
-            if may_claim and (is_suspected or is_silent) and self._is_next(commit_record):
-                self._probe.probe_leader(commit_record, partial(self._claim_early, commit_record, revision))
+        suspect = self.successor if is_own else commit_record.leader
+        if may_claim and suspect and (is_suspected or is_silent) and self._is_next(commit_record):
+            claim_term = partial(self._claim_early, commit_record, revision, suspect)
+            self._probe.probe_process(suspect.address, commit_record.step_seconds, claim_term)
 
     def _is_next(self, record: CommitRecord) -> bool:
         """Return whether this replica may claim a term early. A standby leaves that to the stage's own replicas."""
         has_replica = any(not (item.is_standby or item == record.leader) for item in record.get_members())
-        return not self._context.member.is_standby or (self._synced_saved_step >= 0 and not has_replica)
+        is_allowed = not self._context.member.is_standby or (self._synced_saved_step >= 0 and not has_replica)
+        return is_allowed and not record.is_vacant
 
-    def _claim_early(self, commit_record: CommitRecord, revision: int) -> None:
+    def _claim_early(self, commit_record: CommitRecord, revision: int, deposed: Member) -> None:
         if self._host.now >= self._suspended_until and not self.is_claiming:
-            self._claim_next_term(commit_record, revision, is_dead=True, is_early=True)
+            self._claim_next_term(commit_record, revision, deposed, is_early=True)
 
-    def _claim_next_term(self, record: CommitRecord, revision: int, *, is_dead: bool, is_early: bool = False) -> None:
+    def _claim_next_term(
+        self, record: CommitRecord, revision: int, deposed: Member | None = None, *, is_early: bool = False
+    ) -> None:
         if record.count_uncommitted_terms() + 1 >= UNCOMMITTED_TERMS_MAX:
             raise KineticError(
                 f"{UNCOMMITTED_TERMS_MAX} leaders in a row have saved nothing. Repair the disks, and on a cluster "
                 "run `kinetic recover --force` before you resume."
             )
-        member, deposed = self._context.member, record.leader if is_dead and not record.is_vacant else None
+        member, deposed = self._context.member, None if record.is_vacant else deposed
         # The new leader waits for the listed replicas, and the previous stage dials them.
         replicas = tuple(report for report in record.replicas if report.member != deposed)
-        deposed = None if record.leader.address == member.address else deposed
+        deposed = deposed if deposed and deposed.address != member.address else None
         self._claim_term(
             replace(record, term=record.term + 1, leader=member, replicas=replicas), revision, deposed, is_early
         )
@@ -192,8 +208,6 @@ class Election:
                 if is_early or self._offer:  # The leader's last heartbeat, or another candidate, was first.
                     self.poll_now()
                 return
-            if is_early:
-                self._probe.record_election()
             offer, self._offer = self._offer if record.term == self.offered_term + 1 else None, None
             self._on_elected(record, revision, offer, deposed)
 

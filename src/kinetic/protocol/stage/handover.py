@@ -10,10 +10,15 @@ Large stages, those under `backprop` and exiting leaders save their steps first,
 """
 
 import math
+from collections.abc import Callable
 
-from kinetic.protocol.context import Context
-from kinetic.protocol.messages import Handover
+from kinetic.interfaces import Tensors
+from kinetic.protocol.context import Context, NullLink, ignore_event
+from kinetic.protocol.messages import Handover, Redirect, Transfer
+from kinetic.protocol.records import StageState
 from kinetic.protocol.stage.followers import Follower, Followers
+from kinetic.protocol.standby.pool import StandbyPool
+from kinetic.protocol.version_format import encode_version
 
 _DIRECT_WEIGHTS_BYTES_MAX = 16 << 20  # a state is several times as large, and both ends hold a copy of it
 _WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of weights crosses a network
@@ -21,34 +26,51 @@ _DETECTION_SECONDS = 0.03  # for which a leader has been slow when it learns of 
 
 
 class HandoverCoordinator:
-    def __init__(self, context: Context, followers: Followers) -> None:
-        self._context, self._followers = context, followers
+    def __init__(
+        self, context: Context, followers: Followers, standbys: StandbyPool, on_transfer: Callable[[], None]
+    ) -> None:
+        self._context, self._followers, self._standbys, self._on_transfer = context, followers, standbys, on_transfer
         self.is_leaving = False  # the leader makes no further step
-        self.is_exiting = self.is_transferring = False
+        self.is_exiting = self.is_transferring = self.is_closed = False
         self.successor: Follower | None = None
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
-        self.weights_bytes = 0
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
 
     @property
     def is_overdue(self) -> bool:
         return self._context.host.now - self._offered_at > self._context.plan.failure_timeout_seconds
 
-    @property
-    def is_direct(self) -> bool:
-        """Whether the successor gets the unsaved state. Under `backprop` it may have to recompute the saved one."""
-        return self._context.plan.rule != "backprop" and self.weights_bytes <= _DIRECT_WEIGHTS_BYTES_MAX
-
-    def update_successor(self) -> None:
+    def update_successor(self, weights_bytes: int) -> None:
         """Set `successor` once this leader has been slow for as long as a handover takes."""
         if self.is_leaving:
             return
         now, successor = self._context.host.now, self._find_successor()
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
-        cost_seconds = setup_seconds + self.weights_bytes / _WEIGHTS_BYTES_PER_SECOND
+        cost_seconds = setup_seconds + weights_bytes / _WEIGHTS_BYTES_PER_SECOND
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
-        self.is_leaving = self.successor is not None and not self.is_direct
+        # Under `backprop` the successor may have to recompute the saved version.
+        must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX
+        self.is_leaving = self.successor is not None and must_save
+
+    def transfer_term(self, transfer: Transfer, state: StageState, dump_state: Callable[[], Tensors]) -> None:
+        """End the term once the queued steps have run. If `is_leaving`, they are already saved."""
+        host, successor, is_saved = self._context.host, self.successor, self.is_leaving
+        assert successor
+        self.is_leaving = self.is_transferring = True
+
+        def send_transfer(data: bytes) -> None:
+            if self.is_closed:
+                return
+            host.log_event(f"handing over to {successor.report.member.address} at step {state.step}")
+            for follower in self._standbys.list_followers():
+                link, follower.link = follower.link, NullLink()  # The receiver closes it, or a message might be lost.
+                link.on_message = link.on_close = ignore_event
+                link.send(Handover(transfer, data) if follower is successor else Redirect(successor.report.member))
+            self._on_transfer()
+
+        label = "transfer", self._context.stage, state.step
+        host.run_step(lambda: b"" if is_saved else encode_version(state, dump_state()), send_transfer, label)
 
     def offer_term(self) -> None:
         """Ask a follower to take over from this exiting leader. Every step must be saved."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageOptimizer, Tensors
-from kinetic.protocol.context import Context, NullLink, ignore_event
+from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Link
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.locations import merge_locations
@@ -18,7 +18,6 @@ from kinetic.protocol.messages import (
     Handover,
     Join,
     Kind,
-    Redirect,
     Refusal,
     Report,
     Sync,
@@ -54,7 +53,7 @@ from kinetic.protocol.stage.store_poller import StorePoller, is_stall
 from kinetic.protocol.stage.timekeeper import Timekeeper
 from kinetic.protocol.standby.pool import StandbyPool
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
-from kinetic.protocol.version_format import decode_version, encode_version
+from kinetic.protocol.version_format import decode_version
 
 CreateOptimizer = Callable[[Tensors | None], StageOptimizer]
 ReadInitialState = Callable[[], tuple[StageState, Tensors | None]]
@@ -85,7 +84,8 @@ class Leader:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._create_optimizer, self._keeper, self._history = create_optimizer, keeper, history
         self.term = self._first_term = commit_record.term
-        self._on_transfer, self._transfer = on_transfer, offer.transfer if offer else None
+        self._early_complete = BitMap()  # reported before the allocator exists
+        self._transfer = offer.transfer if offer else None
         self._unsaved_records: list[StepRecord] = []  # of the commits in flight
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._writer = CommitRecordWriter(
@@ -110,7 +110,7 @@ class Leader:
         self._allocator: Allocator | None = None
         self._base = commit_record.commit.state if commit_record.commit else StageState(step=-1)
         self._snapshot = self._base  # the state of the newest commit, confirmed or not
-        self._handover = handover = HandoverCoordinator(context, self.followers)
+        self._handover = handover = HandoverCoordinator(context, self.followers, self.standbys, on_transfer)
         self._poller = StorePoller(
             context,
             self._base.upstream_id,
@@ -132,6 +132,8 @@ class Leader:
         if self._transfer:
             self.standbys.load_state(self._transfer.followers)
             self._awaited_ids.clear()
+            self._repairer.continue_after(self._transfer.repair_seconds)
+            self._writer.swapped_at = self._host.now  # The claim counts as a heartbeat.
         self._loader: Loader | None = None
         if offer and offer.transfer and offer.data:
             self._base, tensors = decode_version(offer.data)
@@ -182,6 +184,7 @@ class Leader:
         if self._writer.has_removed_disk:
             self._keeper.forget_disks()
         self._poller.close()
+        self._handover.is_closed = True
         self._stepper = self._allocator = self._recomputation = None
         self._contributions.clear()
         self._committer.close()
@@ -316,7 +319,7 @@ class Leader:
             else:
                 break
         if self._handover.successor and self._can_transfer(stepper):
-            self._transfer_term(stepper, self._handover.successor)
+            self._transfer_term(stepper)
             return
         # Until its first sync, a follower would run its batches with the previous term's weights.
         is_deferred = (
@@ -342,9 +345,11 @@ class Leader:
         return not commit or commit.state.sequence >= self._base.sequence
 
     def _update_successor(self) -> None:
-        if self._stepper and self._writer.confirmed.commit and not (self._recomputation or self.is_finished):
-            self._handover.weights_bytes = self.publisher.weights_bytes
-            self._handover.update_successor()
+        """A new leader first makes a step, if it has work, so that handovers cannot keep the stage from stepping."""
+        stepper, is_new = self._stepper, self._host.now - self._started_at < self._plan.heartbeat_seconds
+        is_ready = stepper and not (stepper.is_finished or (is_new and stepper.step == self._base.step))
+        if is_ready and self._writer.confirmed.commit and not self._recomputation:
+            self._handover.update_successor(self.publisher.weights_bytes)
 
     def _can_transfer(self, stepper: Stepper) -> bool:
         commit = self._writer.confirmed.commit
@@ -354,31 +359,17 @@ class Leader:
             return self._is_saved(stepper)
         return self._is_base_saved() and commit.state.pinned_cut == stepper.pinned_cut
 
-    def _transfer_term(self, stepper: Stepper, successor: Follower) -> None:
-        handover, allocator, address = self._handover, self._allocator, successor.report.member.address
-        is_direct, handover.is_leaving, handover.is_transferring = not handover.is_leaving, True, True
+    def _transfer_term(self, stepper: Stepper) -> None:
         state, records = self._take_snapshot(stepper, [])
         transfer = Transfer(
             self._first_term,
             self._unsaved_records + records,
             self.standbys.dump_state(),
             stepper.dump_state(),
-            allocator.dump_state(self._host.now) if allocator else None,
+            self._allocator.dump_state(self._host.now) if self._allocator else None,
+            self._repairer.get_due_seconds(),
         )
-
-        def send_transfer(data: bytes) -> None:
-            if self.is_fenced:
-                return
-            self._host.log_event(f"handing term {self.term} over to {address} at step {state.step}")
-            for follower in self.standbys.list_followers():
-                follower.link.on_message = follower.link.on_close = ignore_event
-                follower.link.send(Handover(transfer, data) if follower is successor else Redirect(address))
-                follower.link = NullLink()  # The receiver closes it, since closing may discard a message.
-            self._on_transfer()
-
-        label = "transfer", self._context.stage, state.step
-        dump_state = stepper.optimizer.dump_state
-        self._host.run_step(lambda: encode_version(state, dump_state()) if is_direct else b"", send_transfer, label)
+        self._handover.transfer_term(transfer, state, stepper.optimizer.dump_state)
 
     def _get_last_stall_end(self) -> float:
         is_stall = self._host.now - self._ticked_at > _STALL_TIMEOUTS * self._plan.failure_timeout_seconds
@@ -457,6 +448,9 @@ class Leader:
         if self._context.stage == 0:
             self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._list_pinned_cuts())
             self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
+            self._has_unsaved_completion |= not self._early_complete <= self._allocator.complete
+            for follower in self.followers.members:
+                self._allocator.add_complete(follower, self._early_complete)
             if transfer and transfer.allocator:
                 self._allocator.load_state(transfer.allocator, self._host.now)
         if self._recomputation:
@@ -502,6 +496,7 @@ class Leader:
             allocator.take_back_batches(follower, returned)
         else:
             follower.held = follower.held - returned
+            self._early_complete |= decode_ids(message.complete)
         if has_changed and (follower not in self.standbys.idle or self._update_routing()):
             self._request_syncs()
 
@@ -706,13 +701,13 @@ class Leader:
 
     def _describe_commit_record(self, commit_record: CommitRecord) -> CommitRecord:
         routing, reports = self._router.routing, self.followers.get_reports()
+        if (copy_count := self._repairer.copy_count) is None and self._first_term < self.term:
+            copy_count = commit_record.copy_count
         shares = tuple(count / routing.ends[-1] for count in routing.list_counts()[: len(reports)])
         commit_record = replace(
             commit_record, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue
         )
-        commit_record = replace(
-            commit_record, copy_count=self._repairer.copy_count, step_seconds=self._router.step_seconds
-        )
+        commit_record = replace(commit_record, copy_count=copy_count, step_seconds=self._router.step_seconds)
         commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), time_account=self._timekeeper.account)
         commit_record = replace(commit_record, history_limit=self._compute_history_limit())
         commit_record = replace(commit_record, standbys=self.standbys.list_idle_members())

@@ -9,12 +9,11 @@ import math
 from collections.abc import Callable
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.records import CommitRecord
 
 _TIMEOUT_HEARTBEATS = 2  # longer than the gap between two heartbeats, and than a stalled process needs to answer
 _TIMEOUT_STEPS = 4
 _VERDICT_COUNT_MAX = 2  # until a sync arrives; a killed leader's last swap can defeat the first claim
-_BACKOFF_TIMEOUTS_MAX = 64
+_BACKOFF_TIMEOUTS_MIN, _BACKOFF_TIMEOUTS_MAX = 4, 256
 _BACKOFF_RESET_RATIO = 4
 
 
@@ -22,26 +21,26 @@ class LeaderProbe:
     def __init__(self, context: Context) -> None:
         self._plan, self._host = context.plan, context.host
         self._verdict_count = self._sync_count = 0
-        self._elected_at, self._backoff_seconds = -math.inf, self._plan.failure_timeout_seconds
+        self._deposed_at, self._backoff_seconds = -math.inf, 0.0
         self._is_running = False
 
     def record_sync(self) -> None:
         self._verdict_count, self._sync_count = 0, self._sync_count + 1
 
-    def record_election(self) -> None:
-        """Early elections in quick succession suggest a fault that they do not repair, so each doubles the backoff."""
+    def record_deposal(self) -> None:
+        """This node was replaced as leader although it runs, so probes may be unreliable, and it suspends its own."""
         now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
-        is_repeated = now - self._elected_at < _BACKOFF_RESET_RATIO * self._backoff_seconds
-        seconds = min(2 * self._backoff_seconds, _BACKOFF_TIMEOUTS_MAX * timeout_seconds)
-        self._elected_at, self._backoff_seconds = now, seconds if is_repeated else timeout_seconds
+        is_repeated = now - self._deposed_at < _BACKOFF_RESET_RATIO * self._backoff_seconds
+        seconds = 2 * self._backoff_seconds if is_repeated else _BACKOFF_TIMEOUTS_MIN * timeout_seconds
+        self._deposed_at, self._backoff_seconds = now, min(seconds, _BACKOFF_TIMEOUTS_MAX * timeout_seconds)
 
-    def probe_leader(self, record: CommitRecord, on_failure: Callable[[], None]) -> None:
+    def probe_process(self, address: str, step_seconds: float, on_failure: Callable[[], None]) -> None:
         plan, started_at, sync_count = self._plan, self._host.now, self._sync_count
-        is_allowed = self._verdict_count < _VERDICT_COUNT_MAX and started_at - self._elected_at > self._backoff_seconds
+        is_allowed = self._verdict_count < _VERDICT_COUNT_MAX and started_at - self._deposed_at > self._backoff_seconds
         if self._is_running or not is_allowed:
             return
         # The longer the steps and the commit period are, the more a wrong verdict costs.
-        seconds = min(plan.failure_timeout_seconds, max(_TIMEOUT_STEPS * record.step_seconds, plan.commit_seconds / 2))
+        seconds = min(plan.failure_timeout_seconds, max(_TIMEOUT_STEPS * step_seconds, plan.commit_seconds / 2))
         seconds = max(seconds, _TIMEOUT_HEARTBEATS * plan.heartbeat_seconds)
 
         def handle_answer(is_running: bool) -> None:
@@ -52,4 +51,4 @@ class LeaderProbe:
                 on_failure()
 
         self._is_running = True
-        self._host.probe_process(record.leader.address, seconds, handle_answer)
+        self._host.probe_process(address, seconds, handle_answer)

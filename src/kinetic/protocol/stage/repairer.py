@@ -42,7 +42,7 @@ class Repairer:
         self._asked_at: dict[Member, float] = {}  # of the candidates for a new copy
         self._copy_counts: dict[CommitId, int] = {}
         self._unchecked_id: CommitId | None = None
-        self.is_closed = False
+        self.is_closed = self._skips_wait = False
 
     @property
     def copy_count(self) -> int | None:
@@ -61,6 +61,13 @@ class Repairer:
     def is_lost(self, commit: Commit) -> bool:
         """Return whether no disk answers with a copy of `commit`, so that only a new commit can repair it."""
         return self._deficient_round_count > 1 and self._copy_counts.get(commit.id) == 0
+
+    def get_due_seconds(self) -> float:
+        return 0.0 if self.needs_disks or self._due_at == math.inf else self._due_at - self._host.now
+
+    def continue_after(self, seconds: float) -> None:
+        """Keep the previous leader's schedule, since terms may be shorter than the time between two rounds."""
+        self._due_at, self._skips_wait = self._host.now + seconds, seconds == 0
 
     def record_commit(self, commit_id: CommitId) -> None:
         """Take the disks' answers to the writes of a new commit in place of the next round's."""
@@ -152,7 +159,8 @@ class Repairer:
                 return
         is_deficient = self.copy_count != durable_copies
         self._deficient_round_count = self._deficient_round_count + 1 if is_deficient else 0
-        self._due_at = self._host.now + self._plan.failure_timeout_seconds
+        self._due_at = self._host.now + (0 if self._skips_wait and is_deficient else self._plan.failure_timeout_seconds)
+        self._skips_wait = False
 
     def _handle_copy(self, version: Commit, target: Member, targets: Iterable[Member], result: CopyResult) -> None:
         subject = f"saved step {version.state.step} of stage {self._stage}"

@@ -206,6 +206,7 @@ class Stepper:
         ), records
 
     def dump_state(self) -> StepperState:
+        self._cut_batches.remove_range(0, self.pinned_cut)
         return StepperState(sorted(self.cuts), encode_ids(self._cut_batches), self._host.now - self._feedback_at)
 
     def update_metrics(self) -> None:
