@@ -156,9 +156,9 @@ def test_leader_whose_snapshot_becomes_unreadable_starts_another_term(replica_co
     cluster = start_training(create_cluster(replica_count=replica_count))
     files = cluster.get_leader(1).process.files
     for has_snapshot in (False, True):  # a new one, which no other disk has read yet
-        while bool(files.snapshot) != has_snapshot:
+        while bool(files.snapshots) != has_snapshot:
             cluster.scheduler.run_for(0.001)
-    files.snapshot = None
+    files.snapshots.clear()
     finish_job(cluster)
     assert cluster.commit_records[1].term == 2
 

@@ -59,8 +59,11 @@ class Cluster:
         assert self.copy_version(index, request) == CopyResult(f"worker{index}", f"host{index}")
         np.testing.assert_array_equal(self.load_version(request, index)["tensor"], self.expected)
 
-    def wait_for_cleanup(self):
+    def release_snapshot(self):
         self.leader.release_snapshot(self.snapshot)
+
+    def wait_for_cleanup(self):
+        self.release_snapshot()
         self.loopback.wait_until(lambda: not list(self.directory.rglob("*.partial")))
 
 
@@ -116,7 +119,7 @@ def test_large_version_is_not_held_in_memory(cluster):
     tensors = {"tensor": np.zeros(32 * CHUNK_BYTES, np.uint8)}
     tracemalloc.start()
     try:
-        snapshot = cluster.leader.create_snapshot(7, CommitId(1, 1), StageState(), tensors)
+        snapshot = cluster.snapshot = cluster.leader.create_snapshot(7, CommitId(1, 1), StageState(), tensors)
         sha256 = cluster.loopback.run(cluster.leader.publish_snapshot(snapshot))
         assert not cluster.copy_version(1, CopyRequest(7, CommitId(1, 1), sha256, (), b"", None, ())).error
         assert tracemalloc.get_traced_memory()[1] < 12 * CHUNK_BYTES
@@ -140,7 +143,7 @@ def test_further_copy_and_load_skip_missing_and_damaged_files(cluster, byte_coun
     request = cluster.publish_version(byte_count)
     for index in (0, 1):
         cluster.assert_copy_succeeds(index, request)
-    cluster.leader.release_snapshot()
+    cluster.release_snapshot()
     with cluster.disks[0].get_version_path(7, request.id).open("r+b") as file:
         file.write(b"damage")
     reason = cluster.load_version(request, 0, 2)
@@ -172,7 +175,7 @@ def test_release_ends_a_running_transfer(cluster, monkeypatch):
         copy = asyncio.create_task(cluster.leader.copy_version(cluster.addresses[1], request))
         while not list(cluster.directory.glob("1/versions/*/*.partial")):
             await asyncio.sleep(0.002)
-        cluster.leader.release_snapshot()
+        cluster.release_snapshot()
         while list(cluster.directory.glob("0/versions/*/*.partial")):
             await asyncio.sleep(0.002)
         released.set()
