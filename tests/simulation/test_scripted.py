@@ -121,7 +121,7 @@ def test_unsaved_steps_are_bounded_before_the_first_commit_of_a_restore():
 def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_copies):
     cluster = create_cluster(durable_copies=durable_copies)
     run_with_broken_replica(cluster, stage, fault_name)
-    keeps_leader = fault_name == "full disk" or fault_name.endswith(" stage")
+    keeps_leader = fault_name in ("full disk", "hung pass") or fault_name.endswith(" stage")
     keeps_leader &= not (stage and " or " in fault_name)
     assert cluster.commit_records[stage].term == 2 - keeps_leader
 

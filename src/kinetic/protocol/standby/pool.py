@@ -117,7 +117,7 @@ class StandbyPool:
                 _ACTIVE_PREFERENCE if is_active else 1
             ), item.report.member.host not in hosts
 
-        count_max = deficit + max(0, plan.batches_per_step - plan.replica_count)
+        count_max = max(deficit + plan.batches_per_step - plan.replica_count, -(-deficit // _RETIRED_PER_STANDBY))
         selected: list[Follower] = []
         for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
             if sum(item.report.time_share for item in selected) < deficit:
