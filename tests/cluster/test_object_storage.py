@@ -1,6 +1,7 @@
 """Checkpoints go to and come from a real S3-compatible server."""
 
 import json
+from pathlib import Path
 
 import pytest
 from upath import UPath
@@ -11,6 +12,7 @@ from kinetic.runtime.storage.object_storage import upload_files
 from tests.cluster.support import MICROBATCH_FRAMES, assert_refusal, read_manifest, run_command, wait_until
 from tests.etcd import HOST, reserve_port
 from tests.object_storage import BUCKET, ObjectStorage
+from tests.tar_support import write_shards
 
 FILE_NAMES = sorted([MANIFEST_NAME, *TENSOR_FILE_NAMES])
 
@@ -129,3 +131,37 @@ def test_failed_upload_leaves_nothing_and_overwrites_nothing(server, prefix):
     with pytest.raises(FileAccessError, match=f"cannot write {location}/a"):
         upload_files(location, [("a", [b"second"]), ("b", [b"second"])])
     assert server.client.cat(f"{BUCKET}/{prefix}/*") == {f"{BUCKET}/{prefix}/a": b"first"}
+
+
+TAR_RECIPE = """
+from kinetic.data import Corpus, WebDatasetShards
+from tests.tar_support import decode_sample
+
+def log_sample(sample):
+    with open({log_path!r}, "a") as file:
+        print(sample["__key__"], file=file)
+    features, labels = decode_sample(sample)
+    return features[1:], labels[1:]
+
+def build_corpus():
+    train, validation = (WebDatasetShards(f"{url}/{{name}}.tar", log_sample) for name in ("*", "000"))
+    return Corpus(train, validation, class_count=4)
+"""
+
+
+def test_job_trains_on_shards_in_object_storage_without_a_pass_over_them(server, prefix, create_job, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+    job = create_job(
+        {"data.factory": "recipe:build_corpus", "data.microbatch_frames": 100, "training.total_frames": 20_000}
+    )
+    (job.directory / "shards").mkdir()
+    write_shards(job.directory / "shards", 2000)
+    for path in (job.directory / "shards").iterdir():  # A new SeaweedFS 4.18 can fail concurrent uploads.
+        server.client.put_file(path, f"{BUCKET}/{prefix}/{path.name}")
+    log_path = job.directory / "samples.log"
+    (job.directory / "recipe.py").write_text(TAR_RECIPE.format(url=f"s3://{BUCKET}/{prefix}", log_path=str(log_path)))
+    result = job.run_training()
+    assert result.returncode == 0, result.stderr
+    job.assert_audit_passes()
+    assert 300 < len(set(log_path.read_text().split())) < 700  # The job needs about 430 of the 2,000.
+    assert evaluate_checkpoint(job.final_directory)["accuracy"] > 0.9

@@ -76,6 +76,8 @@ class DataVerifier:
     def _compute_digest(self, exclusions: list[Exclusion]) -> DataDigest:
         if isinstance(self._dataset, ShardDataset):
             return digest_arrays(self._dataset.list_training_files(), exclusions)
+        if self._dataset.is_unindexed:
+            return []
         _ = self._dataset.fingerprint  # calls the factory, which must not count as reading time
         return digest_microbatches(self._dataset, self._map_blocks, exclusions, self._expected.digest)
 

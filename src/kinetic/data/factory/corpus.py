@@ -10,8 +10,8 @@ class Corpus:
     """The training and held-out examples of a job.
 
     Attributes:
-        train: A map-style `torch.utils.data.Dataset` or any other sequence, a Lhotse `CutSet`, or a Hugging Face
-            `Dataset`.
+        train: A map-style `torch.utils.data.Dataset` or any other sequence, a Lhotse `CutSet`, a Hugging Face
+            `Dataset`, `WebDatasetShards` or `SharShards`.
         validation: The held-out examples, of the same kind.
         collate: Turns a list of examples, or a `CutSet`, into `(features, labels[, lengths[, label_lengths]])`, a dict
             with those keys, or the dict of a Hugging Face collator or of Lhotse's `K2SpeechRecognitionDataset`.

@@ -52,7 +52,7 @@ class LhotseSource(Source):
 
     def _list_cuts(self) -> list[Any]:
         with _use_shar_pointers(self._iterators), block_commands():
-            return [_remove_commands(cut) for cut in self._cuts]
+            return [remove_commands(cut) for cut in self._cuts]
 
     def _list_sorted_cuts(self, epoch: int, seed: int) -> list[Any]:
         for iterator in self._iterators:
@@ -120,7 +120,7 @@ class LhotseSource(Source):
         return type(self._cuts).from_cuts(super().fetch_examples(indices))
 
     def collate_examples(self, examples: Any, *, is_time_last: bool, target_kind: TargetKind) -> dict[str, Any]:
-        return _pad_cuts(examples)
+        return pad_cuts(examples)
 
     def get_example_name(self, index: int) -> str:
         return f"cut {self.examples[index].id}"
@@ -198,7 +198,7 @@ def _use_shar_pointers(iterators: list[Any]) -> Iterator[None]:
         reader.TarIterator = iterate_payloads
 
 
-def _remove_commands(cut: Any) -> Any:
+def remove_commands(cut: Any) -> Any:
     if not has_command(cut):
         return cut
     if cut.has_features and not has_command(stripped_cut := cut.drop_recording()):
@@ -215,7 +215,7 @@ def _create_extractor(sample_rate: int) -> Any:
     return lhotse.Fbank(lhotse.FbankConfig(sampling_rate=sample_rate))
 
 
-def _pad_cuts(cuts: Any) -> dict[str, Any]:
+def pad_cuts(cuts: Any) -> dict[str, Any]:
     """Use a cut's stored features, or else Lhotse's default filter bank, and the text of its supervisions."""
     examples = []
     for cut in cuts:

@@ -16,12 +16,13 @@ from kinetic.data.factory.collation import (
     keep_collated_labels,
 )
 from kinetic.data.factory.cuts import LhotseSource
-from kinetic.data.factory.layout import FRAMES_PER_SECOND, PROBE_EXAMPLES, CorpusLayout
+from kinetic.data.factory.layout import FRAMES_PER_SECOND, CorpusLayout
 from kinetic.data.factory.measurement import (
     measure_examples,
 )
 from kinetic.data.factory.purity import require_equal_batches
 from kinetic.data.factory.reader import SplitReader, report_errors
+from kinetic.data.factory.tar.source import TarSchedule, TarSource
 from kinetic.data.sample import ReadWatcher, create_mismatch_error, read_unwatched
 from kinetic.data.schedules import (
     BucketedSchedule,
@@ -50,6 +51,8 @@ class FactoryDataset(CorpusLayout):
     @cached_property
     def _schedule(self) -> Schedule:
         microbatch_frames = self._settings.microbatch_frames
+        if isinstance(self._train.source, TarSource):
+            return TarSchedule(self._train.source, self._probe_frames, microbatch_frames, self._seed)
         if self._lengths is None or self._settings.bucket_clips is False:
             return ShuffledSchedule(self._train.source.example_count, self._frame_count, microbatch_frames, self._seed)
         return BucketedSchedule(self._lengths, microbatch_frames, self._seed)
@@ -242,8 +245,8 @@ class FactoryDataset(CorpusLayout):
         probe = self._first_example
         if self._validation.has_collate or self._target_kind != "targets" or probe.labels.shape[-1] == 1:
             return False
-        count, sizes = self._validation.source.example_count, set()
-        for index in range(0, count, -(-count // PROBE_EXAMPLES)):
+        sizes = set()
+        for index in self._validation.source.list_probe_indices():
             with suppress(ConfigError, DataError, NonFiniteError):  # the evaluation that reads it reports it
                 sizes.add(self._read_examples(self._validation, [index], "measure", index).labels.shape[-1])
         return len(sizes) > 1

@@ -1,5 +1,6 @@
 """The shapes, lengths and label kind of a factory's examples, which a few probed examples and a measurement give."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import NamedTuple
@@ -20,11 +21,13 @@ from kinetic.data.factory.measurement import (
     cache_measurements,
     can_be_clip,
     digest_measurements,
+    measure_example,
     measure_examples,
     measure_labels,
     read_measurements,
 )
 from kinetic.data.factory.reader import SplitReader
+from kinetic.data.factory.tar.source import TarSource
 from kinetic.data.factory.tokenizers import Tokenizer, has_continuation_mark
 from kinetic.data.settings import DataSettings
 from kinetic.data.shuffle import Indices, compute_fingerprint
@@ -32,7 +35,6 @@ from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import IGNORED_LABEL, Batch
 
 FRAMES_PER_SECOND = 100
-PROBE_EXAMPLES = 16
 _WHISPER_SHAPES = ((80, 3000), (128, 3000))
 
 
@@ -100,9 +102,19 @@ class CorpusLayout:
         return self._train.source.example_count
 
     @property
-    def _probe_indices(self) -> range:
-        count = self._train.source.example_count
-        return range(0, count, -(-count // PROBE_EXAMPLES))
+    def is_unindexed(self) -> bool:
+        """Whether the training examples are in tar shards, over which no process makes a pass."""
+        return isinstance(self._train.source, TarSource)
+
+    @property
+    def _probe_indices(self) -> Sequence[int]:
+        return self._train.source.list_probe_indices()
+
+    @cached_property
+    def _probe_frames(self) -> int:
+        """The frames of all probes, from which those of unindexed examples are estimated."""
+        is_clips = self._first_example.lengths is not None or len({item.features.shape for item in self._probes}) > 1
+        return sum(measure_example(self._train, index)[0] if is_clips else 1 for index in self._probe_indices)
 
     def _read_probes(self) -> list[Batch]:
         return [self._train.read_batch([index], "measure", index) for index in self._probe_indices]
@@ -204,6 +216,8 @@ class CorpusLayout:
     @cached_property
     def _measurements(self) -> Indices:
         """A new job measures. Its other processes, and its resumes, take only those same values from the cache."""
+        if self.is_unindexed:
+            raise ConfigError("tar shards are not read in advance; set Corpus.class_count or Corpus.tokenizer")
         settings, reader, count = self._settings, self._train, self._train.source.example_count
         key_values = settings.factory, settings.arguments, "train", count, self._probe_digest, reader.is_time_last
         digest = settings.measurement_digest
@@ -227,8 +241,12 @@ class CorpusLayout:
 
     @cached_property
     def _lengths(self) -> Indices | None:
-        """The frames of each training example, or None if all have one shape and count as one frame."""
+        """The frames of each training example, or None if they are unindexed, or have one shape and count as one."""
         corpus, source = self._corpus, self._train.source
+        if self.is_unindexed:
+            if corpus.lengths is not None or corpus.durations is not None:
+                raise ConfigError("Corpus.lengths and Corpus.durations do not apply to tar shards")
+            return None
         durations = source.read_durations() if corpus.durations is None else corpus.durations
         if corpus.lengths is not None:
             lengths = np.asarray(corpus.lengths, np.float64)
@@ -249,13 +267,16 @@ class CorpusLayout:
 
     @cached_property
     def _frame_count(self) -> int:
+        if self.is_unindexed:
+            return self.example_count * self._probe_frames // len(self._probe_indices)
         return self._train.source.example_count if self._lengths is None else int(self._lengths.sum())
 
     @cached_property
     def feature_count(self) -> int:
         """The last dimension of the features other than time, or 1 for a waveform or for tokens."""
         features = np.moveaxis(self._probes[0].features, self._probes[0].time_axis, 1)
-        is_sequence = features.ndim == 2 and (features.dtype.kind == "i" or self._lengths is not None)
+        has_lengths = self._frame_count > self.example_count if self.is_unindexed else self._lengths is not None
+        is_sequence = features.ndim == 2 and (features.dtype.kind == "i" or has_lengths)
         return 1 if is_sequence else int(features.shape[-1])
 
     @cached_property

@@ -51,7 +51,7 @@ def measure_examples(reader: SplitReader) -> Indices:
     """Return the frames and the result of `measure_labels` for each example."""
     example_count = reader.source.example_count
     print(f"Measuring the {example_count:,} examples of Corpus.{reader.source.name} once.", file=sys.stderr)
-    return np.array([_measure_example(reader, index) for index in range(example_count)], np.int64)
+    return np.array([measure_example(reader, index) for index in range(example_count)], np.int64)
 
 
 def measure_labels(labels: np.ndarray) -> int:
@@ -73,7 +73,7 @@ def can_be_clip(batch: Batch) -> bool:
     return length >= (_WAVEFORM_SAMPLES_MIN if _is_waveform(batch) else 2)
 
 
-def _measure_example(reader: SplitReader, index: int) -> tuple[int, int]:
+def measure_example(reader: SplitReader, index: int) -> tuple[int, int]:
     """Without a collate function, the padding that an example already has counts, because a pass computes on it."""
     batch = reader.read_batch([index], "measure", index)
     length = batch.features.shape[batch.time_axis]

@@ -14,6 +14,8 @@ from kinetic.data.factory.cuts import LhotseSource
 from kinetic.data.factory.manifest_commands import block_commands
 from kinetic.data.factory.seeding import find_generators, iterate_objects, seed_generators
 from kinetic.data.factory.sources import HuggingFaceSource, Source
+from kinetic.data.factory.tar.shards import WebDatasetShards
+from kinetic.data.factory.tar.source import TarSource
 from kinetic.data.factory.tokenizers import Tokenizer
 from kinetic.errors import DataError, KineticError
 from kinetic.interfaces import Batch
@@ -48,6 +50,9 @@ def retry_read(read_batch: Callable[[], Batch]) -> Batch:
 
 def _create_source(examples: Any, name: str) -> Source:
     """Neither library is imported here: an object of its type exists only if the user's code has imported it."""
+    if isinstance(examples, WebDatasetShards):
+        with report_errors(f"opening Corpus.{name}"):
+            return TarSource(examples, name)
     for module, class_name, source_type in (
         ("lhotse", "CutSet", LhotseSource),
         ("datasets", "Dataset", HuggingFaceSource),
@@ -128,7 +133,8 @@ class SplitReader:
                 continue
             with report_errors(f"{type(receiver).__name__}.set_epoch({epoch})"):
                 _call_set_epoch(receiver, epoch, seed, self._generators)
-                if (count := len(self._roots["examples"])) != self.source.example_count:
+                count = len(self._roots["examples"])
+                if not isinstance(self.source, TarSource) and count != self.source.example_count:
                     raise DataError(f"the number of examples changed from {self.source.example_count} to {count}")
             self._epochs_by_id[id(receiver)] = epoch
             self._generators = find_generators(self._roots)  # `set_epoch` may have replaced one

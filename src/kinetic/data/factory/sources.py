@@ -1,6 +1,6 @@
 """Random access to the examples of a sequence or a Hugging Face `Dataset`."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 
 from kinetic.data.factory.collation import TargetKind, pad_examples
 from kinetic.errors import ConfigError, DataError
+
+PROBE_EXAMPLES = 16
 
 
 class Source:
@@ -19,11 +21,16 @@ class Source:
         if not is_indexed or is_stream or isinstance(examples, str | Mapping):
             raise ConfigError(
                 f"Corpus.{name} has the type {type(examples).__name__}; expected one split with len() and integer "
-                "indices, because a microbatch must be readable again after a failure"
+                "indices, because a microbatch must be readable again after a failure. For tar files, use "
+                "kinetic.data.WebDatasetShards"
             )
         self.examples, self.name, self.example_count = examples, name, len(examples)
         if not self.example_count:
             raise DataError(f"Corpus.{name} has no examples")
+
+    def list_probe_indices(self) -> Sequence[int]:
+        """Return evenly spaced examples."""
+        return range(0, self.example_count, -(-self.example_count // PROBE_EXAMPLES))
 
     def fetch_examples(self, indices: list[int]) -> Any:
         if fetch_all := getattr(self.examples, "__getitems__", None):  # as a DataLoader does
