@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from tests.simulation.busy_hosts import CASES, start_cluster
+from tests.simulation.runs import await_checkpoint, check_audit
 
 REPLICA_COUNT = 9
 
@@ -63,3 +64,19 @@ def test_stage_keeps_its_rate_while_a_host_becomes_busy_and_recovers(case, stage
     assert all(count == checkers.forwarded[stage].bit_count() for stage, count in checkers.forward_counts.items())
     routing = cluster.get_leader(stage).process.node.leader.routing
     assert routing.list_counts()[routing.addresses.index(process.address)]
+
+
+@pytest.mark.parametrize("role", ["follower", "relay"])
+@pytest.mark.parametrize(
+    ("case", "stage"), [("exact steps", 0), ("exact steps", 1), ("overlap", 1), ("backprop", 0), ("backprop", 1)]
+)
+def test_others_run_the_batches_of_a_frozen_host_and_a_checkpoint_stays_exact(case, stage, role):
+    """The pause is too short to make the host overdue."""
+    cluster = start_stages(case)
+    cluster.request_checkpoint()
+    cluster.scheduler.run_for(0.2)
+    find_process(cluster, stage, role).pause_for(0.6)
+    assert find_longest_gap(record_step_times(cluster, 1.5)) < 0.2
+    await_checkpoint(cluster)
+    assert not cluster.statistics["missed cuts"]
+    check_audit(cluster)

@@ -1,5 +1,6 @@
 """A worker's place in the job, runs of failures, and links that end in the same process."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -24,6 +25,21 @@ class Context:
     host: Host
     open_link: Callable[[str], Link]  # also to `member.address`
     witness: Witness = field(default_factory=Witness)
+
+
+class Alarm:
+    """Wakes the node for a deadline that often moves, with one timer at a time."""
+
+    def __init__(self, host: Host) -> None:
+        self._host, self._wake_at = host, -math.inf
+
+    def wake_by(self, deadline: float) -> bool:
+        """Return whether `deadline` has passed. If not, wake the node by then, so that the caller asks again."""
+        now = self._host.now
+        if now < deadline < math.inf and not now < self._wake_at <= deadline:
+            self._wake_at = deadline
+            self._host.wake_after(deadline - now)
+        return now >= deadline
 
 
 class Stall:

@@ -77,6 +77,10 @@ class Report(_Message):
     returned: list[Index]  # at the first stage, the batches that it leaves to other replicas
 
 
+class ReportRequest(_Message):
+    """Asks for a report at once."""
+
+
 class Sync(_Message):
     term: int
     first_term: int  # no step of this term or a later one was rolled back
@@ -218,6 +222,7 @@ Message = (
     | Acknowledge
     | Join
     | Report
+    | ReportRequest
     | Sync
     | Assign
     | Handover

@@ -19,6 +19,7 @@ from kinetic.protocol.messages import (
     OpenHop,
     Redirect,
     Report,
+    ReportRequest,
     Subscribe,
     Sync,
     WeightsRequest,
@@ -286,7 +287,7 @@ class Node:
         elif not self.leader:
             self._election.poll_store(is_leader_heard=False)
 
-    def _handle_leader_message(self, message: Sync | Assign | Handover | Redirect) -> None:
+    def _handle_leader_message(self, message: Sync | ReportRequest | Assign | Handover | Redirect) -> None:
         replica = self.replica
         match message:
             case Sync() if message.term < replica.term:
@@ -303,6 +304,9 @@ class Node:
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)
                 self._update_share()
+                self.send_due_report()
+            case ReportRequest():
+                self._reported_at = -math.inf
                 self.send_due_report()
             case Assign() if isinstance(replica.inbox, SourceInbox) and not replica.is_stranded:
                 replica.inbox.handle_assign(message)

@@ -8,7 +8,7 @@ import math
 import statistics
 from collections import deque
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Alarm, Context
 from kinetic.protocol.messages import Sync
 
 _TIMED_STEP_COUNT = 5
@@ -18,11 +18,11 @@ _EXTRA_MIXED_STEPS = 3  # besides the window: the open step, an overlapping one,
 
 class ShareTimer:
     def __init__(self, context: Context) -> None:
-        self._plan, self._host = context.plan, context.host
+        self._plan, self._host, self.alarm = context.plan, context.host, Alarm(context.host)
         self._table: object = None
         self._mixed_step_count = 0
         self._step_seconds = deque[float](maxlen=_TIMED_STEP_COUNT)
-        self._stepped_at = self._wake_at = -math.inf
+        self._stepped_at = -math.inf
 
     def handle_sync(self, sync: Sync) -> None:
         if (table := (sync.routing.version, sync.children)) != self._table:
@@ -40,12 +40,4 @@ class ShareTimer:
         seconds = max(seconds_min, min(seconds_max, step_seconds))
         if self._mixed_step_count:
             seconds = min(seconds, _MIXED_STEP_FRACTION * step_seconds)
-        return self.is_past(started_at + seconds)
-
-    def is_past(self, deadline: float) -> bool:
-        """Return whether `deadline` has passed. If not, wake the node by then."""
-        now = self._host.now
-        if now < deadline and not now < self._wake_at <= deadline:
-            self._wake_at = deadline
-            self._host.wake_after(deadline - now)
-        return now >= deadline
+        return self.alarm.wake_by(started_at + seconds)

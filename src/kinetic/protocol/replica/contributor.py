@@ -179,7 +179,7 @@ class Contributor:
         if self._count_pending_updates() < _PROMPT_UPDATES_MAX:
             return True
         timeout_seconds = min(2 * self._gap_seconds, _GAP_TIMEOUTS_MAX * self._plan.failure_timeout_seconds)
-        return self.timer.is_past(self._claimed_at + timeout_seconds)
+        return self.timer.alarm.wake_by(self._claimed_at + timeout_seconds)
 
     def _measure_gap(self) -> None:
         gaps = [self._gap_seconds, self._longest_gap_seconds, self._host.now - self._claimed_at]

@@ -26,6 +26,8 @@ class Follower:
     synced_at: float | None = None  # of an idle standby
     is_relay: bool = False
     is_silent: bool = False  # its reports are late, although its link is still open
+    is_asked: bool = False  # it has not reported since a `ReportRequest`
+    is_unresponsive: bool = False  # for longer than `StepMonitor` allows
     routed_at: float = -math.inf  # when the routing table last gave it batches
 
     @property
@@ -43,7 +45,7 @@ class Follower:
 
     @property
     def is_slow(self) -> bool:
-        return self.report.is_slow or self.is_silent
+        return self.report.is_slow or self.is_silent or self.is_unresponsive
 
 
 class Followers:

@@ -48,6 +48,7 @@ from kinetic.protocol.stage.recomputation import Recomputation, find_common_cut,
 from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
+from kinetic.protocol.stage.step_monitor import StepMonitor
 from kinetic.protocol.stage.stepper import Stepper, decode_ledgers
 from kinetic.protocol.stage.store_poller import StorePoller, is_stall
 from kinetic.protocol.stage.timekeeper import Timekeeper
@@ -102,6 +103,7 @@ class Leader:
         self.followers = Followers(context)
         self.standbys = StandbyPool(context, self.followers)
         self._timekeeper = Timekeeper(context, commit_record)
+        self._step_monitor = StepMonitor(context)
         self._router = Router(context, commit_record.term)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution]] = deque()
@@ -321,6 +323,9 @@ class Leader:
         if self._handover.successor and self._can_transfer(stepper):
             self._transfer_term(stepper)
             return
+        if len(members := self.followers.members) > 1 and self._step_monitor.check_followers(stepper.step, members):
+            self._update_routing()
+            self._send_syncs()
         # Until its first sync, a follower would run its batches with the previous term's weights.
         is_deferred = (
             self._handover.is_leaving or self._has_unsynced_follower or self._host.now < self._assignment_due_at
@@ -482,6 +487,8 @@ class Leader:
     def _handle_report(self, follower: Follower, message: Report) -> None:
         has_changed = follower.report.time_share != message.replica.time_share
         has_changed |= follower.is_silent or follower.report.is_slow != message.replica.is_slow
+        has_changed |= follower.is_unresponsive
+        follower.is_asked = follower.is_unresponsive = False
         was_leaving = follower.report.load.is_leaving
         has_changed |= was_leaving != message.replica.load.is_leaving
         has_changed |= follower.report.is_full != message.replica.is_full

@@ -82,7 +82,9 @@ class Router:
         stalled = [
             item
             for item in followers
-            if item.is_silent or (item.is_slow and item.report.running_seconds > pass_seconds_max)
+            if item.is_silent
+            or item.is_unresponsive
+            or (item.is_slow and item.report.running_seconds > pass_seconds_max)
             if item.is_relay or now - item.routed_at < plan.failure_timeout_seconds
         ]
         return stalled if any(item.is_present and item not in stalled for item in active) else []
