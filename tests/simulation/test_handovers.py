@@ -170,3 +170,22 @@ def test_lost_copy_of_a_pin_is_repaired_although_terms_are_short():
     del cluster.disks[pin.locations[0]].files[key]
     run_for(cluster, 6)
     assert sum(key in disk.files for disk in cluster.disks.values()) >= cluster.plan.durable_copies
+
+
+def test_transfer_may_take_longer_than_the_failure_timeout():
+    cluster = start_job()
+    cluster.network.filters.append(lambda _, __, message: 3 * (type(message) is Handover))
+    successor = cluster.find_machine(1, is_leader=False)
+    request_handover(cluster, 1)
+    cluster.scheduler.run_for(4)
+    assert cluster.get_leader(1) is successor and cluster.commit_records[1].term == 2
+    assert successor.process.node.leader._first_term == 1
+
+
+def test_leader_backs_off_from_a_successor_that_cannot_write_to_the_store():
+    cluster = start_job(stage_count=1, pass_seconds=0.02)
+    process = cluster.find_machine(0, is_leader=False).process
+    process.hosts[0].swap_record = lambda *items: cluster.scheduler.call_later(0.1, process.queue_event, items[3], None)
+    repeat_handovers(cluster, 0.05, lambda: False)
+    run_for(cluster, 60)
+    assert 2 < cluster.commit_records[0].term < 8

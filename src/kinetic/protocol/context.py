@@ -12,6 +12,8 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Member
 from kinetic.protocol.recovery.witness import Witness
 
+_BACKOFF_RESET_RATIO, _BACKOFF_RATIO_MAX = 3, 64
+
 
 def ignore_event(*_: object) -> None:
     pass
@@ -55,6 +57,20 @@ class Stall:
     def add_failure(self, now: float) -> None:
         self._started_at = now if self._started_at is None else self._started_at
         self.seconds, self.failed_at = now - self._started_at, now
+
+
+class Backoff:
+    """A period after a failure, which doubles if the next failure follows soon."""
+
+    def __init__(self, seconds_min: float) -> None:
+        self._seconds_min, self._seconds, self.ends_at = seconds_min, 0.0, float("-inf")
+
+    def add_failure(self, now: float) -> None:
+        is_repeated = now < self.ends_at + _BACKOFF_RESET_RATIO * self._seconds
+        self._seconds = (
+            min(2 * self._seconds, _BACKOFF_RATIO_MAX * self._seconds_min) if is_repeated else self._seconds_min
+        )
+        self.ends_at = now + self._seconds
 
 
 class NullLink:

@@ -8,7 +8,7 @@ from functools import partial
 from pyroaring import BitMap
 
 from kinetic.interfaces import StageModel, SumReducer
-from kinetic.protocol.context import Context, LocalLink, ignore_event
+from kinetic.protocol.context import Backoff, Context, LocalLink, ignore_event
 from kinetic.protocol.host import Host, Link
 from kinetic.protocol.ledger import EMPTY_IDS, encode_ids
 from kinetic.protocol.messages import (
@@ -35,6 +35,7 @@ from kinetic.protocol.stage.relay import Relay
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 
 _LEADERLESS_TIMEOUTS = 3  # longer than an election, so that a stage keeps its batches through one
+_FAILED_HANDOVER_TIMEOUTS = 4
 _SILENT_HEARTBEATS = 1.6  # syncs are up to a heartbeat and a tick apart
 
 
@@ -65,7 +66,7 @@ class Node:
             read_initial_state=read_initial_state,
             keeper=RosterKeeper(context),
             history=self.replica.history,
-            on_transfer=self._close_leader,
+            on_transfer=self._finish_transfer,
         )
         self._local_messages: deque[tuple[LocalLink, Message | None]] = deque()
         self.leader: Leader | None = None
@@ -75,6 +76,8 @@ class Node:
         self.batch_share = 0.0  # of the stage's batches
         self.on_share_change: Callable[[], None] = ignore_event
         self._election = Election(context, self._follow_leader, self._start_term)
+        self._transferred_term = -1  # the newest that this node has handed over
+        self._handover_backoff = Backoff(_FAILED_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds)
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
         self._early_joins: dict[Link, tuple[Join, float]] = {}  # with their deadlines; they wait for a claim
@@ -140,9 +143,10 @@ class Node:
             self._election.suspend_claims(STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds)
         if replica.is_stranded:
             self._update_share()
-        for link in [link for link, (_, deadline) in self._early_joins.items() if now > deadline]:
-            self._close_early_join(link)
         is_silent = self.is_leader_silent
+        if not (sync and is_silent):  # Otherwise the leader's state may still be arriving.
+            for link in [link for link, (_, deadline) in self._early_joins.items() if now > deadline]:
+                self._close_early_join(link)
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
@@ -233,6 +237,9 @@ class Node:
     ) -> None:
         self.leader = leader = self._create_leader(commit_record, revision, offer=offer, deposed=deposed)
         self.replica.history.claimed_term = commit_record.term
+        if commit_record.term == self._transferred_term + 1:  # The successor has not claimed it.
+            self._handover_backoff.add_failure(self._host.now)
+        leader.suspend_handovers(self._handover_backoff.ends_at)
         self._close_leader_link()
         self._follow_leader(commit_record.term, self.context.member.address)
         self._election.successor = self.context.member if offer else None
@@ -245,6 +252,10 @@ class Node:
         if self.leader:
             self._host.log_event(f"leaving term {self.leader.term}: {reason}", "warning")
             self._close_leader()
+
+    def _finish_transfer(self) -> None:
+        self._transferred_term = self.leader.term if self.leader else -1
+        self._close_leader()
 
     def _close_leader(self) -> None:
         if self.leader:

@@ -86,6 +86,11 @@ class Committer:
         return self.is_idle or (has_space and seconds <= _QUEUE_TIMEOUTS * self._plan.failure_timeout_seconds)
 
     @property
+    def copy_seconds(self) -> float:
+        """An estimate of the time in which a version reaches one other worker; 0 if unknown."""
+        return min(self._durations, default=0) / self._plan.durable_copies
+
+    @property
     def period_seconds_min(self) -> float:
         """The time between commits at which they take their usual share of it."""
         return _PERIOD_DURATIONS * min(self._durations, default=0)

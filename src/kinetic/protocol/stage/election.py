@@ -80,7 +80,7 @@ class Election:
         self._suspended_until = max(self._suspended_until, self._host.now + seconds)
 
     def record_deposal(self) -> None:
-        self._probe.record_deposal()
+        self._probe.backoff.add_failure(self._host.now)
         self.suspend_claims(2 * self._plan.failure_timeout_seconds)
 
     def accept_offer(self, term: int, offer: Handover) -> None:

@@ -33,6 +33,7 @@ class HandoverCoordinator:
         self.is_leaving = False  # the leader makes no further step
         self.is_exiting = self.is_transferring = self.is_closed = False
         self.successor: Follower | None = None
+        self.suspended_until = -math.inf
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
 
@@ -40,14 +41,14 @@ class HandoverCoordinator:
     def is_overdue(self) -> bool:
         return self._context.host.now - self._offered_at > self._context.plan.failure_timeout_seconds
 
-    def update_successor(self, weights_bytes: int) -> None:
+    def update_successor(self, weights_bytes: int, copy_seconds: float) -> None:
         """Set `successor` once this leader has been slow for as long as a handover takes."""
-        if self.is_leaving:
+        if self.is_leaving or self._context.host.now < self.suspended_until:
             return
         now, successor = self._context.host.now, self._find_successor()
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
-        cost_seconds = setup_seconds + weights_bytes / _WEIGHTS_BYTES_PER_SECOND
+        cost_seconds = setup_seconds + max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
         # Under `backprop` the successor may have to recompute the saved version.
         must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX

@@ -213,6 +213,9 @@ class Leader:
         self._handover.offer_term()
         return True
 
+    def suspend_handovers(self, end_time: float) -> None:
+        self._handover.suspended_until = end_time
+
     def should_resign(self) -> bool:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._handover.is_overdue:
@@ -354,11 +357,11 @@ class Leader:
         stepper, is_new = self._stepper, self._host.now - self._started_at < self._plan.heartbeat_seconds
         is_ready = stepper and not (stepper.is_finished or (is_new and stepper.step == self._base.step))
         if is_ready and self._writer.confirmed.commit and not self._recomputation:
-            self._handover.update_successor(self.publisher.weights_bytes)
+            self._handover.update_successor(self.publisher.weights_bytes, self._committer.copy_seconds)
 
     def _can_transfer(self, stepper: Stepper) -> bool:
         commit = self._writer.confirmed.commit
-        if not commit or self._handover.is_exiting or self.control.is_stopped:
+        if not (commit and self._can_save()) or self._handover.is_exiting or self.control.is_stopped:
             return False
         if self._handover.is_leaving:
             return self._is_saved(stepper)

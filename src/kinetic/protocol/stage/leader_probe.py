@@ -5,38 +5,30 @@ at once. The election that follows swaps the revision that was read before the p
 written a heartbeat meanwhile. A wrong verdict is safe, but rolls back the unsaved steps.
 """
 
-import math
 from collections.abc import Callable
 
-from kinetic.protocol.context import Context
+from kinetic.protocol.context import Backoff, Context
 
 _TIMEOUT_HEARTBEATS = 2  # longer than the gap between two heartbeats, and than a stalled process needs to answer
 _TIMEOUT_STEPS = 4
 _VERDICT_COUNT_MAX = 2  # until a sync arrives; a killed leader's last swap can defeat the first claim
-_BACKOFF_TIMEOUTS_MIN, _BACKOFF_TIMEOUTS_MAX = 4, 256
-_BACKOFF_RESET_RATIO = 4
+_BACKOFF_TIMEOUTS = 4
 
 
 class LeaderProbe:
     def __init__(self, context: Context) -> None:
         self._plan, self._host = context.plan, context.host
         self._verdict_count = self._sync_count = 0
-        self._deposed_at, self._backoff_seconds = -math.inf, 0.0
+        # It follows a term that ended although this node was running, which shows that probes are unreliable.
+        self.backoff = Backoff(_BACKOFF_TIMEOUTS * context.plan.failure_timeout_seconds)
         self._is_running = False
 
     def record_sync(self) -> None:
         self._verdict_count, self._sync_count = 0, self._sync_count + 1
 
-    def record_deposal(self) -> None:
-        """This node was replaced as leader although it runs, so probes may be unreliable, and it suspends its own."""
-        now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
-        is_repeated = now - self._deposed_at < _BACKOFF_RESET_RATIO * self._backoff_seconds
-        seconds = 2 * self._backoff_seconds if is_repeated else _BACKOFF_TIMEOUTS_MIN * timeout_seconds
-        self._deposed_at, self._backoff_seconds = now, min(seconds, _BACKOFF_TIMEOUTS_MAX * timeout_seconds)
-
     def probe_process(self, address: str, step_seconds: float, on_failure: Callable[[], None]) -> None:
         plan, started_at, sync_count = self._plan, self._host.now, self._sync_count
-        is_allowed = self._verdict_count < _VERDICT_COUNT_MAX and started_at - self._deposed_at > self._backoff_seconds
+        is_allowed = self._verdict_count < _VERDICT_COUNT_MAX and started_at > self.backoff.ends_at
         if self._is_running or not is_allowed:
             return
         # The longer the steps and the commit period are, the more a wrong verdict costs.
