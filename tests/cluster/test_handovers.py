@@ -6,12 +6,12 @@ import random
 from tests.hooks import handovers
 from tests.promises.jobs import inject_random_fault
 
-TERM_COUNT = int(os.environ.get("KINETIC_TEST_TERM_COUNT", "1000"))
-ROUND_COUNT = max(4, TERM_COUNT // 250)
+HANDOVER_COUNT = int(os.environ.get("KINETIC_TEST_HANDOVER_COUNT", "1000"))
+ROUND_COUNT = max(4, HANDOVER_COUNT // 250)
 
 
-def count_terms(commit_records):
-    return sum(record.term - record.epoch for record in commit_records.values())
+def count_handovers(commit_records):
+    return sum(record.handover_count for record in commit_records.values())
 
 
 def test_promises_hold_under_continual_handovers(create_job):
@@ -21,8 +21,8 @@ def test_promises_hold_under_continual_handovers(create_job):
     command = job.start_training()
     with job.check_promises():
         for index in range(1, ROUND_COUNT + 1):
-            count = index * TERM_COUNT // ROUND_COUNT
-            job.wait_for_commit_records(lambda commit_records, count=count: count_terms(commit_records) >= count)
+            count = index * HANDOVER_COUNT // ROUND_COUNT
+            job.wait_for_commit_records(lambda commit_records, count=count: count_handovers(commit_records) >= count)
             job.export_checkpoint(f"checkpoint-{index}")
             inject_random_fault(job.run, command.process.pid, generator, 2.0)
             job.wait_for_progress()

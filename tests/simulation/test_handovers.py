@@ -60,6 +60,7 @@ def test_continual_handovers_repeat_no_pass_miss_no_cut_and_keep_saving(rule):
     assert measure_longest_gap(cluster, 1, 2) < 0.5
     assert count_terms(cluster) > 40 and len(cluster.checkpoints) == 4
     assert not cluster.statistics["missed cuts"]
+    assert all(record.term == 1 + record.handover_count for record in cluster.commit_records.values())
     assert max(cluster.checkers.forward_counts.values()) <= cluster.checkers.issued_count
     check_audit(cluster)
 

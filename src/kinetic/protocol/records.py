@@ -210,6 +210,7 @@ class CommitRecord(Struct, frozen=True):
     inexact_cut: int = 0  # the operator has accepted inexact replays until `common_cut` reaches this one
     epoch: int = 0  # the term of the last recovery
     restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
+    handover_count: int = 0  # of the terms that began with a slow or retired leader's `Transfer`, not an election
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     standbys: tuple[Member, ...] = ()  # the idle ones; `replicas` has the active ones

@@ -178,9 +178,9 @@ class Election:
         # The new leader waits for the listed replicas, and the previous stage dials them.
         replicas = tuple(report for report in record.replicas if report.member != deposed)
         deposed = deposed if deposed and deposed.address != member.address else None
-        self._claim_term(
-            replace(record, term=record.term + 1, leader=member, replicas=replicas), revision, deposed, is_early
-        )
+        is_handover = record.term == self.offered_term and self._offer is not None and self._offer.transfer is not None
+        record = replace(record, term=record.term + 1, handover_count=record.handover_count + is_handover)
+        self._claim_term(replace(record, leader=member, replicas=replicas), revision, deposed, is_early)
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""
