@@ -7,7 +7,8 @@ from pathlib import Path
 import psutil
 
 from kinetic.protocol.replica.passes import Passes
-from kinetic.protocol.stage.router import Router
+from kinetic.protocol.routing import divide_batches
+from kinetic.protocol.stage.divider import Divider
 from tests.hooks import create_hook_environment
 
 _DIRECTORY_VARIABLE = "KINETIC_TEST_KILL_DIRECTORY"
@@ -46,12 +47,13 @@ def install_kill_in_pass() -> None:
 
         run_forward(passes, attempt, *arguments[:-1], handle_result)
 
-    def divide_cycle_with_target(router, followers, capacities, divide_cycle=Router._divide_cycle):
+    def divide_cycle_with_target(divider, followers, active, divide_cycle=Divider.divide_cycle):
         """On a loaded machine a worker may get no batches, so shares are equal while one is waiting to be killed."""
-        if any(psutil.pid_exists(int(path.name.removeprefix("kill-"))) for path in directory.glob("kill-*")):
-            equal = [float(item.is_present and not item.report.member.is_standby) for item in followers]
-            capacities = equal if any(equal) else capacities
-        return divide_cycle(router, followers, capacities)
+        equal = [float(item.is_present and not item.report.member.is_standby) for item in followers]
+        paths = directory.glob("kill-*")
+        if any(equal) and any(psutil.pid_exists(int(path.name.removeprefix("kill-"))) for path in paths):
+            return divide_batches(divider._cycle_batches, equal)
+        return divide_cycle(divider, followers, active)
 
-    Router._divide_cycle = divide_cycle_with_target
+    Divider.divide_cycle = divide_cycle_with_target
     Passes.__init__, Passes.run_forward = store_stage, run_logged_forward
