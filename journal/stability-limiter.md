@@ -39,3 +39,21 @@ so every rule is near its equilibrium by then. The rule fell less than in 0.3.1 
 
 So the code did not change. The test now has no weight decay, and a second one requires the old recipe to stay below backpropagation.
 A weight decay of 0.01 was tried first; one seed fell by 0.0148.
+
+## Short jobs with SGD
+
+A perceptron of five layers with Nesterov momentum, 300 steps and 0.3 of its tuned rate ended at 1.41, and at 1.21 under whitened backpropagation. It was still leaving its
+first plateau. Whitening shortened the gradient, and the floor on the step is relative to the optimizer's step *of that gradient*. AdamW hides this, and SGD does not.
+Each whitened gradient now keeps its length, which had made SGD diverge before there was a limiter.
+
+| Change | That job | At its tuned rate | The regression at 1x; 3x, 600 steps |
+|---|---|---|---|
+| None | 1.41 | 1.09 | |
+| The full rate for a weak head (not kept) | 1.23 | 1.02 | 0.80; 0.15 |
+| **The gradient keeps its length** | **0.94** | **0.82** | |
+| Both | 0.82 | 0.80 | 0.49; 0.17 |
+
+## Coupled weight decay
+
+SGD and Adam added their decay after the whitening, so a ridge regression ended 8% from PyTorch's weights, and 16% with a step hook. The decay is now added before the
+transform and subtracted after it, which leaves the optimizer's groups as they are. Both are within 3%. No attribute says whether another class couples its decay.

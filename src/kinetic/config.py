@@ -54,7 +54,7 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Buffered bytes above which a replica holds further batches in files, so that `buffer_bytes` may exceed its memory.
     # None: the part of the default buffer that is meant for memory (journal/spilling.md).
     spill_threshold_bytes: Size | None = None
-    max_unsaved_steps: PositiveInt = 1000
+    max_unsaved_steps: PositiveInt | None = None  # None: 1,000, plus the longest lead under the synthetic rule
     # The backlog at a boundary from which its sender also passes its head's gradient upstream. None turns that off.
     interim_backlog_steps: PositiveInt | None = 10
     record_bytes: Size = "256MiB"  # step records that each disk keeps

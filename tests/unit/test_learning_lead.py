@@ -45,13 +45,13 @@ def build_perceptron():
     return [nn.Sequential(nn.Linear(16, 64), nn.ReLU()), nn.Linear(64, 8)]
 
 
-@pytest.mark.parametrize("outage_step", [205, 300, 500])
-def test_stage_from_random_weights_learns_from_its_head_in_an_outage_after_the_warm_up(outage_step):
+@pytest.mark.parametrize("outage_step", [5, 50, 205, 500])
+def test_stage_from_random_weights_learns_from_its_head_in_an_outage_after_its_first_true_gradient(outage_step):
     dataset = SmoothRegression(1 / 3)
     model = build_model(2, dataset, model={"factory": f"{__name__}:build_perceptron"}, learning_rate=0.01)
     chain, head_losses = Chain(model, 40_000, lambda stage, step: 2 if step < outage_step else 10**6), []
     while chain.step < outage_step + 600:
-        assert chain.optimizers[0].get_lead_limit().covers_outage == (chain.step >= 200)
+        assert chain.optimizers[0].get_lead_limit().covers_outage == (chain.step > 2)
         chain.run_step()
         if chain.step == outage_step + 300:
             weights = chain.get_parameters()["0.0.weight"].copy()

@@ -5,6 +5,7 @@ import pytest
 import torch
 from torch import nn
 
+from benchmarks.quality.tasks import open_task
 from kinetic.learning.limiter import FACTOR_MIN, GradientLimiter
 from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, measure_loss
@@ -55,3 +56,17 @@ def test_sgd_at_an_excessive_rate_ends_below_the_loss_of_backpropagation(learnin
         for rule, steps in (("backprop", 0), ("synthetic", 3))
     )
     assert loss <= reference_loss < 0.05
+
+
+def build_deep_perceptron():
+    stages = [*(nn.Sequential(nn.Linear(width, 96), nn.ReLU()) for width in (16, 96, 96, 96)), nn.Linear(96, 10)]
+    return Pipeline(stages, create_optimizer=lambda parameters, rate: torch.optim.SGD(parameters.values(), rate, 0.9))
+
+
+def test_short_job_with_sgd_at_a_low_rate_leaves_its_plateau_as_soon_as_backpropagation():
+    dataset, settings = open_task("depth", None, 0, 128, 300), {"factory": f"{__name__}:build_deep_perceptron"}
+    reference_loss, loss = (
+        measure_loss(build_model(5, dataset, model=settings, rule=rule, learning_rate=0.04), dataset, 300, get_delay)
+        for rule, get_delay in (("backprop", lambda _: 0), ("synthetic", lambda _: 3))
+    )
+    assert loss <= 1.03 * reference_loss

@@ -3,7 +3,7 @@
     python -m benchmarks.quality.suite --archive spoken-digits.tar 'lag=none,late_last,moving,outage seed=0,1,2'
 
 An argument is a grid of `key=value,value`. `task` names a task of tasks.toml, and defaults to all of them. `lag` is a
-name of `benchmarks.schedules` or "outage" for a run on workers, or the delay in steps for a run in one process.
+name of `benchmarks.schedules`, "outage" or "early_outage" for workers, or the delay in steps for one process.
 `length` multiplies the step count, a key with a dot is a job setting, and any other key is a label.
 Finished runs are reused.
 """
@@ -50,7 +50,7 @@ def print_table(jobs: list[Options], results: dict[str, Measurements]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("grids", nargs="+")
-    parser.add_argument("--archive", type=Path, help="a tar file of the spoken digits, which three tasks need")
+    parser.add_argument("--archive", type=Path, help="a tar file of the spoken digits, which four tasks need")
     parser.add_argument("--directory", type=Path, default=Path("runs/suite"), help="holds the shards and results.jsonl")
     parser.add_argument("--processes", type=int, default=1, help="the number of concurrent jobs")
     arguments = parser.parse_args()

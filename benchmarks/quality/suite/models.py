@@ -10,6 +10,7 @@ from torch import Tensor, nn, optim
 from torch.nn import functional
 
 from benchmarks.quality.suite.data import BAND_COUNT, CONTEXT_LENGTH, WINDOW_LENGTH
+from benchmarks.sequence_task import build_stages as build_conformer
 from kinetic.pytorch import Pipeline
 
 _WIDTH, _CHARACTER_COUNT, _TOKEN_COUNT = 48, 128, 11
@@ -116,6 +117,7 @@ _MODELS: dict[str, Callable[[], Sequence[nn.Module]]] = {
     "transformer": _build_transformer,
     "convolutions": _build_convolutions,
     "lstm": _build_lstm,
+    "conformer": partial(build_conformer, 2 * BAND_COUNT, _TOKEN_COUNT, width=32, block_count=4),
 }
 _OPTIMIZERS: dict[str, Callable[[list[nn.Parameter], float], Any]] = {
     "sgd": partial(optim.SGD, momentum=0.9),
@@ -133,4 +135,4 @@ def build_pipeline(model: str, optimizer: str | None = None) -> Pipeline:
         return _OPTIMIZERS[optimizer or ""](list(parameters.values()), rate)
 
     stages = list(_MODELS[model]())
-    return Pipeline(stages, create_optimizer=create_optimizer if optimizer else None, pass_lengths=False)
+    return Pipeline(stages, create_optimizer=create_optimizer if optimizer else None, pass_lengths=model == "conformer")

@@ -1,5 +1,6 @@
 """Trains one job of the suite, in one process or on running workers."""
 
+import math
 import os
 import signal
 import statistics
@@ -24,7 +25,7 @@ from kinetic.runtime.run import Run
 
 Measurements = dict[str, float]
 _POLL_SECONDS, _SCHEDULE_SECONDS = 0.05, 3600
-_CUT_OFF_PROGRESS, _STALL_SECONDS = 0.4, 5.0
+_OUTAGE_PROGRESS, _STALL_SECONDS = {"outage": 0.4, "early_outage": 0.005}, 5.0
 
 
 def open_job(config: api.JobConfig) -> tuple[Model, Dataset]:
@@ -57,18 +58,18 @@ def train_in_process(config: api.JobConfig, delay_steps: int) -> Tensors:
 
 
 def train_on_workers(config: api.JobConfig, lag: str, directory: Path) -> tuple[Tensors, Measurements]:
-    """`lag` is a name of `benchmarks.schedules`, or "outage". The run must pass the audit."""
+    """`lag` is a name of `benchmarks.schedules`, "outage" or "early_outage". The run must pass the audit."""
     measurements, leads = Measurements(), [0]
     with launch_local_run(config, directory / "run", sys.path, None) as (run, check_health):
         start_time, plan = wait_for_start(run, check_health), run.plan
         while len(get_pids(run)) < plan.stage_count * plan.replica_count:
             check_health()
-        with nullcontext() if lag == "outage" else _inject_lag(run, lag, config.training.seed):
+        with nullcontext() if lag in _OUTAGE_PROGRESS else _inject_lag(run, lag, config.training.seed):
             while not run.is_complete(commit_records := run.read_commit_records()):
                 check_health()
                 record = commit_records[0]
                 leads.append(record.step - record.feedback_step)
-                if lag == "outage" and not measurements and record.step >= _CUT_OFF_PROGRESS * plan.step_count:
+                if not measurements and record.step >= _OUTAGE_PROGRESS.get(lag, math.inf) * plan.step_count:
                     measurements["outage_steps"] = _stop_last_stage(run, check_health)
                 time.sleep(_POLL_SECONDS)
         measurements |= {"seconds": time.time() - start_time, "lead_steps": statistics.median(leads)}

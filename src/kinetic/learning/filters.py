@@ -6,25 +6,21 @@ removes its share of that sum. Every estimate is still subtracted exactly once, 
 the filter's time constant (journal/learning-trust.md).
 """
 
-import math
-
 import numpy as np
 
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, copy_tensors
 
-MEMORY_DELAYS = 6.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
-MEMORY_STEPS_MIN = 150.0
+_MEMORY_DELAYS = 6.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
+_MEMORY_STEPS_MIN = 150.0
 # A later correction loses weight in proportion, because corrections form a feedback loop with that delay.
 FULL_WEIGHT_STEPS = 250.0
-_BANK_COUNT = 16
 
 
 class CorrectionFilter:
     """Holds the vectors and counts their rows; the caller does the vector arithmetic with the shares it is given.
 
-    All corrections share one vector. Their rows are counted in banks whose time constants are powers of two apart, and
-    the banks' total release sets the share of the vector that a step releases.
+    The time constant follows the newest arrivals, so the corrections of a backlog are soon forgotten once it has ended.
     """
 
     def __init__(self, size: int, name: str) -> None:
@@ -33,11 +29,11 @@ class CorrectionFilter:
         self.estimate_rows = 0.0
         self._arrived_rows = 0.0  # whose estimates are still to be removed
         self.weighted_rows = 0.0  # the same, each with the weight of its correction
-        self._bank_rows: list[float] = []
+        self._correction_rows, self._release_rate = 0.0, 1 / _MEMORY_STEPS_MIN
 
     @property
     def is_used(self) -> bool:
-        return bool(self.estimate_rows or self._bank_rows)
+        return bool(self.estimate_rows or self._correction_rows)
 
     @property
     def awaiting_rows(self) -> float:
@@ -49,16 +45,22 @@ class CorrectionFilter:
         weight *= FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
         self._arrived_rows += row_count
         self.weighted_rows += weight * row_count
-        self.count_correction(row_count, delay_steps)
+        self._correction_rows += row_count
+        if row_count:
+            rate = _compute_release_rate(delay_steps)
+            self._release_rate += row_count / self._arrived_rows * (rate - self._release_rate)
         return weight
 
-    def count_correction(self, row_count: float, delay_steps: float) -> None:
-        ratio = min(max(1.0, MEMORY_DELAYS * delay_steps / MEMORY_STEPS_MIN), 2.0 ** (_BANK_COUNT - 2))
-        index = int(math.log2(ratio))
-        faster_share = 2 ** (index + 1) / ratio - 1  # the two banks' rates average to the requested one
-        self._bank_rows += [0.0] * (index + 2 - len(self._bank_rows))
-        self._bank_rows[index] += faster_share * row_count
-        self._bank_rows[index + 1] += (1 - faster_share) * row_count
+    def load_bias(self, bias: Array, delay_steps: float, step_rows: float) -> None:
+        """Continue from a mean correction a row, with `delay_steps` of feedback outstanding."""
+        self._release_rate = _compute_release_rate(delay_steps)
+        self._correction_rows, self.estimate_rows = step_rows / self._release_rate, delay_steps * step_rows
+        np.multiply(bias, self._correction_rows, self.corrections)
+        np.multiply(bias, -self.estimate_rows, self.estimates)  # near convergence, S cancels the bias
+
+    def compute_release_weight(self, step_rows: float) -> float:
+        """Return the factor that limits a release to `step_rows`. More would reverse the estimates, not cancel them."""
+        return step_rows / max(step_rows, self._release_rate * self._correction_rows)
 
     def advance_step(self, arrival_share: float, step_fraction: float = 1.0) -> tuple[float, float, float]:
         """Take `arrival_share` of the arrivals. Return the shares of `estimates` to remove and to subtract from
@@ -69,23 +71,30 @@ class CorrectionFilter:
         self.estimate_rows -= removed_rows
         self._arrived_rows *= 1 - arrival_share
         self.weighted_rows *= 1 - arrival_share
-        total_rows = sum(self._bank_rows)
-        self._bank_rows = [
-            rows - step_fraction * rows / (MEMORY_STEPS_MIN * 2**index) for index, rows in enumerate(self._bank_rows)
-        ]
-        return estimate_share, subtracted_share, total_rows and 1 - sum(self._bank_rows) / total_rows
+        release_share = step_fraction * self._release_rate
+        self._correction_rows *= 1 - release_share
+        return estimate_share, subtracted_share, release_share
 
     def dump_state(self) -> Tensors:
         if not self.is_used:
             return {}
-        rows = np.array([self.estimate_rows, self._arrived_rows, self.weighted_rows, *self._bank_rows])
-        return self._get_vectors() | {f"predictor/{self._name}/rows": rows}
+        rows = np.array([self.estimate_rows, self._arrived_rows, self.weighted_rows, self._correction_rows])
+        prefix = f"predictor/{self._name}"
+        return self._get_vectors() | {f"{prefix}/rows": rows, f"{prefix}/rate": np.array([self._release_rate])}
 
     def load_state(self, state: Tensors) -> None:
+        """Formats 1 to 4 have no rate, and count the rows of the corrections in several parts."""
         if (rows := state.get(f"predictor/{self._name}/rows")) is not None:
-            self.estimate_rows, self._arrived_rows, self.weighted_rows, *self._bank_rows = rows.tolist()
+            self.estimate_rows, self._arrived_rows, self.weighted_rows, *correction_rows = rows.tolist()
+            self._correction_rows = sum(correction_rows)
+            if (rate := state.get(f"predictor/{self._name}/rate")) is not None:
+                self._release_rate = rate.item()
             copy_tensors(state, self._get_vectors())
 
     def _get_vectors(self) -> dict[str, Array]:
         prefix = f"predictor/{self._name}"
         return {f"{prefix}/estimates": self.estimates, f"{prefix}/corrections": self.corrections}
+
+
+def _compute_release_rate(delay_steps: float) -> float:
+    return 1 / max(_MEMORY_STEPS_MIN, _MEMORY_DELAYS * delay_steps)

@@ -40,6 +40,10 @@ class LeadController:
         """It is at least 1, so no step waits for the gradients of its own batches."""
         return self._state.limit_steps
 
+    @property
+    def has_measurement(self) -> bool:
+        return self._state.step_count > 0
+
     def observe_gradient(self, gap: float, loss: float, delay_steps: float, step_count: float) -> None:
         """Give the values the weight of `step_count` steps."""
         state = self._state

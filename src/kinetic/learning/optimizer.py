@@ -12,7 +12,6 @@ from kinetic.interfaces import Arrival, LeadLimit, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import STATE_NAME as _DIVERGENCE_NAME
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
-from kinetic.learning.filters import MEMORY_DELAYS, MEMORY_STEPS_MIN
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
 from kinetic.learning.limiter import GradientLimiter
@@ -322,14 +321,14 @@ class FlatOptimizer:
         return not self._stage.layout.size or (is_released and rule.is_head_useful)
 
     def _covers_outage(self) -> bool:
-        """A stage that skips its warm-up from true gradients learns features that later stages cannot use."""
-        return self._stage.has_random_weights and self._averages.release_factor > 0
+        """The wait for a job's first true gradient is no outage: the later stages may still be building the model."""
+        return self._stage.has_random_weights and (self._averages.release_factor > 0 or self._lead.has_measurement)
 
     def _get_phase_factor(self) -> float:
         return max(USEFUL_TRUST, self._averages.release_factor) if self._stage.layout.size else 1.0
 
     def _get_trust(self, rule: SyntheticRule) -> float:
-        """In an outage, a stage from random weights follows even a weak head, as soon as that has had its warm-up."""
+        """In an outage, a stage from random weights follows even a weak head, or one that is in its warm-up."""
         if self._is_head_followed(rule):
             return rule.trust * self._get_phase_factor()
         is_outage = self._averages.delay_steps > self._lead.limit_steps + _OUTAGE_MARGIN_STEPS
@@ -417,7 +416,7 @@ class FlatOptimizer:
             copy_tensors(state, views)
             self._head_updater.load_state(state)
             bias = Layout({"late_bias": (len(self._weights),)}).join_tensors(state, "predictor/")
-            self._rule.load_bias(bias, max(MEMORY_STEPS_MIN, MEMORY_DELAYS * delay_steps), delay_steps, step_rows)
+            self._rule.load_bias(bias, delay_steps, step_rows)
 
 
 def estimate_state_bytes(layout: Layout, head_size: int) -> int:

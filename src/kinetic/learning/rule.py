@@ -182,14 +182,17 @@ class SyntheticRule:
         arrival_share = _ARRIVAL_SHARE if trust else self._select_share(statistics, tolerated_steps - lead_steps)
         arrivals.row_count *= 1 - arrival_share
         arrivals.weighted_rows *= 1 - arrival_share
+        first_factor, second_factor = (
+            bias_factor * item.compute_release_weight(statistics.row_count) for item in (first, second)
+        )
         estimate_share, subtracted_share, release_share = first.advance_step(arrival_share, synthetic_share)
         native.mix_gradient(
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
             *(estimate_share, subtracted_share, arrival_share, correction_weight, release_share),
-            *(synthetic_factor, bias_factor, total_weight and late_rate / total_weight),
+            *(synthetic_factor, first_factor, total_weight and late_rate / total_weight),
         )
         if second.is_used:
-            shares = (*second.advance_step(1.0), synthetic_share * bias_factor)
+            shares = (*second.advance_step(1.0), synthetic_share * second_factor)
             native.release_corrections(gradient, second.estimates, second.corrections, *shares)
         if self._true_weight:
             step_trust /= math.sqrt(1 + lead_steps / LEAD_STEPS)
@@ -213,13 +216,8 @@ class SyntheticRule:
         self._first.load_state(state)
         self._second.load_state(state)
 
-    def load_bias(self, bias: Array, memory_steps: float, delay_steps: float, step_rows: float) -> None:
-        """Continue from a mean correction a row, with `delay_steps` of feedback outstanding."""
-        first = self._first
-        np.multiply(bias, memory_steps * step_rows, first.corrections)
-        first.count_correction(memory_steps * step_rows, delay_steps)
-        first.estimate_rows = delay_steps * step_rows
-        np.multiply(bias, -first.estimate_rows, first.estimates)  # near convergence, S cancels the bias
+    def load_bias(self, bias: Array, delay_steps: float, step_rows: float) -> None:
+        self._first.load_bias(bias, delay_steps, step_rows)
 
     def _select_share(self, statistics: Statistics, spare_steps: float) -> float:
         """Return the share of the waiting gradients that is one step's worth, and leaves at most `spare_steps`."""

@@ -11,7 +11,7 @@ _BATCH_FRAMES_MAX = 1024
 _COMMITTED_BYTES_PER_SECOND = 10e6  # copying and hashing these takes up to a tenth of a core (journal/pytorch-cost.md)
 _COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
-_STALENESS_STEPS = 2000
+_STALENESS_STEPS, _UNSAVED_STEPS = 2000, 1000
 _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4
 _TREE_REPLICAS_MIN = 8
 _ADVANCE_PIN_COUNT_MAX = 24
@@ -138,7 +138,7 @@ def create_plan(
         allows_old_weights=_allows_old_weights(config),
         outruns_slower_stages=has_explicit_limit,
         allows_shedding=_has_lookahead(config),
-        max_unsaved_steps=limits.max_unsaved_steps,
+        max_unsaved_steps=limits.max_unsaved_steps or _UNSAVED_STEPS,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
         commit_seconds=cluster.commit_seconds or commit_seconds,
@@ -152,6 +152,9 @@ def create_plan(
         and not needs_sole_replica,
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )
+    if plan.has_predictor(0) and not limits.max_unsaved_steps:
+        # The earlier stages may be unable to save without the disks of a stage that is cut off.
+        plan = replace(plan, max_unsaved_steps=_UNSAVED_STEPS + plan.get_staleness_limit(0))
     return replace(plan, advance_pin_count=_count_advance_pins(plan, state_bytes))
 
 

@@ -4,10 +4,11 @@ import math
 import zlib
 from collections.abc import Mapping, Sequence
 from functools import partial
+from itertools import compress
 
 import numpy as np
 import torch
-from torch import nn
+from torch import nn, optim
 from torch.optim import Optimizer
 
 from kinetic.backends.pytorch.optimizer_factory import (
@@ -27,6 +28,12 @@ from kinetic.learning.layout import Array, Layout
 from kinetic.learning.schedule import StepRate, has_whitening, select_lookahead_steps
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.wire import check_finite
+
+# These add `weight_decay` times the weights to the gradient, unless they have `decoupled_weight_decay`.
+_COUPLED_CLASSES = (
+    *(optim.ASGD, optim.Adadelta, optim.Adagrad, optim.Adam, optim.Adamax),
+    *(optim.NAdam, optim.RAdam, optim.RMSprop, optim.SGD),
+)
 
 
 class TorchUpdater:
@@ -126,7 +133,17 @@ class TorchUpdater:
         for parameter, view in self._gradients:
             if id(parameter) in owned_ids and parameter.grad is not view and parameter.grad is not None:
                 parameter.grad = view.copy_(parameter.grad.detach())  # a hook has assigned another tensor
-        transforms.pop()([id(parameter) in owned_ids for parameter, _ in self._gradients])
+        # The decay must be transformed with the gradient, or their balance changes. The optimizer adds it afterwards.
+        _add_coupled_decay(optimizer, 1)
+        is_owned = [id(parameter) in owned_ids for parameter, _ in self._gradients]
+        # Whitening shortens a gradient, which would lower the rate of an optimizer that follows its length.
+        views = [] if self.is_scale_invariant else [view for _, view in compress(self._gradients, is_owned)]
+        norms = [view.norm().item() for view in views]
+        transforms.pop()(is_owned)
+        for view, norm in zip(views, norms, strict=True):
+            if 0 < (whitened_norm := view.norm().item()) < norm:
+                view *= norm / whitened_norm
+        _add_coupled_decay(optimizer, -1)
 
     def dump_state(self) -> Tensors:
         tensors = {name: values for state in self._states for name, values in state.dump_state().items()}
@@ -142,3 +159,14 @@ class TorchUpdater:
             optimizer_state.load_state(state)
         with self._shared.acquire_objects():
             load_objects(self.stateful, state, self.parameters)
+
+
+@torch.no_grad()
+def _add_coupled_decay(optimizer: Optimizer, sign: int) -> None:
+    if not isinstance(optimizer, _COUPLED_CLASSES):
+        return
+    for group in optimizer.param_groups:
+        if (decay := group["weight_decay"]) and not group.get("decoupled_weight_decay"):
+            for parameter in group["params"]:
+                if parameter.grad is not None:
+                    parameter.grad.add_(parameter, alpha=(-sign if group.get("maximize") else sign) * decay)

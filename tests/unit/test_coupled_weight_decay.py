@@ -1,0 +1,41 @@
+"""A weight decay that the optimizer adds to the gradient has the same strength with and without whitening."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from kinetic.pytorch import Pipeline
+from tests.learning_support import SmoothRegression, build_model, train_chain
+
+
+def build_linear_model(name, has_hook):
+    def create_optimizer(parameters, rate):
+        optimizer = getattr(torch.optim, name)(parameters.values(), rate, weight_decay=0.25)
+        if has_hook:
+            optimizer.register_step_post_hook(lambda *_: None)
+        return optimizer
+
+    return Pipeline([nn.Linear(16, 8)], create_optimizer=create_optimizer)
+
+
+class CorrelatedRegression(SmoothRegression):
+    """The gradient's variance differs between directions, so the whitening is far from the identity."""
+
+    def read_microbatches(self, ids):
+        batch = super().read_microbatches(ids)
+        batch.features[:, 0] *= 4
+        return batch
+
+
+@pytest.mark.parametrize(
+    ("name", "rate", "has_hook"), [("SGD", 0.05, False), ("SGD", 0.05, True), ("Adam", 0.01, False)]
+)
+def test_whitened_training_reaches_the_regularized_weights_of_pytorch(name, rate, has_hook):
+    settings = {"factory": f"{__name__}:build_linear_model", "arguments": {"name": name, "has_hook": has_hook}}
+    models = (
+        build_model(1, CorrelatedRegression(1 / 3), model=settings, rule=rule, learning_rate=rate)
+        for rule in ("synthetic", "backprop")
+    )
+    actual, expected = (train_chain(model, 600, 0).get_parameters()["0.weight"] for model in models)
+    assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)
