@@ -100,6 +100,10 @@ class Committer:
         seconds = min(self._durations, default=0)
         return max(self._plan.commit_seconds, min(self.period_seconds_min, seconds + _GAP_SECONDS_MAX))
 
+    def can_save(self) -> bool:
+        is_store_silent = self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds
+        return not (is_store_silent or self.describe_stall())
+
     def count_elapsed_periods(self) -> float:
         return (self._host.now - self._started_at) / self.period_seconds
 

@@ -30,7 +30,6 @@ from kinetic.protocol.records import (
     CommitRecord,
     Control,
     Member,
-    Sample,
     StageState,
     StepRecord,
 )
@@ -43,8 +42,8 @@ from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers
 from kinetic.protocol.stage.handover import HandoverCoordinator
 from kinetic.protocol.stage.loader import Loader
-from kinetic.protocol.stage.pins import release_unrequested_pins
-from kinetic.protocol.stage.recomputation import Recomputation, find_common_cut, select_start_pin
+from kinetic.protocol.stage.pin_keeper import PinKeeper
+from kinetic.protocol.stage.recomputation import Recomputation, select_start_pin
 from kinetic.protocol.stage.repairer import Repairer
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.stage.router import Router
@@ -120,6 +119,7 @@ class Leader:
             lambda: not handover.is_leaving,
             self._handle_poll,
         )
+        self._pins = PinKeeper(context, self._writer, self._committer, self._poller, self.followers, history)
         self._started_at = self._synced_at = self._ticked_at = self._host.now
         self._sync: Sync | None = None  # the newest
         self._sync_due_at = math.inf
@@ -269,8 +269,8 @@ class Leader:
             self._recomputation.handle_tick()
         if self._stepper:
             self._stepper.handle_tick()
-        if self._plan.rule != "backprop" and self._is_space_low():
-            self._release_unrequested_pins()
+        if self._plan.rule != "backprop" and self._pins.is_space_low():
+            self._pins.release_unrequested_pins(self._snapshot.requested_cut)
         applied_count = len(self._stepper.applied) if self._stepper and not self._recomputation else None
         self._timekeeper.handle_tick(applied_count, self.followers.members)
         self._writer.handle_tick()
@@ -295,12 +295,14 @@ class Leader:
             self.prepare_exit()
         if self._handover.successor or self._handover.is_transferring:
             return
-        if self._allocator and self._can_place_advance_cut():
+        if self._allocator and self._pins.can_place_advance_cut():
             seconds = self._committer.period_seconds_min
-            self._allocator.place_advance_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
-        elif self._allocator and self._plan.rule == "backprop" and self._can_save() and not self._recomputation:
+            self._allocator.place_advance_cut(self.followers.members, self._pins.list_pinned_cuts(), now, seconds)
+        elif (
+            self._allocator and self._plan.rule == "backprop" and self._committer.can_save() and not self._recomputation
+        ):
             seconds = self._committer.period_seconds
-            self._allocator.place_periodic_cut(self.followers.members, self._list_pinned_cuts(), now, seconds)
+            self._allocator.place_periodic_cut(self.followers.members, self._pins.list_pinned_cuts(), now, seconds)
 
     def advance(self) -> None:
         """Make the step, the assignments and the commit that are due."""
@@ -313,8 +315,8 @@ class Leader:
         committer, recomputation = self._committer, self._recomputation
         while not (self._handover.is_leaving or self._is_paused(stepper)):
             can_pin = not stepper.cuts or committer.is_idle
-            can_pin = can_pin or (self._can_save() and committer.can_queue and not self._handover.successor)
-            if not (can_pin or self._can_save()):
+            can_pin = can_pin or (self._committer.can_save() and committer.can_queue and not self._handover.successor)
+            if not (can_pin or self._committer.can_save()):
                 stepper.discard_reached_cut()
             if stepper.close_due_step(can_pin=can_pin):
                 if stepper.pinned_cut != self._snapshot.pinned_cut and not recomputation:
@@ -361,7 +363,7 @@ class Leader:
 
     def _can_transfer(self, stepper: Stepper) -> bool:
         commit = self._writer.confirmed.commit
-        if not (commit and self._can_save()) or self._handover.is_exiting or self.control.is_stopped:
+        if not (commit and self._committer.can_save()) or self._handover.is_exiting or self.control.is_stopped:
             return False
         if self._handover.is_leaving:
             return self._is_saved(stepper)
@@ -454,7 +456,7 @@ class Leader:
             records = [record for record in transfer.records if record.sequence > self._snapshot.sequence]
             self._start_commit(self._stepper, state, records)
         if self._context.stage == 0:
-            self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._list_pinned_cuts())
+            self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._pins.list_pinned_cuts())
             self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
             self._has_unsaved_completion |= not self._early_complete <= self._allocator.complete
             for follower in self.followers.members:
@@ -522,32 +524,6 @@ class Leader:
     def _is_paused(self, stepper: Stepper) -> bool:
         return stepper.step - max(0, self.saved_step) >= self._plan.max_unsaved_steps
 
-    def _can_save(self) -> bool:
-        is_store_silent = self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds
-        return not (is_store_silent or self._committer.describe_stall())
-
-    def _can_place_advance_cut(self) -> bool:
-        is_blocked = self._committer.stall or self._is_space_low() or not self._committer.can_queue
-        return self._plan.advance_pin_count > 0 and not is_blocked and self._can_save()
-
-    def _has_low_disk(self) -> bool:
-        """Return `has_low_disk`, which passes from stage to stage up to the first, whose record every stage reads."""
-        has_later_stage = any(stage > self._context.stage for stage in self._poller.low_disk_stages)
-        return has_later_stage or any(follower.report.load.is_disk_low for follower in self.followers.members)
-
-    def _is_space_low(self) -> bool:
-        """Return whether any disk of the job is low on space. Each of them can hold pins of this stage."""
-        return bool(self._poller.low_disk_stages) or self._has_low_disk()
-
-    def _release_unrequested_pins(self) -> None:
-        record = self._writer.proposed
-        if first_record := self._poller.first_record if self._context.stage else record:
-            request, cut = self.control.checkpoint_request, self._snapshot.requested_cut
-            released = release_unrequested_pins(record, first_record, request, cut, self._poller.polled_cut)
-            if pin_count := len(record.pins) - len(released.pins):
-                self._host.log_event(f"a disk is low on space, so {pin_count} unrequested pins are released")
-                self._writer.propose_commit_record(released)
-
     def _is_commit_due(self, stepper: Stepper) -> bool:
         plan, snapshot, periods = self._plan, self._snapshot, self._committer.count_elapsed_periods()
         if unsaved_count := stepper.step - snapshot.step:
@@ -575,7 +551,7 @@ class Leader:
 
     def _commit_changes(self, stepper: Stepper) -> None:
         # A commit that waits serves no request with an earlier pin, which might be released before it.
-        cuts = self._list_pinned_cuts() if self._committer.is_idle else []
+        cuts = self._pins.list_pinned_cuts() if self._committer.is_idle else []
         self._start_commit(stepper, *self._take_snapshot(stepper, cuts))
 
     def _start_commit(self, stepper: Stepper, state: StageState, records: list[StepRecord]) -> None:
@@ -622,46 +598,9 @@ class Leader:
     def _encode_ledgers(self) -> list[bytes]:
         return [encode_ids(ids) for ids in (self._stepper.accepted if self._stepper else decode_ledgers(self._base))]
 
-    def _list_pinned_cuts(self) -> list[int]:
-        """Return the cuts of the pins that are saved or being saved, except those that are being released."""
-        record = self._writer.proposed
-        saved_cut = record.commit.state.pinned_cut if record.commit else 0
-        unsaved_cuts = {state.pinned_cut for state in self._committer.list_unsaved_states()} - {saved_cut}
-        return [pin.state.pinned_cut for pin in record.pins] + sorted(unsaved_cuts)
-
     def _get_first_record(self) -> CommitRecord | None:
         """Return the newest known commit record of the first stage."""
         return self._poller.first_record if self._context.stage else self._writer.confirmed
-
-    def _update_common_cut(self) -> None:
-        """The first stage finds it, and the others copy it."""
-        record, others = self._writer.proposed, self._poller.list_following_records()
-        if self._context.stage:
-            cut = self._poller.first_record.common_cut if self._poller.first_record else None
-        elif len(others) == self._plan.stage_count - 1:
-            pins = tuple(pin for pin in self._writer.confirmed.pins if record.find_pin(pin.state.pinned_cut))
-            cut = find_common_cut(self._plan, [replace(self._writer.confirmed, pins=pins), *others])
-        else:
-            return
-        if cut is not None and (record.common_cut is None or cut > record.common_cut):
-            self._writer.propose_commit_record(record := replace(record, common_cut=cut))
-        if self._allocator:
-            record = replace(record, history_limit=self._compute_history_limit())
-            self._has_unsaved_completion |= self._allocator.set_common_cut(record.common_cut or 0)
-            self._allocator.update_history_limit([record, *others])
-
-    def _compute_history_limit(self) -> int:
-        return (self._writer.confirmed.common_cut or 0) + self._history.step_count_max * self._plan.batches_per_step
-
-    def _update_sample(self, allocator: Allocator, stepper: Stepper) -> None:
-        record, sample_id = self._writer.proposed, self.control.sample_id
-        if not sample_id and record.sample:
-            self._writer.propose_commit_record(replace(record, sample=None))
-        elif sample_id and not (record.sample and record.sample.id == sample_id) and self._can_save():
-            cut = max(stepper.cuts, default=0) or allocator.announce_cut(
-                self.followers.members, self._list_pinned_cuts()
-            )
-            self._writer.propose_commit_record(replace(record, sample=Sample(sample_id, cut)))
 
     def _request_syncs(self) -> None:
         """Lag changes many replicas at once, and a sync for each change would cost quadratic time."""
@@ -718,8 +657,10 @@ class Leader:
             commit_record, replicas=reports, is_lagging=self.is_lagging, shares=shares, overdue=routing.overdue
         )
         commit_record = replace(commit_record, copy_count=copy_count, step_seconds=self._router.step_seconds)
-        commit_record = replace(commit_record, has_low_disk=self._has_low_disk(), time_account=self._timekeeper.account)
-        commit_record = replace(commit_record, history_limit=self._compute_history_limit())
+        commit_record = replace(
+            commit_record, has_low_disk=self._pins.has_low_disk(), time_account=self._timekeeper.account
+        )
+        commit_record = replace(commit_record, history_limit=self._pins.compute_history_limit())
         commit_record = replace(commit_record, standbys=self.standbys.list_idle_members())
         if not (stepper := self._stepper):
             loader = self._recomputation if self._recomputation and self._recomputation.loader else self._loader
@@ -747,9 +688,9 @@ class Leader:
         if self._stepper:
             self._stepper.update_metrics()
         if self._plan.rule == "backprop":
-            self._update_common_cut()
+            self._has_unsaved_completion |= self._pins.update_common_cut(self._allocator)
         if self._allocator and self._stepper and not self._recomputation:
             self._has_unsaved_completion |= self._allocator.place_cut(
-                self.control, self.followers.members, self._list_pinned_cuts(), can_save=self._can_save()
+                self.control, self.followers.members, self._pins.list_pinned_cuts(), can_save=self._committer.can_save()
             )
-            self._update_sample(self._allocator, self._stepper)
+            self._pins.update_sample(self._allocator, self._stepper)
