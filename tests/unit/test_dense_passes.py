@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from kinetic.backends.dense import passes
 from kinetic.backends.dense.passes import Matrices, PassRunner
 from kinetic.errors import DataError
+from kinetic.native import matrices
 
 WIDTH, CLASS_COUNT, FEATURE_COUNT = 19, 5, 7
 SHAPES = (38, WIDTH + 1), (WIDTH, 38), (9, WIDTH + 1), (WIDTH, 9), (CLASS_COUNT, WIDTH), (WIDTH, FEATURE_COUNT)
@@ -47,7 +47,7 @@ def compute_results(row_count, source, allows_bfloat16):
 @pytest.mark.parametrize(("allows_bfloat16", "tolerance"), [(False, 1e-5), (True, 0.02)])
 def test_compiled_passes_match_blas(monkeypatch, row_count, source, allows_bfloat16, tolerance):
     results = compute_results(row_count, source, allows_bfloat16)
-    monkeypatch.setattr(passes, "COMPILED_MATRIX_SIZE_MAX", 0)
+    monkeypatch.setattr(matrices, "COMPILED_MATRIX_SIZE_MAX", 0)
     for actual, expected in zip(results, compute_results(row_count, source, False), strict=True):
         assert np.linalg.norm(actual - expected) <= tolerance * np.linalg.norm(expected)
 

@@ -7,6 +7,7 @@ from torch import nn
 
 from kinetic.learning.layout import Layout
 from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
+from kinetic.native import matrices
 from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
@@ -38,6 +39,23 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
     total_factor = np.linalg.norm(result) / np.linalg.norm(change)
     assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + row_count / 2)), 0.25)
     assert total_factor == pytest.approx(STEP_NORM_RATIO_MIN, 0.01)
+
+
+def test_compiled_whitening_matches_blas(monkeypatch):
+    def compute_weights():
+        (whitener, weights, values), generator = create_whitener((64, 33), (20, 150)), np.random.default_rng(0)
+        scales = generator.lognormal(size=len(values))
+        for step in range(40):
+            values[:] = scales * generator.standard_normal(len(values))
+            whitener.start_step()
+            whitener.whiten_gradient([True, True], is_squared=step % 5 == 0)
+            weights += values
+            whitener.whiten_change([True, True])
+        return weights
+
+    weights = compute_weights()
+    monkeypatch.setattr(matrices, "COMPILED_MATRIX_SIZE_MAX", 0)
+    assert np.linalg.norm(weights - compute_weights()) < 1e-5 * np.linalg.norm(weights)
 
 
 @pytest.mark.parametrize("is_squared", [False, True])

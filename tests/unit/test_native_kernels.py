@@ -13,7 +13,7 @@ import pytest
 from kinetic import native
 from kinetic.errors import KineticError, NonFiniteError
 from kinetic.learning.wire import check_finite
-from kinetic.native import dense, loader
+from kinetic.native import dense, loader, whitening
 from kinetic.native.epilogue import Epilogue
 
 
@@ -67,6 +67,19 @@ def test_transposition_matches_numpy(shape):
     np.testing.assert_array_equal(out, matrix.T)
 
 
+@pytest.mark.parametrize(("rank", "size"), [(1, 1), (5, 5), (16, 33), (16, 700)])
+def test_orthonormalization_matches_numpy_and_completes_the_basis_of_dependent_rows(rank, size):
+    products, basis, variances = draw_array(rank, size), np.empty((rank, size), np.float32), np.empty(rank, np.float32)
+    expected_basis, triangle = np.linalg.qr(products.T)
+    native.orthonormalize_rows(products, basis, variances)
+    np.testing.assert_allclose(basis, expected_basis.T, atol=1e-5)
+    np.testing.assert_allclose(variances, np.abs(triangle.diagonal()), rtol=1e-4)
+    np.testing.assert_allclose(products, basis * variances[:, None], rtol=1e-6)
+    products[1::2], products[::2] = 0, products[0]
+    native.orthonormalize_rows(products, basis, variances)
+    np.testing.assert_allclose(basis @ basis.T, np.eye(rank), atol=1e-5)
+
+
 def test_gather_copies_windows_and_refuses_starts_outside_the_source():
     source, out = draw_array(10, 3), np.empty((3, 6), np.float32)
     native.gather_windows(source.ravel(), np.array([8, 0, 4]), 3, out)
@@ -84,10 +97,19 @@ def list_valid_calls():
         return np.ones((6, 6), np.float32)
 
     bits, labels = np.ones(6, np.uint16), np.zeros(6, np.int64)
+    states = [np.ones(whitening.count_state_values(size, 2)[0], np.float32) for size in (2, 3)]
+    tensor, workspace = (vector(), 2, *states), np.ones((whitening.WORKSPACE_ROW_COUNT, 6), np.float32)
     return {
         "extrapolate_weights": (vector(), vector(), 1.0),
-        "replace_nonzero": (vector(), vector()),
-        "replace_change": (vector(), vector(), vector()),
+        "replace_nonzero": (vector(), vector(), 1.0),
+        "replace_change": (vector(), vector(), vector(), 1.0),
+        "subtract_mean": (vector(), vector(), vector(), 0.5),
+        "add_decayed": (matrix(), matrix(), 0.5),
+        "orthonormalize_rows": (matrix(), matrix(), vector()),
+        "update_transforms": tensor,
+        "whiten_gradient": (*tensor, workspace, 1),
+        "whiten_change": (*tensor, workspace, vector(), 1.0),
+        "observe_gradient": (*tensor, workspace, vector(), np.ones(1, np.float32), *[0.5] * 4, True),
         "sum_products": (vector(), vector()),
         "sum_products_bfloat16": (bits, vector()),
         "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 8),
@@ -127,6 +149,8 @@ def test_kernels_refuse_each_invalid_argument(name):
         "has_avx2",
         "has_fast_bfloat16",
         "run_dense_pass",  # see test_dense_passes.py
+        "scale_basis",
+        "scale_values",
         "sum_squares",
         "sum_squares_bfloat16",
     }

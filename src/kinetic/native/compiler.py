@@ -21,12 +21,15 @@ from numba.core.typing.templates import make_concrete_template
 from numba.extending import overload, register_jitable
 
 from kinetic import native
-from kinetic.native import dense, kernels, responder
+from kinetic.native import dense, kernels, matrices, responder, whitening, whitening_kernels
 from kinetic.native.intrinsics import call_function, reshape_vector
 from kinetic.native.loader import METHOD_TABLE_NAME
 
-_SOURCES = (kernels, responder)
-_PASSES = (dense.run_dense_pass, dense.project_features)  # they call the kernels
+_SOURCES = (kernels, responder, whitening_kernels)
+_PASSES = (  # they call the kernels
+    *(dense.run_dense_pass, dense.project_features),
+    *(whitening.observe_gradient, whitening.update_transforms, whitening.whiten_change, whitening.whiten_gradient),
+)
 # Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
 _FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
 _GIL_RELEASE_BYTES_MIN = 4 << 20
@@ -49,6 +52,7 @@ class _EntryPointBuilder:
 
     def __init__(self, module: Any, kernel: Callable[..., Any]) -> None:
         self._context, self._module, self._name = cpu_target.target_context, module, kernel.__name__
+        self.kernel = kernel
         self._is_blocking = kernel.__module__ == responder.__name__
         self._types = {
             name: _SCALAR_TYPES.get(annotation) or get_args(annotation)[1]
@@ -166,17 +170,18 @@ def _view_matrix(vector: Any, row_count: Any, column_count: Any) -> Any:
     return reshape_vector(vector, row_count, column_count)
 
 
-def _register_dense_functions(module: Any, entry_points: dict[str, _EntryPointBuilder]) -> None:
+def _register_helpers(module: Any, entry_points: dict[str, _EntryPointBuilder]) -> None:
     """Make everything that `_PASSES` call known to Numba."""
     del native.__getattr__  # Numba probes the module for attributes, which must not start another compiler
-    for name in entry_points.keys() & vars(kernels).keys():
-        setattr(native, name, getattr(kernels, name))
-        _declare_kernel(getattr(kernels, name), entry_points[name].compiled)
-    _declare_kernel(dense.multiply_operands, entry_points["multiply_matrices"].compiled)
-    overload(dense.view_matrix, {"_nrt": True}, strict=False)(lambda vector, row_count, column_count: _view_matrix)
-    for name, function in inspect.getmembers(dense, inspect.isfunction):
-        if name.startswith("_"):
-            register_jitable(_nrt=True)(function)
+    for name, entry_point in entry_points.items():
+        setattr(native, name, entry_point.kernel)
+        _declare_kernel(entry_point.kernel, entry_point.compiled)
+    _declare_kernel(matrices.multiply_operands, entry_points["multiply_matrices"].compiled)
+    overload(matrices.view_matrix, {"_nrt": True}, strict=False)(lambda vector, row_count, column_count: _view_matrix)
+    for source in (dense, whitening):
+        for _, function in inspect.getmembers(source, inspect.isfunction):
+            if inspect.getmodule(function) is source and function not in _PASSES:
+                register_jitable(_nrt=True)(function)
     # Only code with Numba's runtime may return a view. No array has an owner here, so there is no reference to count.
     for name in ("NRT_incref", "NRT_decref"):
         definition = ir.Function(module, ir.FunctionType(ir.VoidType(), [_POINTER]), name)
@@ -194,7 +199,7 @@ def compile_kernels() -> bytes:
         for name, kernel in inspect.getmembers(source, inspect.isfunction)
         if inspect.getmodule(kernel) is source and not name.startswith("_")
     }
-    _register_dense_functions(module, entry_points)
+    _register_helpers(module, entry_points)
     entry_points |= {function.__name__: _EntryPointBuilder(module, function) for function in _PASSES}
     for name, entry_point in entry_points.items():
         libraries.append(entry_point.compiled.library)

@@ -1,28 +1,20 @@
-"""The passes of the dense chain, as calls of the kernels. The same source runs in two ways.
+"""The passes of the dense chain, in the two ways of `kinetic.native.matrices`.
 
-- `native.run_dense_pass` is compiled. It takes a chunk of rows through all layers, so activations stay in the cache.
-- `run_dense_pass` is interpreted and multiplies with BLAS, which is faster once the weights exceed the cache.
-
-So the functions use only what Numba compiles without its runtime: an absent array is empty, and intermediate results
-are views of the rows of `workspace`.
+The compiled `native.run_dense_pass` takes a chunk of rows through all layers, so that activations stay in the cache.
 
 Activations are feature-major, so that every kernel is vectorized over rows at any width. Array names end in their
 dimensions: W is the width, H the hidden width, C the class count, F the feature count and R the row count. Weight
 matrices are (outputs, inputs).
 """
 
-from typing import TYPE_CHECKING, Any, NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import TYPE_CHECKING, NamedTuple
 
 from kinetic import native
 from kinetic.native.epilogue import Epilogue
+from kinetic.native.matrices import Array, multiply_operands, view_matrix
 
 if TYPE_CHECKING:  # `kernels` imports Numba
     from kinetic.native.kernels import Labels, Matrix, MutableMatrix
-
-Array = NDArray[Any]
 
 NORM_EPSILON = 1e-6
 # The rows of `workspace`. A branch takes three: its normalized input, that input's scales, and its hidden layer.
@@ -52,18 +44,6 @@ class _Branch(NamedTuple):
     normalized_WR: Array
     scale_R: Array
     hidden_HR: Array
-
-
-def view_matrix(vector: Array, row_count: int, column_count: int) -> Array:
-    """Return the start of `vector` as a matrix. `compiler` replaces this function."""
-    return vector[: row_count * column_count].reshape(row_count, column_count)
-
-
-def multiply_operands(left: Array, right: Array, out: Array, epilogue: int, operand: Array, is_packed: bool) -> None:
-    """Write `left @ right` after `epilogue`. `compiler` replaces it, and only then may `is_packed` be set."""
-    np.matmul(left, right, out)
-    if epilogue != Epilogue.NONE:
-        native.apply_epilogue(out.ravel(), epilogue, operand.ravel())
 
 
 def _pack_rows(matrix: Array, vector: Array) -> Array:

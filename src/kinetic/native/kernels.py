@@ -497,23 +497,6 @@ def compute_soap_change(
             gradient[row, column] = -step_size * first[row, column] / (np.sqrt(square) + epsilon)
 
 
-def replace_nonzero(values: MutableVector, replacements: Vector) -> None:
-    if len(values) != len(replacements):
-        raise ValueError
-    for index in range(len(values)):
-        values[index] = _ZERO if values[index] == _ZERO else replacements[index]
-
-
-def replace_change(weights: MutableVector, change: MutableVector, replacements: Vector) -> None:
-    """Like `replace_nonzero`, for a `change` that `weights` already have."""
-    if not len(weights) == len(change) == len(replacements):
-        raise ValueError
-    for index in range(len(weights)):
-        replacement = _ZERO if change[index] == _ZERO else replacements[index]
-        weights[index] += replacement - change[index]
-        change[index] = replacement
-
-
 def extrapolate_weights(weights: Vector, change: MutableVector, distance: float) -> None:
     """Overwrite `change` with `weights + distance * change`."""
     if len(weights) != len(change):

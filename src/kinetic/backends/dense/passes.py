@@ -10,8 +10,8 @@ from kinetic.errors import DataError
 from kinetic.learning.layout import Array
 from kinetic.learning.workspace import get_scratch
 from kinetic.native import dense
+from kinetic.native.matrices import is_compiled_faster
 
-COMPILED_MATRIX_SIZE_MAX = 500_000  # for larger weight matrices, the packed blocks of BLAS repay their cost
 _TILE_ROWS = 64
 EMPTY = np.empty((0, 0), np.float32)
 _NO_LABELS = np.empty(0, np.int32)
@@ -42,7 +42,7 @@ class PassRunner:
         self._dimension = max(max(matrix.shape) for matrix in weights)
         # Small chunks stay in the first cache, and large weights need more rows for each time that they are read.
         self._chunk_rows = _TILE_ROWS * (1 + math.isqrt(size) // (2 * _TILE_ROWS))
-        self._is_compiled = size <= COMPILED_MATRIX_SIZE_MAX and bool(native.has_avx2())
+        self._is_compiled = is_compiled_faster(size)
         self._functions = native if self._is_compiled else dense
         is_packed = self._is_compiled and allows_bfloat16 and native.has_fast_bfloat16()
         self._packed_shape = (dense.PACKED_ROW_COUNT, size) if is_packed else EMPTY.shape

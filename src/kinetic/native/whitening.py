@@ -1,0 +1,184 @@
+"""The arithmetic of `kinetic.learning.whitening` for one tensor, in the two ways of `kinetic.native.matrices`.
+
+`values` is a flat matrix of `row_count` rows. `row_state` and `column_state` hold the `Axis` of its two axes, which has
+rank 0 if it is not whitened. Array names end in their dimensions: N is the size of an axis, M that of the other axis,
+and R the rank.
+"""
+
+import math
+from typing import TYPE_CHECKING, NamedTuple
+
+from kinetic import native
+from kinetic.native.epilogue import Epilogue
+from kinetic.native.matrices import Array, multiply_operands, view_matrix
+
+if TYPE_CHECKING:  # `kernels` imports Numba
+    from kinetic.native.kernels import MutableMatrix, MutableVector
+
+# The rows of `workspace`. Each has space for the matrix, and for the basis of either axis.
+_FIRST, _SECOND, _PROJECTION, WORKSPACE_ROW_COUNT = range(4)
+SQUARE_SUM_MIN = 1e-30
+
+
+class Axis(NamedTuple):
+    """Tracks the leading eigenvectors of a covariance of trace 1 by orthogonal iteration.
+
+    Its transform is `factor[0] * (I + basis_NR @ scaled_RN)`. Those two follow from the other fields.
+    """
+
+    basis_NR: Array
+    products_NR: Array  # of the covariance and the basis
+    variances_R: Array
+    strength: Array  # one value
+    factor: Array
+    scaled_RN: Array
+
+
+def count_state_values(size: int, rank: int) -> tuple[int, int]:
+    """Return the length of an axis's state, and that of its start, from which `update_transforms` derives the rest."""
+    return (3 * size + 1) * rank + 2, (2 * size + 1) * rank + 1
+
+
+def view_axis(state: Array, size: int) -> Axis:
+    rank = (len(state) - 2) // (3 * size + 1)
+    if len(state) != (3 * size + 1) * rank + 2 or not 0 <= rank <= size:
+        raise ValueError
+    start = (2 * size + 1) * rank
+    return Axis(
+        view_matrix(state, size, rank),
+        view_matrix(state[size * rank :], size, rank),
+        state[start - rank : start],
+        state[start : start + 1],
+        state[start + 1 : start + 2],
+        view_matrix(state[start + 2 :], rank, size),
+    )
+
+
+def _view_tensor(values: Array, row_count: int, row_state: Array, column_state: Array) -> tuple[Array, Axis, Axis]:
+    if row_count < 1 or len(values) % row_count:
+        raise ValueError
+    column_count = len(values) // row_count
+    return (
+        view_matrix(values, row_count, column_count),
+        view_axis(row_state, row_count),
+        view_axis(column_state, column_count),
+    )
+
+
+def _multiply_matrices(left: Array, right: Array, vector: Array) -> Array:
+    out = view_matrix(vector, len(left), right.shape[1])
+    multiply_operands(left, right, out, Epilogue.NONE, out, False)
+    return out
+
+
+def _transform_matrix(matrix: Array, rows: Axis, columns: Axis, power: int, workspace: Array) -> tuple[Array, float]:
+    """Apply both transforms `power` times. Return the flat result without their factors, and the product of those."""
+    if len(workspace) != WORKSPACE_ROW_COUNT or power < 1 or not len(rows.scaled_RN) + len(columns.scaled_RN):
+        raise ValueError
+    index = _FIRST
+    for step in range(2 * power):
+        axis = columns if step % 2 else rows
+        if len(axis.scaled_RN):
+            index = _FIRST + _SECOND - index
+            out = view_matrix(workspace[index], len(matrix), matrix.shape[1])
+            if step % 2:
+                projection = _multiply_matrices(matrix, axis.basis_NR, workspace[_PROJECTION])
+                multiply_operands(projection, axis.scaled_RN, out, Epilogue.ADD, matrix, False)
+            else:
+                projection = _multiply_matrices(axis.scaled_RN, matrix, workspace[_PROJECTION])
+                multiply_operands(axis.basis_NR, projection, out, Epilogue.ADD, matrix, False)
+            matrix = out
+    return workspace[index][: matrix.size], (float(rows.factor[0]) * float(columns.factor[0])) ** power
+
+
+def _update_transform(axis: Axis) -> None:
+    native.transpose_matrix(axis.basis_NR, axis.scaled_RN)
+    axis.factor[0] = (
+        native.scale_basis(axis.scaled_RN, axis.variances_R, axis.strength[0]) if len(axis.scaled_RN) else 1
+    )
+
+
+def _observe_deviation(axis: Axis, deviation_NM: Array, rate: float, workspace: Array) -> None:
+    """The squares of `deviation_NM` sum to `rate`."""
+    projection_MR = _multiply_matrices(deviation_NM.T, axis.basis_NR, workspace[_PROJECTION])
+    native.add_decayed(axis.products_NR, _multiply_matrices(deviation_NM, projection_MR, workspace[_SECOND]), 1 - rate)
+
+
+def _renew_basis(axis: Axis, strength: float, workspace: Array) -> None:
+    products_RN = view_matrix(workspace[_SECOND], len(axis.scaled_RN), len(axis.basis_NR))
+    native.transpose_matrix(axis.products_NR, products_RN)
+    native.orthonormalize_rows(products_RN, axis.scaled_RN, axis.variances_R)
+    native.transpose_matrix(products_RN, axis.products_NR)
+    native.transpose_matrix(axis.scaled_RN, axis.basis_NR)
+    axis.strength[0] = strength
+    _update_transform(axis)
+
+
+def update_transforms(
+    values: "MutableVector", row_count: int, row_state: "MutableVector", column_state: "MutableVector"
+) -> None:
+    _, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    _update_transform(rows)
+    _update_transform(columns)
+
+
+def observe_gradient(
+    values: "MutableVector",
+    row_count: int,
+    row_state: "MutableVector",
+    column_state: "MutableVector",
+    workspace: "MutableMatrix",
+    mean: "MutableVector",
+    deviation_share: "MutableVector",
+    mean_rate: float,
+    share_factor: float,
+    share_rate: float,
+    covariance_rate: float,
+    renews_bases: bool,
+) -> None:
+    """Advance the moving averages. `deviation_share` averages `share_factor` times the deviation's share of energy."""
+    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    if len(workspace) != WORKSPACE_ROW_COUNT or len(deviation_share) != 1:
+        raise ValueError
+    deviation = workspace[_FIRST][: len(values)]
+    square_sum = native.subtract_mean(values, mean, deviation, mean_rate)
+    if square_sum < SQUARE_SUM_MIN:
+        native.subtract_mean(values, mean, deviation, 1.0)  # before the deviations decay to subnormals
+        return
+    share = share_factor * square_sum / max(native.sum_squares(values), SQUARE_SUM_MIN)
+    deviation_share[0] += share_rate * (min(1.0, share) - deviation_share[0])
+    native.scale_values(deviation, math.sqrt(covariance_rate / square_sum))
+    deviation_NM = view_matrix(deviation, len(matrix), matrix.shape[1])
+    _observe_deviation(rows, deviation_NM, covariance_rate, workspace)
+    _observe_deviation(columns, deviation_NM.T, covariance_rate, workspace)
+    if renews_bases:
+        _renew_basis(rows, deviation_share[0] ** 2, workspace)
+        _renew_basis(columns, deviation_share[0] ** 2, workspace)
+
+
+def whiten_gradient(
+    values: "MutableVector",
+    row_count: int,
+    row_state: "MutableVector",
+    column_state: "MutableVector",
+    workspace: "MutableMatrix",
+    power: int,
+) -> None:
+    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    result, factor = _transform_matrix(matrix, rows, columns, power, workspace)
+    native.replace_nonzero(values, result, factor)
+
+
+def whiten_change(
+    values: "MutableVector",
+    row_count: int,
+    row_state: "MutableVector",
+    column_state: "MutableVector",
+    workspace: "MutableMatrix",
+    weights: "MutableVector",
+    norm_ratio_min: float,
+) -> None:
+    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    result, factor = _transform_matrix(matrix, rows, columns, 1, workspace)
+    square_ratio = native.sum_squares(values) / max(native.sum_squares(result), SQUARE_SUM_MIN)
+    native.replace_change(weights, values, result, max(factor, norm_ratio_min * math.sqrt(square_ratio)))

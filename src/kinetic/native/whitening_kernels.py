@@ -1,0 +1,113 @@
+"""The kernels of `kinetic.native.whitening`, under the conventions of `kinetic.native.kernels`."""
+
+from typing import Any
+
+import numpy as np
+from numba.extending import register_jitable
+
+from kinetic.native.kernels import Matrix, MutableMatrix, MutableVector, Vector
+
+_ZERO, _ONE, _TWO = np.float32(0), np.float32(1), np.float32(2)
+_SQUARE_SUM_MIN, _PRODUCT_MIN = np.float32(1e-30), np.float32(1e-12)
+
+
+def scale_values(values: MutableVector, factor: float) -> None:
+    for index in range(len(values)):
+        values[index] *= factor
+
+
+def subtract_mean(values: Vector, mean: MutableVector, deviation: MutableVector, rate: float) -> Any:
+    """Write `values - mean`, move `mean` by `rate` of that, and return the sum of squares of `deviation`."""
+    if not len(values) == len(mean) == len(deviation):
+        raise ValueError
+    total = _ZERO
+    for index in range(len(values)):
+        deviation[index] = difference = values[index] - mean[index]
+        mean[index] = values[index] if rate == _ONE else mean[index] + rate * difference
+        total += difference * difference
+    return total
+
+
+def add_decayed(total: MutableMatrix, values: Matrix, retention: float) -> None:
+    if total.shape != values.shape:
+        raise ValueError
+    for row in range(len(total)):
+        for column in range(total.shape[1]):
+            total[row, column] = retention * total[row, column] + values[row, column]
+
+
+@register_jitable(_nrt=False, inline="always")  # type: ignore[untyped-decorator]
+def _reflect_vector(vector: Any, reflector: Any) -> None:
+    product = _ZERO
+    for index in range(len(vector)):
+        product += vector[index] * reflector[index]
+    for index in range(len(vector)):
+        vector[index] -= product * reflector[index]
+
+
+def orthonormalize_rows(products_RN: MutableMatrix, basis_RN: MutableMatrix, variances_R: MutableVector) -> None:
+    """Write Q.T and the magnitudes of R's diagonal for `products_RN.T`, and replace each row by their product.
+
+    Householder reflections keep the basis orthonormal at any rank of the products. Small values become 0, before they
+    decay to subnormals, which are slow.
+    """
+    rank, size = products_RN.shape
+    if basis_RN.shape != products_RN.shape or len(variances_R) != rank or rank > size:
+        raise ValueError
+    for row in range(rank):
+        reflector, pivot, square_sum = products_RN[row], products_RN[row, row], _ZERO
+        reflector[: row + 1] = 0
+        for index in range(size):
+            square_sum += reflector[index] * reflector[index]
+        variances_R[row] = norm = np.sqrt(square_sum + pivot * pivot)
+        reflector[row] = pivot - norm if pivot < _ZERO else pivot + norm
+        factor = _ZERO if square_sum < _SQUARE_SUM_MIN else _ONE / np.sqrt(norm * (norm + abs(pivot)))
+        for index in range(size):
+            reflector[index] *= factor
+        for later_row in range(row + 1, rank):
+            _reflect_vector(products_RN[later_row], reflector)
+    basis_RN[:] = 0
+    for row in range(rank - 1, -1, -1):
+        basis_RN[row, row] = _ONE
+        for later_row in range(row, rank):
+            _reflect_vector(basis_RN[later_row], products_RN[row])
+    for row in range(rank):
+        variances_R[row] = variance = _ZERO if variances_R[row] < _PRODUCT_MIN else variances_R[row]
+        for index in range(size):
+            basis_RN[row, index] = value = _ZERO if abs(basis_RN[row, index]) < _PRODUCT_MIN else basis_RN[row, index]
+            products_RN[row, index] = value * variance
+
+
+def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float) -> Any:
+    """Return the complement's factor, and multiply each row by its own factor over that, minus 1."""
+    rank, size = basis_RN.shape
+    if len(variances_R) != rank:
+        raise ValueError
+    remainder = _ONE
+    for row in range(rank):
+        remainder -= variances_R[row]
+    complement_factor = np.sqrt(_TWO / (_ONE + max(_ZERO, remainder) * np.float32(size / max(1, size - rank))))
+    for row in range(rank):
+        variance = np.float32(size) * variances_R[row]
+        variance -= (_ONE - strength) * max(variance - _ONE, _ZERO)
+        factor = np.sqrt(_TWO / (_ONE + variance)) / complement_factor - _ONE
+        for index in range(size):
+            basis_RN[row, index] *= factor
+    return complement_factor
+
+
+def replace_nonzero(values: MutableVector, replacements: Vector, factor: float) -> None:
+    if len(values) != len(replacements):
+        raise ValueError
+    for index in range(len(values)):
+        values[index] = _ZERO if values[index] == _ZERO else factor * replacements[index]
+
+
+def replace_change(weights: MutableVector, change: MutableVector, replacements: Vector, factor: float) -> None:
+    """Like `replace_nonzero`, for a `change` that `weights` already have."""
+    if not len(weights) == len(change) == len(replacements):
+        raise ValueError
+    for index in range(len(weights)):
+        replacement = _ZERO if change[index] == _ZERO else factor * replacements[index]
+        weights[index] += replacement - change[index]
+        change[index] = replacement
