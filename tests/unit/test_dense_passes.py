@@ -6,6 +6,7 @@ import pytest
 from kinetic.backends.dense.passes import Matrices, PassRunner
 from kinetic.errors import DataError
 from kinetic.native import matrices
+from tests.dense_support import decode_boundary, encode_boundary
 
 WIDTH, CLASS_COUNT, FEATURE_COUNT = 19, 5, 7
 SHAPES = (38, WIDTH + 1), (WIDTH, 38), (9, WIDTH + 1), (WIDTH, 9), (CLASS_COUNT, WIDTH), (WIDTH, FEATURE_COUNT)
@@ -13,6 +14,10 @@ SHAPES = (38, WIDTH + 1), (WIDTH, 38), (9, WIDTH + 1), (WIDTH, 9), (CLASS_COUNT,
 
 def draw_array(*shape):
     return 0.3 * np.random.default_rng(shape).standard_normal(shape, np.float32)
+
+
+def draw_boundary(row_count):
+    return encode_boundary(draw_array(WIDTH, row_count))
 
 
 def draw_matrices():
@@ -24,8 +29,8 @@ def create_arguments(row_count, labels=None):
         "labels": np.arange(row_count, dtype=np.int32) % CLASS_COUNT if labels is None else labels,
         "features_RF": draw_array(row_count, FEATURE_COUNT),
         "gradients": draw_matrices(),
-        "output_WR": draw_array(WIDTH, row_count),
-        "x_gradient_WR": draw_array(WIDTH, row_count),
+        "output": draw_boundary(row_count),
+        "x_gradient": draw_boundary(row_count),
     }
 
 
@@ -36,10 +41,15 @@ def compute_results(row_count, source, allows_bfloat16):
     arguments = create_arguments(row_count, draw_array(row_count, CLASS_COUNT) if source == "targets" else None)
     if source == "gradient":
         weights = Matrices(weights.up, weights.down, input=weights.input)
-        arguments["output_gradient_WR"] = draw_array(WIDTH, row_count)
+        arguments["output_gradient"] = draw_boundary(row_count)
     runner = PassRunner(weights, allows_bfloat16=allows_bfloat16)
-    loss_sum = runner.run_pass(weights, runner.project_features(weights.input, arguments["features_RF"]), **arguments)
-    return [loss_sum, arguments["output_WR"], arguments["x_gradient_WR"], *arguments["gradients"]]
+    runner.project_features(weights.input, arguments["features_RF"], x := draw_boundary(row_count))
+    loss_sum = runner.run_pass(weights, x, **arguments)
+    return [
+        loss_sum,
+        *(decode_boundary(arguments[name], WIDTH) for name in ("output", "x_gradient")),
+        *arguments["gradients"],
+    ]
 
 
 @pytest.mark.parametrize("row_count", [1, 63, 64, 65, 333])
@@ -58,7 +68,9 @@ def test_bfloat16_rounding_leaves_weight_gradients_unbiased():
     weights.up[:], results = np.round(16 * weights.up), [Matrices(*draw_matrices()[:2]) for _ in range(2)]
     for allows_bfloat16, gradients in zip((True, False), results, strict=True):
         runner = PassRunner(weights, allows_bfloat16=allows_bfloat16)
-        runner.run_pass(weights, x_WR, output_gradient_WR=gradient_WR, gradients=gradients)
+        runner.run_pass(
+            weights, encode_boundary(x_WR), output_gradient=encode_boundary(gradient_WR), gradients=gradients
+        )
     np.testing.assert_allclose(results[0].down, results[1].down, rtol=2**-6 / 1023**0.5)
 
 
@@ -66,12 +78,12 @@ def test_bfloat16_rounding_leaves_weight_gradients_unbiased():
 def test_a_label_out_of_range_is_a_data_error(label):
     weights, labels = draw_matrices(), np.array([0, label, 1], np.int32)
     with pytest.raises(DataError, match="labels from 0 to 4"):
-        PassRunner(weights, allows_bfloat16=False).run_pass(weights, draw_array(WIDTH, 3), labels=labels)
+        PassRunner(weights, allows_bfloat16=False).run_pass(weights, draw_boundary(3), labels=labels)
 
 
 def test_a_pass_refuses_each_array_that_is_too_small():
-    weights, x_WR, arguments = draw_matrices(), draw_array(WIDTH, 70), create_arguments(70)
-    runner, arguments = PassRunner(weights, allows_bfloat16=False), arguments | {"weights": weights, "x_WR": x_WR}
+    weights, x, arguments = draw_matrices(), draw_boundary(70), create_arguments(70)
+    runner, arguments = PassRunner(weights, allows_bfloat16=False), arguments | {"weights": weights, "x": x}
     for name, value in arguments.items():
         invalid_values = [value[:-1]]
         if isinstance(value, Matrices):
@@ -80,4 +92,4 @@ def test_a_pass_refuses_each_array_that_is_too_small():
             with pytest.raises((ValueError, DataError), match=r"sizes|dimension|labels"):
                 runner.run_pass(**arguments | {name: invalid_value})
     with pytest.raises(ValueError, match="size"):
-        PassRunner(Matrices(out=weights.out), allows_bfloat16=False).run_pass(**arguments)
+        PassRunner(Matrices(down=weights.head_down, out=weights.out), allows_bfloat16=False).run_pass(**arguments)

@@ -10,6 +10,7 @@ from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
 from kinetic.learning.wire import decode_floats, encode_floats
 from kinetic.native.dense import NORM_EPSILON
+from tests.dense_support import decode_boundary, encode_boundary
 from tests.learning_support import CLASS_COUNT, ROW_COUNT, WIDTH, ToyDataset, build_model, decode_sums
 
 torch = pytest.importorskip("torch")
@@ -60,10 +61,10 @@ def test_head_gradients_match_autograd(is_regression):
 
     identity_block = np.zeros((2, WIDTH + 1), np.float32), np.zeros((WIDTH, 2), np.float32)
     weights, gradients = Matrices(*identity_block, *parameters), Matrices(EMPTY, EMPTY, *layout.list_views(flat))
-    runner, synthetic_WR = PassRunner(weights, allows_bfloat16=False), np.empty_like(x_WR)
-    loss = runner.run_pass(weights, x_WR, labels=labels, gradients=gradients, x_gradient_WR=synthetic_WR)
+    runner, synthetic = PassRunner(weights, allows_bfloat16=False), encode_boundary(np.zeros_like(x_WR))
+    loss = runner.run_pass(weights, encode_boundary(x_WR), labels=labels, gradients=gradients, x_gradient=synthetic)
     assert loss == pytest.approx(expected_loss.item())
-    assert_close(synthetic_WR.T, expected_synthetic.numpy())
+    assert_close(decode_boundary(synthetic, WIDTH).T, expected_synthetic.numpy())
     assert_close(flat, flatten_tensors(expected))
 
 

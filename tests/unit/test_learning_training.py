@@ -5,12 +5,13 @@ import pytest
 from safetensors.numpy import save_file
 
 from benchmarks.quality.harness import Chain, parse_delay
-from kinetic.backends.dense.boundary import BOUNDARY_DTYPES, decode_boundary, encode_boundary
+from kinetic.backends.dense.passes import BOUNDARY_ITEM_BYTES
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Arrival, Batch
 from kinetic.learning.schedule import compute_schedule_factor
 from kinetic.learning.settings import TrainingSettings
 from kinetic.learning.sums import encode_sums
+from tests.dense_support import decode_boundary, encode_boundary
 from tests.learning_support import (
     FEATURE_COUNT,
     ROW_COUNT,
@@ -67,7 +68,7 @@ def test_lookahead_can_be_turned_off_for_a_saved_state():
     optimizer = train_chain(build_model(2, lookahead_steps=2.0, wire_dtype="float32"), 20, 2, 100).optimizers[0]
     restored = build_model(2, lookahead_steps=0.0, wire_dtype="float32").create_optimizer(0, copy_state(optimizer))
     weights = optimizer.dump_state()["model/blocks.0.up"].tobytes()
-    assert restored.dump_weights().startswith(weights) and not optimizer.dump_weights().startswith(weights)
+    assert restored.dump_weights()[: len(weights)] == weights != optimizer.dump_weights()[: len(weights)]
 
 
 def test_regression_targets_are_learned():
@@ -157,7 +158,7 @@ def test_non_finite_gradients_and_sums_leave_the_state_unchanged():
     with pytest.raises(NonFiniteError):
         stage.backward(stash, gradient, accumulate=True)
     assert decode_sums(stage.take_feedback(is_remote=False))[1][0] == 0
-    sums = stage.take_update(is_remote=True)[:-2] + b"\xff\xff"
+    sums = bytes(stage.take_update(is_remote=True)[:-2]) + b"\xff\xff"
     for add_sums in (optimizer.add_update, lambda sums: optimizer.add_feedback(sums, Arrival(1, 1, 1))):
         with pytest.raises(NonFiniteError):
             add_sums(sums)
@@ -311,12 +312,14 @@ def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient(
     np.testing.assert_allclose(sums[1][:stage_size], sums[0][:stage_size], atol=1e-5)
 
 
-@pytest.mark.parametrize(("dtype_name", "item_bytes", "level_count"), [("int8", 1, 253), ("int16", 2, 64000)])
-def test_integer_boundaries_round_each_row_relative_to_its_own_magnitude(dtype_name, item_bytes, level_count):
-    values_WR = np.random.default_rng(0).standard_normal((7, 5), np.float32) * np.float32([0, 1e-20, 1e-3, 1, 1e18])
-    data = encode_boundary(b"head", values_WR, dtype_name)
-    errors_WR = np.abs(decode_boundary(memoryview(b"x" + data)[1:], 4, 7, dtype_name, "test") - values_WR)
-    assert len(data) == 4 + 5 * (4 + 7 * item_bytes)
+@pytest.mark.parametrize(("item_bytes", "level_count"), [(1, 253), (2, 64000)])
+@pytest.mark.parametrize("row_count", [5, 135])
+def test_integer_boundaries_round_each_row_relative_to_its_own_magnitude(item_bytes, level_count, row_count):
+    magnitudes = np.resize(np.float32([0, 1e-20, 1e-3, 1, 1e18]), row_count)
+    values_WR = np.random.default_rng(0).standard_normal((7, row_count), np.float32) * magnitudes
+    data = encode_boundary(values_WR, item_bytes)
+    errors_WR = np.abs(decode_boundary(memoryview(b"x" + data)[1:], 7, item_bytes) - values_WR)
+    assert len(data) == row_count * (4 + 7 * item_bytes)
     assert (errors_WR <= np.abs(values_WR).max(axis=0) / level_count).all()
 
 
@@ -330,7 +333,7 @@ def test_default_wire_type_keeps_branch_outputs_that_are_far_smaller_than_the_re
         chain, payload = train_chain(model, 0, 0, 100), b""
         for index in range(stage_count - 1):
             payload, _ = run_forward(chain, range(1), index, payload)
-        return decode_boundary(payload, 8 + 4 * ROW_COUNT, WIDTH, BOUNDARY_DTYPES[wire_dtype][0], "test").copy()
+        return decode_boundary(payload[8 + 4 * ROW_COUNT :], WIDTH, BOUNDARY_ITEM_BYTES[wire_dtype][0])
 
     change_WR, expected_WR = (
         compute_activations(0.02, wire_dtype) - compute_activations(0, wire_dtype)

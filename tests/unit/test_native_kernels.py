@@ -97,6 +97,7 @@ def list_valid_calls():
         return np.ones((6, 6), np.float32)
 
     bits, labels = np.ones(6, np.uint16), np.zeros(6, np.int64)
+    dense_workspace = np.ones((dense.WORKSPACE_ROW_COUNT, 36), np.float32)
     states = [np.ones(whitening.count_state_values(size, 2)[0], np.float32) for size in (2, 3)]
     tensor, workspace = (vector(), 2, *states), np.ones((whitening.WORKSPACE_ROW_COUNT, 6), np.float32)
     return {
@@ -121,14 +122,11 @@ def list_valid_calls():
         "backpropagate_cross_entropy": (matrix(), labels.astype(np.int32), vector()),
         "backpropagate_squared_error": (matrix(), matrix()),
         "add_matrix": (matrix(), matrix()),
-        "copy_columns": (matrix(), 0, matrix(), 0, 6),
-        "project_features": (matrix(), matrix(), matrix(), np.ones((dense.WORKSPACE_ROW_COUNT, 36), np.float32), 6),
+        "project_features": (matrix(), matrix(), np.ones(6 * 16, np.uint8), dense_workspace, 6, 2),
         "compute_soap_change": (matrix(), matrix(), matrix(), vector(), *[0.5] * 5),
         "decode_bfloat16": (bits, vector()),
-        "dequantize_int8": (np.ones((6, 6), np.int8), vector(), matrix()),
-        "quantize_int8": (matrix(), np.ones((6, 6), np.int8), vector()),
-        "dequantize_int16": (np.ones((6, 6), np.int16), vector(), matrix()),
-        "quantize_int16": (matrix(), np.ones((6, 6), np.int16), vector()),
+        "decode_boundary": (matrix(), np.ones(6 * 10, np.uint8), 1, 0),
+        "encode_boundary": (matrix(), np.ones(6 * 24, np.uint8), 4, 0),
         "encode_bfloat16": (vector(), bits),
         "gather_windows": (vector(), labels, 1, matrix()),
         "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), 0),

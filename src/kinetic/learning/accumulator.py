@@ -136,7 +136,7 @@ class GradientAccumulator:
     ) -> None:
         """`weight_product` is the inner product of `gradients` and the weights of the batch's forward pass."""
         comparison = self._compare_gradients(estimate, gradients, row_count)
-        statistics = Statistics(row_count, loss * row_count, 0.0, *comparison)._replace(weight_product=weight_product)
+        statistics = Statistics(row_count, loss * row_count, 0.0, *comparison, weight_product)
         self._feedback.add_gradients(gradients, statistics)
 
     def take_update(self, *, is_remote: bool, trailer: bytes = b"") -> bytes:
@@ -148,9 +148,11 @@ class GradientAccumulator:
     def take_interim(self, *, is_remote: bool) -> bytes:
         return self._interim.take_encoded(self._wire_dtype if is_remote else "float32")
 
-    def _compare_gradients(self, estimate: Estimate, gradients: Gradients, row_count: float) -> tuple[float, ...]:
+    def _compare_gradients(
+        self, estimate: Estimate, gradients: Gradients, row_count: float
+    ) -> tuple[float, float, float, float]:
         """Return the fields of `Statistics` from `compared_rows` to `gradient_square`."""
         sketch, square_sum = self._operations.sketch_gradients(gradients, self._sizes, estimate.seed)
         if estimate.sketch is None:
             return 0.0, 0.0, 0.0, 0.0
-        return row_count, float(sketch @ estimate.sketch), estimate.square_sum, square_sum
+        return row_count, native.sum_products(sketch, estimate.sketch), estimate.square_sum, square_sum

@@ -101,9 +101,8 @@ class HostGradientSum:
                 np.multiply(gradient, factor, part)
             else:
                 native.add_scaled(part, gradient, factor)
-        for index, gradient in enumerate(gradients):
-            if is_first or gradient is not None:
-                self.flags[index] = gradient is not None
+        flags = [gradient is not None for gradient in gradients]
+        self.flags[:] = flags if is_first or all(flags) else np.logical_or(flags, self.flags)
 
     def add_sums(self, sums: EncodedSum) -> None:
         if sums.statistics.has_vector and self.statistics.has_vector:

@@ -3,11 +3,10 @@
 Encoded data may be any bytes-like object, at any alignment.
 """
 
-import io
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -19,13 +18,17 @@ from kinetic.learning.workspace import get_scratch
 _ITEM_TYPES: dict[str, np.dtype[Any]] = {
     "float32": np.dtype(np.float32),
     "bfloat16": np.dtype(np.uint16),
-    "int16": np.dtype(np.int16),
-    "int8": np.dtype(np.int8),
+    "int32": np.dtype(np.int32),
 }
 
 
 def allocate_items(size: int, dtype_name: str) -> Array:
     return np.empty(size, _ITEM_TYPES[dtype_name])
+
+
+def allocate_message(byte_count: int) -> memoryview:
+    """Return aligned memory. Unlike `bytearray`, this does not touch it, so the time is independent of its size."""
+    return np.empty(byte_count, np.uint8).data
 
 
 def write_items(values: Array, out: Array) -> None:
@@ -59,17 +62,13 @@ def encode_floats(header: bytes, values: Array, dtype_name: str, trailer: bytes 
 def create_encoded(
     header: bytes, size: int, dtype_name: str, write: Callable[[Array], None], trailer: bytes = b""
 ) -> bytes:
-    """Return `header`, the `size` items that `write` produces, and `trailer`. The header's length is a multiple of 4.
-
-    `BytesIO` lends and then returns its own buffer, so a large result is never copied, and the GIL stays free.
-    """
+    """Return `header`, the `size` items that `write` produces, and `trailer`. `len(header)` is a multiple of 4."""
     dtype = _ITEM_TYPES[dtype_name]
-    stream = io.BytesIO(bytes(len(header) + size * dtype.itemsize + len(trailer)))
-    stream.write(header)
-    write(np.frombuffer(stream.getbuffer(), dtype, size, len(header)))
-    stream.seek(-len(trailer), io.SEEK_END)
-    stream.write(trailer)
-    return stream.getvalue()
+    stop = len(header) + size * dtype.itemsize
+    data = allocate_message(stop + len(trailer))
+    data[: len(header)], data[stop:] = header, trailer
+    write(np.frombuffer(data, dtype, size, len(header)))
+    return cast(bytes, data)
 
 
 def view_items(data: bytes, offset: int, dtype_name: str, count: int = -1) -> Array:

@@ -21,11 +21,11 @@ from numba.core.typing.templates import make_concrete_template
 from numba.extending import overload, register_jitable
 
 from kinetic import native
-from kinetic.native import dense, kernels, matrices, responder, whitening, whitening_kernels
+from kinetic.native import boundary_kernels, dense, kernels, matrices, responder, whitening, whitening_kernels
 from kinetic.native.intrinsics import call_function, reshape_vector
 from kinetic.native.loader import METHOD_TABLE_NAME
 
-_SOURCES = (kernels, responder, whitening_kernels)
+_SOURCES = (boundary_kernels, kernels, responder, whitening_kernels)
 _PASSES = (  # they call the kernels
     *(dense.run_dense_pass, dense.project_features),
     *(whitening.observe_gradient, whitening.update_transforms, whitening.whiten_change, whitening.whiten_gradient),
@@ -178,10 +178,6 @@ def _register_helpers(module: Any, entry_points: dict[str, _EntryPointBuilder]) 
         _declare_kernel(entry_point.kernel, entry_point.compiled)
     _declare_kernel(matrices.multiply_operands, entry_points["multiply_matrices"].compiled)
     overload(matrices.view_matrix, {"_nrt": True}, strict=False)(lambda vector, row_count, column_count: _view_matrix)
-    for source in (dense, whitening):
-        for _, function in inspect.getmembers(source, inspect.isfunction):
-            if inspect.getmodule(function) is source and function not in _PASSES:
-                register_jitable(_nrt=True)(function)
     # Only code with Numba's runtime may return a view. No array has an owner here, so there is no reference to count.
     for name in ("NRT_incref", "NRT_decref"):
         definition = ir.Function(module, ir.FunctionType(ir.VoidType(), [_POINTER]), name)
@@ -193,6 +189,10 @@ def compile_kernels() -> bytes:
     llvm.initialize_native_asmparser()
     context = cpu_target.target_context
     module, libraries, methods = context.create_module("entry_points"), [], []
+    for source in (dense, whitening):
+        for _, function in inspect.getmembers(source, inspect.isfunction):
+            if inspect.getmodule(function) is source and function not in _PASSES:
+                register_jitable(_nrt=True)(function)
     entry_points = {
         name: _EntryPointBuilder(module, kernel)
         for source in _SOURCES

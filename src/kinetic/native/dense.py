@@ -14,9 +14,10 @@ from kinetic.native.epilogue import Epilogue
 from kinetic.native.matrices import Array, multiply_operands, view_matrix
 
 if TYPE_CHECKING:  # `kernels` imports Numba
-    from kinetic.native.kernels import Labels, Matrix, MutableMatrix
+    from kinetic.native.kernels import Bytes, Labels, Matrix, MutableBytes, MutableMatrix, MutableVector
 
 NORM_EPSILON = 1e-6
+BLOCK_ROW_COUNT = 64  # of an encoded boundary
 # The rows of `workspace`. A branch takes three: its normalized input, that input's scales, and its hidden layer.
 _X, _TEMPORARY, _GRADIENT, _HIDDEN_GRADIENT, _NORMALIZED, _SCALE, _SUMS, _TRANSPOSED, _LEFT, _RIGHT = range(10)
 _BLOCK, _HEAD, WORKSPACE_ROW_COUNT = 10, 13, 16
@@ -46,6 +47,11 @@ class _Branch(NamedTuple):
     hidden_HR: Array
 
 
+def count_row_bytes(width: int, item_bytes: int) -> int:
+    """Return the size of one row in an encoded boundary. Integers have a scale."""
+    return width * item_bytes + 4 * (item_bytes < 4)
+
+
 def _pack_rows(matrix: Array, vector: Array) -> Array:
     out = view_matrix(vector, (len(matrix) + 1) // 2, matrix.shape[1])
     native.pack_rows(matrix, out)
@@ -61,12 +67,6 @@ def _pack_columns(matrix: Array, vector: Array) -> Array:
 def _transpose_matrix(matrix: Array, workspace: Array) -> Array:
     out = view_matrix(workspace[_TRANSPOSED], matrix.shape[1], len(matrix))
     native.transpose_matrix(matrix, out)
-    return out
-
-
-def _read_chunk(matrix: Array, start: int, stop: int, vector: Array) -> Array:
-    out = view_matrix(vector, len(matrix), stop - start)
-    native.copy_columns(matrix, start, out, 0, stop - start)
     return out
 
 
@@ -144,11 +144,13 @@ def _backpropagate_loss(
 
 
 def run_dense_pass(
-    x_WR: "Matrix",
+    x: "Bytes",
+    output_gradient: "Bytes",
+    output: "MutableBytes",
+    x_gradient: "MutableBytes",
     features_RF: "Matrix",
     labels_R: "Labels",
     targets_RC: "Matrix",
-    output_gradient_WR: "Matrix",
     up: "MutableMatrix",
     down: "MutableMatrix",
     head_up: "MutableMatrix",
@@ -160,34 +162,42 @@ def run_dense_pass(
     head_down_gradient: "MutableMatrix",
     out_gradient: "MutableMatrix",
     input_gradient: "MutableMatrix",
-    output_WR: "MutableMatrix",
-    x_gradient_WR: "MutableMatrix",
+    square_sums: "MutableVector",
     workspace: "MutableMatrix",
     packed: "MutableMatrix",
     chunk_rows: int,
+    activation_bytes: int,
+    gradient_bytes: int,
 ) -> float:
     """Run a residual block and backpropagate through it. Write each result that is not empty; return the summed loss.
 
+    The first four are encoded boundaries, whose items have `activation_bytes` or `gradient_bytes`. `square_sums` gets
+    the sums of squares of `output` and of `x_gradient`.
+
     The gradient is that of the loss of the layer `out`, which follows a head if `head_up` is given. Without `out` it is
-    `output_gradient_WR`. `input_gradient` is that of the layer that projected `features_RF` to `x_WR`. The loss is the
+    `output_gradient`. `input_gradient` is that of the layer that projected `features_RF` to `x`. The loss is the
     squared error if there are `targets_RC`. With `packed`, the operands of the products are rounded to bfloat16.
     """
     if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(packed) not in (0, PACKED_ROW_COUNT):
         raise ValueError
-    memory, (width, row_count), loss_sum = _Memory(workspace, len(packed) > 0), x_WR.shape, 0.0
+    if len(square_sums) != 2 or not len(down) or min(activation_bytes, gradient_bytes) < 1:
+        raise ValueError
+    memory, width, loss_sum = _Memory(workspace, len(packed) > 0), len(down), 0.0
+    row_count, square_sums[:] = len(x) // count_row_bytes(width, activation_bytes), 0
     up_layer, down_layer = _create_linear(up, up_gradient, packed), _create_linear(down, down_gradient, packed[2:])
     head_up_layer = _create_linear(head_up, head_up_gradient, packed[4:])
     head_down_layer = _create_linear(head_down, head_down_gradient, packed[6:])
     out_layer = _create_linear(out, out_gradient, packed[8:])
     for start in range(0, row_count, chunk_rows):
         stop, epilogue = min(start + chunk_rows, row_count), Epilogue.ADD if start else Epilogue.NONE
-        values_WR, sums_R = _read_chunk(x_WR, start, stop, workspace[_X]), workspace[_SUMS][: stop - start]
+        values_WR, sums_R = view_matrix(workspace[_X], width, stop - start), workspace[_SUMS][: stop - start]
+        native.decode_boundary(values_WR, x, activation_bytes, start)
         head = block = _evaluate_branch(memory, up_layer, down_layer, values_WR, _BLOCK)
-        if len(output_WR) or len(out):
+        if len(output) or len(out):
             left = block.down.weights
             values_WR = _multiply_weights(memory, left, block.hidden_HR, _TEMPORARY, Epilogue.ADD, values_WR)
-        if len(output_WR):
-            native.copy_columns(values_WR, 0, output_WR, start, stop - start)
+        if len(output):
+            square_sums[0] += native.encode_boundary(values_WR, output, activation_bytes, start)
         if len(head_up):
             head = _evaluate_branch(memory, head_up_layer, head_down_layer, values_WR, _HEAD)
             left = head.down.weights
@@ -196,8 +206,9 @@ def run_dense_pass(
             labels, targets = labels_R[start:stop], targets_RC[start:stop]
             loss, gradient_WR = _backpropagate_loss(memory, out_layer, values_WR, labels, targets, epilogue)
             loss_sum += loss
-        elif len(output_gradient_WR):
-            gradient_WR = _read_chunk(output_gradient_WR, start, stop, workspace[_GRADIENT])
+        elif len(output_gradient):
+            gradient_WR = view_matrix(workspace[_GRADIENT], width, stop - start)
+            native.decode_boundary(gradient_WR, output_gradient, gradient_bytes, start)
         else:
             continue
         if len(head_up):
@@ -205,25 +216,32 @@ def run_dense_pass(
             gradient_WR = _multiply_weights(memory, left, gradient_HR, _TEMPORARY, Epilogue.ADD, gradient_WR)
             native.backpropagate_norm(gradient_WR, head.normalized_WR, head.scale_R, sums_R)
         gradient_HR, left = _backpropagate_branch(memory, block, gradient_WR, epilogue), block.up.transposed[:width]
-        if len(x_gradient_WR) or len(input_gradient):
+        if len(x_gradient) or len(input_gradient):
             result_WR = _multiply_weights(memory, left, gradient_HR, _X, Epilogue.NONE, gradient_WR)
             native.backpropagate_norm(result_WR, block.normalized_WR, block.scale_R, sums_R)
             native.add_matrix(result_WR, gradient_WR)
-            if len(x_gradient_WR):
-                native.copy_columns(result_WR, 0, x_gradient_WR, start, stop - start)
+            if len(x_gradient):
+                square_sums[1] += native.encode_boundary(result_WR, x_gradient, gradient_bytes, start)
             if len(input_gradient):
                 _sum_input_gradient(memory, result_WR, features_RF[start:stop], input_gradient, epilogue)
     return loss_sum
 
 
 def project_features(
-    features_RF: "Matrix", input_FW: "Matrix", out_WR: "MutableMatrix", workspace: "MutableMatrix", chunk_rows: int
-) -> None:
-    """Write `(features @ input).T`. Transposing the result costs less than transposing the features."""
-    if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(features_RF) != out_WR.shape[1]:
+    features_RF: "Matrix",
+    input_WF: "Matrix",
+    x: "MutableBytes",
+    workspace: "MutableMatrix",
+    chunk_rows: int,
+    item_bytes: int,
+) -> float:
+    """Encode `input @ features.T` as the boundary `x`, and return its sum of squares."""
+    if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT:
         raise ValueError
+    square_sum = 0.0
     for start in range(0, len(features_RF), chunk_rows):
-        chunk_RF = features_RF[start : start + chunk_rows]
-        product_RW = view_matrix(workspace[_X], len(chunk_RF), len(out_WR))
-        multiply_operands(chunk_RF, input_FW, product_RW, Epilogue.NONE, product_RW, False)
-        native.copy_columns(_transpose_matrix(product_RW, workspace), 0, out_WR, start, len(chunk_RF))
+        chunk_FR = _transpose_matrix(features_RF[start : start + chunk_rows], workspace)
+        x_WR = view_matrix(workspace[_X], len(input_WF), chunk_FR.shape[1])
+        multiply_operands(input_WF, chunk_FR, x_WR, Epilogue.NONE, x_WR, False)
+        square_sum += native.encode_boundary(x_WR, x, item_bytes, start)
+    return square_sum

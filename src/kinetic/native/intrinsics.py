@@ -1,5 +1,6 @@
 """LLVM operations that Numba does not generate from Python. None of them checks its indices."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import llvmlite.binding as llvm
@@ -19,6 +20,7 @@ HAS_FAST_BFLOAT16 = bool(llvm.get_host_cpu_features().get("avx512bf16")) and llv
 )
 _INT, _INDEX = ir.IntType(32), ir.IntType(64)
 _MASKED_LOAD, _MASKED_STORE = "llvm.masked.load.v16f32.p0", "llvm.masked.store.v16f32.p0"
+_QUAD = ir.VectorType(ir.FloatType(), 4)
 _VECTOR, _MASK = ir.VectorType(ir.FloatType(), TILE_SIZE), ir.VectorType(ir.IntType(1), TILE_SIZE)
 
 
@@ -66,27 +68,57 @@ def reshape_vector(_: Any, vector: Any, row_count: Any, column_count: Any) -> An
 
 
 @intrinsic
+def cast_vector(_: Any, vector: Any, item_type: Any) -> Any:
+    """Return the memory of a contiguous array as a vector of another type. Numba's `view` needs its C library."""
+    result_type = vector.copy(dtype=item_type.dtype, ndim=1, layout="C")
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        source = context.make_array(vector)(context, builder, arguments[0])
+        result, size = context.make_array(result_type)(context, builder), _INDEX(item_type.dtype.bitwidth // 8)
+        count = builder.udiv(builder.mul(source.nitems, source.itemsize), size)
+        data = builder.bitcast(source.data, result.data.type)
+        context.populate_array(result, data=data, shape=[count], strides=[size], itemsize=size, meminfo=None)
+        return result._getvalue()
+
+    return result_type(vector, item_type), generate_code
+
+
+@intrinsic
 def transpose_tile(_: Any, source: Any, out: Any, row: Any, column: Any) -> Any:
     """Transpose the `TILE_SIZE` square that starts at `source[row, column]` to `out[column, row]`."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         source_value, out_value, row_value, column_value = arguments
 
-        def list_pointers(array_type: Any, value: Any, first_row: Any, first_column: Any) -> list[Any]:
-            rows = [builder.add(first_row, first_row.type(offset)) for offset in range(TILE_SIZE)]
-            pointers = [_get_pointer(context, builder, array_type, value, index, first_column) for index in rows]
-            return [builder.bitcast(pointer, _VECTOR.as_pointer()) for pointer in pointers]
+        def get_pointer(
+            array_type: Any, value: Any, starts: tuple[Any, Any], offsets: tuple[int, int], item: Any
+        ) -> Any:
+            indices = [builder.add(start, _INDEX(offset)) for start, offset in zip(starts, offsets, strict=True)]
+            return builder.bitcast(_get_pointer(context, builder, array_type, value, *indices), item.as_pointer())
 
-        vectors = [builder.load(item, align=4) for item in list_pointers(source, source_value, row_value, column_value)]
-        half = TILE_SIZE // 2
-        masks = [
-            ir.VectorType(_INT, TILE_SIZE)([start + lane // 2 + lane % 2 * TILE_SIZE for lane in range(TILE_SIZE)])
-            for start in (0, half)
+        def shuffle_pair(first: Any, second: Any, lanes: Sequence[int]) -> Any:
+            return builder.shuffle_vector(first, second, ir.VectorType(_INT, len(lanes))(list(lanes)))
+
+        def load_quads(row_offsets: range, column_offset: int) -> Any:
+            starts = row_value, column_value
+            pointers = [get_pointer(source, source_value, starts, (item, column_offset), _QUAD) for item in row_offsets]
+            parts = [builder.load(pointer, align=4) for pointer in pointers]
+            halves = [shuffle_pair(parts[index], parts[index + 1], range(8)) for index in (0, 2)]
+            return shuffle_pair(halves[0], halves[1], range(TILE_SIZE))
+
+        # The loads move values between the 128-bit lanes, which AVX2's shuffles do slowly. Each lane then has a square.
+        interleavings = [
+            [quad + half + lane // 2 + lane % 2 * TILE_SIZE for quad in range(0, TILE_SIZE, 4) for lane in range(4)]
+            for half in (0, 2)
         ]
-        for _ in range(half.bit_length()):  # log2(TILE_SIZE) perfect shuffles are a transposition
-            vectors = [builder.shuffle_vector(vectors[i], vectors[i + half], m) for i in range(half) for m in masks]
-        for vector, pointer in zip(vectors, list_pointers(out, out_value, column_value, row_value), strict=True):
-            builder.store(vector, pointer, align=4)
+        for start in range(0, TILE_SIZE, 4):
+            vectors = [load_quads(range(offset, TILE_SIZE, 4), start) for offset in range(4)]
+            for _ in range(2):  # two perfect shuffles transpose a square of 4
+                vectors = [shuffle_pair(vectors[i], vectors[i + 2], lanes) for i in (0, 1) for lanes in interleavings]
+            for offset, vector in enumerate(vectors, start):
+                builder.store(
+                    vector, get_pointer(out, out_value, (column_value, row_value), (offset, 0), _VECTOR), align=4
+                )
 
     return types.void(source, out, types.intp, types.intp), generate_code
 

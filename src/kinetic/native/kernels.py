@@ -19,6 +19,7 @@ from kinetic.native.intrinsics import (
     HAS_AVX512,
     HAS_FAST_BFLOAT16,
     TILE_SIZE,
+    cast_vector,
     multiply_tile,
     prefetch_item,
     transpose_tile,
@@ -27,22 +28,19 @@ from kinetic.native.intrinsics import (
 Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=True)]
 Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
 Bfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C", readonly=True)]
-Int8Matrix = Annotated[NDArray[Any], types.Array(types.int8, 2, "C", readonly=True)]
-Int16Matrix = Annotated[NDArray[Any], types.Array(types.int16, 2, "C", readonly=True)]
+Bytes = Annotated[bytes | memoryview, types.Array(types.uint8, 1, "C", readonly=True)]
 Indices = Annotated[NDArray[Any], types.Array(types.int64, 1, "C", readonly=True)]
 Labels = Annotated[NDArray[Any], types.Array(types.int32, 1, "C", readonly=True)]
 MutableVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C")]
 MutableMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C")]
 MutableBfloat16Vector = Annotated[NDArray[Any], types.Array(types.uint16, 1, "C")]
-MutableInt8Matrix = Annotated[NDArray[Any], types.Array(types.int8, 2, "C")]
-MutableInt16Matrix = Annotated[NDArray[Any], types.Array(types.int16, 2, "C")]
+MutableBytes = Annotated[bytearray | memoryview, types.Array(types.uint8, 1, "C")]
 StridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A", readonly=True)]
 MutableStridedMatrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "A")]
 MutableStridedVector = Annotated[NDArray[Any], types.Array(types.float32, 1, "A")]
 
 _ZERO, _ONE = np.float32(0), np.float32(1)  # a Python literal would promote the arithmetic to float64
 _SMALL_VALUE_MAX = np.float32(1e-24)
-_INT8_MAX, _INT16_MAX = np.float32(127), np.float32(32767)
 _LOG2_E, _LN_2 = np.float32(math.log2(math.e)), np.float32(math.log(2))
 _EXPONENT_MIN = np.float32(-40)  # products of smaller probabilities would be subnormal
 _EXPONENTIAL_SERIES = tuple(np.float32(1 / math.factorial(order)) for order in range(6, -1, -1))
@@ -92,50 +90,6 @@ def decode_bfloat16(values: Bfloat16Vector, out: MutableVector) -> None:
         raise ValueError
     for index in range(len(values)):
         out[index] = _convert_bfloat16(values[index])
-
-
-@register_jitable(_nrt=False, inline="always")
-def _quantize_columns(values: Any, out: Any, scales: Any, item_max: Any) -> None:
-    """Round each column of finite values to multiples of its scale: its largest magnitude over `item_max`."""
-    if values.shape != out.shape or len(scales) != values.shape[1]:
-        raise ValueError
-    for column in range(len(scales)):
-        scales[column] = _SMALL_VALUE_MAX
-    for row in range(len(values)):
-        for column in range(len(scales)):
-            scales[column] = max(scales[column], abs(values[row, column]))
-    for column in range(len(scales)):
-        scales[column] = item_max / scales[column]
-    for row in range(len(values)):
-        for column in range(len(scales)):
-            out[row, column] = np.int32(np.rint(values[row, column] * scales[column]))
-    for column in range(len(scales)):
-        scales[column] = _ONE / scales[column]
-
-
-@register_jitable(_nrt=False, inline="always")
-def _dequantize_columns(items: Any, scales: Any, out: Any) -> None:
-    if items.shape != out.shape or len(scales) != items.shape[1]:
-        raise ValueError
-    for row in range(len(items)):
-        for column in range(len(scales)):
-            out[row, column] = np.float32(items[row, column]) * scales[column]
-
-
-def quantize_int8(values: Matrix, out: MutableInt8Matrix, scales: MutableVector) -> None:
-    _quantize_columns(values, out, scales, _INT8_MAX)
-
-
-def dequantize_int8(items: Int8Matrix, scales: Vector, out: MutableMatrix) -> None:
-    _dequantize_columns(items, scales, out)
-
-
-def quantize_int16(values: Matrix, out: MutableInt16Matrix, scales: MutableVector) -> None:
-    _quantize_columns(values, out, scales, _INT16_MAX)
-
-
-def dequantize_int16(items: Int16Matrix, scales: Vector, out: MutableMatrix) -> None:
-    _dequantize_columns(items, scales, out)
 
 
 def add_scaled_bfloat16(total: MutableVector, values: Bfloat16Vector, factor: float) -> None:
@@ -196,17 +150,6 @@ def add_matrix(total: MutableMatrix, values: Matrix) -> None:
             total[row, column] += values[row, column]
 
 
-def copy_columns(source: Matrix, source_start: int, out: MutableMatrix, out_start: int, count: int) -> None:
-    if len(source) != len(out) or min(source_start, out_start, count) < 0:
-        raise ValueError
-    if count > min(source.shape[1] - source_start, out.shape[1] - out_start):
-        raise ValueError
-    for row in range(len(source)):
-        source_row, out_row = source[row][source_start:], out[row][out_start:]
-        for column in range(count):
-            out_row[column] = source_row[column]
-
-
 def has_avx2() -> bool:
     return HAS_AVX2
 
@@ -230,11 +173,14 @@ def pack_columns(matrix: Matrix, out: MutableMatrix) -> None:
     """Like `pack_rows`, for each two successive columns."""
     if out.shape != (len(matrix), (matrix.shape[1] + 1) // 2):
         raise ValueError
-    for row in range(len(matrix)):
-        for column in range(matrix.shape[1] // 2):
-            out[row, column] = _pack_pair(matrix[row, np.uintp(2 * column)], matrix[row, np.uintp(2 * column + 1)])
-        if matrix.shape[1] % 2:
-            out[row, -1] = _pack_pair(matrix[row, -1], _ZERO)
+    bits, items, size = cast_vector(matrix, np.uint32), cast_vector(out, np.uint16), matrix.shape[1]
+    run_count, run_size = (len(matrix), size) if size % 2 else (1, matrix.size)  # Without padding, one loop is faster.
+    for run in range(run_count):
+        run_bits, run_items = bits[run * size :], items[run * (size + 1) :]
+        for index in range(run_size):
+            run_items[index] = (run_bits[index] + np.uint32(0x8000)) >> 16
+        if size % 2:
+            run_items[size] = 0
 
 
 def multiply_matrices(

@@ -27,6 +27,7 @@ def view_matrix(vector: Array, row_count: int, column_count: int) -> Array:
     return vector[: row_count * column_count].reshape(row_count, column_count)
 
 
+@np.errstate(all="ignore")  # The callers check their results.
 def multiply_operands(left: Array, right: Array, out: Array, epilogue: int, operand: Array, is_packed: bool) -> None:
     """Write `left @ right` after `epilogue`. `compiler` replaces it, and only then may `is_packed` be set."""
     np.matmul(left, right, out)

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 from safetensors import SafetensorError, safe_open
 
+from kinetic import native
 from kinetic.backends.dense import head
 from kinetic.backends.dense.passes import Matrices, PassRunner
 from kinetic.backends.dense.stage import DenseStage, create_layout, select_frames
@@ -96,8 +97,11 @@ class DenseModel:
         for batch in map(select_frames, batches):
             if not len(batch.labels):
                 continue
-            x_WR = runner.project_features(weights["input"], batch.features)
-            loss_sum = sum(runner.run_pass(block, x_WR, labels=batch.labels, output_WR=x_WR) for block in blocks)
+            x = memoryview(bytearray(len(batch.labels) * runner.activation_row_bytes))
+            runner.project_features(weights["input"], batch.features, x)
+            loss_sum = sum(runner.run_pass(block, x, labels=batch.labels, output=x) for block in blocks)
+            x_WR = np.empty((self._model.width, len(batch.labels)), np.float32)
+            native.decode_boundary(x_WR, x, x_WR.itemsize, 0)
             totals["loss"] += loss_sum
             if batch.labels.dtype.kind != "f":  # the normalization does not change a row's largest logit
                 is_correct = (weights["output"] @ x_WR).argmax(axis=0) == batch.labels

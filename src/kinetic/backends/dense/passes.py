@@ -1,4 +1,4 @@
-"""Runs the passes of `kinetic.native.dense`, compiled or with BLAS. Results are `get_scratch` arrays."""
+"""Runs the passes of `kinetic.native.dense`, compiled or with BLAS."""
 
 import math
 from typing import NamedTuple
@@ -8,11 +8,15 @@ import numpy as np
 from kinetic import native
 from kinetic.errors import DataError
 from kinetic.learning.layout import Array
+from kinetic.learning.wire import require_finite
 from kinetic.learning.workspace import get_scratch
 from kinetic.native import dense
 from kinetic.native.matrices import is_compiled_faster
 
-_TILE_ROWS = 64
+# The item sizes of activations and of their gradients for each `training.wire_dtype`. The rounding errors of
+# activations add up along the residual stream, so they need 16 bits (journal/learning-precision.md).
+BOUNDARY_ITEM_BYTES = {"bfloat16": (2, 1), "float32": (4, 4)}
+NO_BYTES = memoryview(bytearray())
 EMPTY = np.empty((0, 0), np.float32)
 _NO_LABELS = np.empty(0, np.int32)
 
@@ -32,47 +36,57 @@ NO_MATRICES = Matrices()
 
 
 class PassRunner:
-    """Runs passes whose matrices are no larger than `weights`.
+    """Runs passes whose matrices are no larger than `weights`, on the boundaries of `kinetic.native.boundary_kernels`.
 
     With `allows_bfloat16`, the operands of products are rounded to bfloat16 where that is faster. Sums are float32.
     """
 
-    def __init__(self, weights: Matrices, *, allows_bfloat16: bool) -> None:
-        size = max(matrix.size for matrix in weights)
+    def __init__(self, weights: Matrices, wire_dtype: str = "float32", *, allows_bfloat16: bool) -> None:
+        size, block_rows = max(matrix.size for matrix in weights), dense.BLOCK_ROW_COUNT
         self._dimension = max(max(matrix.shape) for matrix in weights)
         # Small chunks stay in the first cache, and large weights need more rows for each time that they are read.
-        self._chunk_rows = _TILE_ROWS * (1 + math.isqrt(size) // (2 * _TILE_ROWS))
+        self._chunk_rows = block_rows * (1 + math.isqrt(size) // (2 * block_rows))
         self._is_compiled = is_compiled_faster(size)
         self._functions = native if self._is_compiled else dense
         is_packed = self._is_compiled and allows_bfloat16 and native.has_fast_bfloat16()
         self._packed_shape = (dense.PACKED_ROW_COUNT, size) if is_packed else EMPTY.shape
+        self._item_bytes, self._square_sums = BOUNDARY_ITEM_BYTES[wire_dtype], np.zeros(2, np.float32)
+        self.activation_row_bytes, self.gradient_row_bytes = (
+            dense.count_row_bytes(len(weights.down), item_bytes) for item_bytes in self._item_bytes
+        )
 
-    def project_features(self, input_WF: Array, features_RF: Array) -> Array:
-        input_FW, x_WR = get_scratch("input", *input_WF.T.shape), get_scratch("x", len(input_WF), len(features_RF))
-        native.transpose_matrix(input_WF, input_FW)
-        self._functions.project_features(features_RF, input_FW, x_WR, *self._get_workspace(len(features_RF)))
-        return x_WR
+    def project_features(self, input_WF: Array, features_RF: Array, x: memoryview) -> float:
+        """Write the boundary `x`, and return its sum of squares."""
+        workspace = self._get_workspace(len(features_RF))
+        square_sum: float = self._functions.project_features(features_RF, input_WF, x, *workspace, self._item_bytes[0])
+        return square_sum
+
+    def require_finite_results(self) -> None:
+        """Check the boundaries that the last pass has written."""
+        output_square_sum, gradient_square_sum = self._square_sums.tolist()
+        require_finite(output_square_sum, "the stage's output")
+        require_finite(gradient_square_sum, "the gradient of the stage's input")
 
     def run_pass(
         self,
         weights: Matrices,
-        x_WR: Array,
+        x: memoryview,
         *,
         labels: Array = _NO_LABELS,
         features_RF: Array = EMPTY,
-        output_gradient_WR: Array = EMPTY,
+        output_gradient: memoryview = NO_BYTES,
         gradients: Matrices = NO_MATRICES,
-        output_WR: Array = EMPTY,
-        x_gradient_WR: Array = EMPTY,
+        output: memoryview = NO_BYTES,
+        x_gradient: memoryview = NO_BYTES,
     ) -> float:
-        """See `run_dense_pass`. `labels` are int32 classes or float32 targets. One result may overwrite `x_WR`."""
-        workspace, chunk_rows = self._get_workspace(x_WR.shape[1])
+        """See `run_dense_pass`. `labels` are int32 classes or float32 targets. `output` may overwrite `x`."""
+        workspace, chunk_rows = self._get_workspace(len(x) // self.activation_row_bytes)
         loss_inputs = (_NO_LABELS, labels.reshape(len(labels), -1)) if labels.dtype.kind == "f" else (labels, EMPTY)
         try:
             loss_sum: float = self._functions.run_dense_pass(
-                *(x_WR, features_RF, *loss_inputs, output_gradient_WR, *weights[:-1]),
-                *(*gradients, output_WR, x_gradient_WR),
-                *(workspace, get_scratch("packed_weights", *self._packed_shape), chunk_rows),
+                *(x, output_gradient, output, x_gradient, features_RF, *loss_inputs, *weights[:-1], *gradients),
+                *(self._square_sums, workspace, get_scratch("packed_weights", *self._packed_shape), chunk_rows),
+                *self._item_bytes,
             )
         except ValueError:
             if labels.dtype.kind == "f" or 0 <= labels.min(initial=0) <= labels.max(initial=0) < len(weights.out):

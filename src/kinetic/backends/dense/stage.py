@@ -8,18 +8,26 @@ import math
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import cast
 
 import numpy as np
 
-from kinetic.backends.dense.boundary import BOUNDARY_DTYPES, decode_boundary, encode_boundary
-from kinetic.backends.dense.passes import EMPTY, NO_MATRICES, Matrices, PassRunner
+from kinetic.backends.dense.passes import EMPTY, NO_BYTES, NO_MATRICES, Matrices, PassRunner
 from kinetic.backends.spilling import spill_array
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Weights
 from kinetic.learning.layout import Array, Layout
-from kinetic.learning.wire import check_finite, decode_matrix, encode_items, read_items, sum_products
-from kinetic.learning.workspace import allocate_floats, get_scratch
+from kinetic.learning.wire import (
+    allocate_message,
+    decode_matrix,
+    encode_items,
+    read_items,
+    require_finite,
+    sum_products,
+    view_items,
+)
+from kinetic.learning.workspace import allocate_floats
 
 _PAYLOAD_HEADER = struct.Struct("<II")  # row count, and regression targets a row (0 for classes); labels follow
 _GRADIENT_HEADER = struct.Struct("<ff")  # the last stage's mean loss; for a head's gradient, 0 and the trust in it
@@ -106,12 +114,10 @@ class DenseStage:
     def __init__(self, layout: Layout, head_layout: Layout, dataset: Dataset | None, wire_dtype: str) -> None:
         self._sums, self._dataset = GradientAccumulator(layout, head_layout, wire_dtype), dataset
         self._wire_dtype, self._has_head = wire_dtype, bool(head_layout.size)
-        self._activation_dtype, self._gradient_dtype = BOUNDARY_DTYPES[wire_dtype]
         self._is_last = "output" in layout.shapes
-        self._width = list(layout.shapes.values())[1][0]
         self._forward_weights, self._gradients = (_ParameterViews(layout, head_layout) for _ in range(2))
         self._late_weights = _ParameterViews(layout, Layout({}))
-        self._runner = PassRunner(self._forward_weights.with_loss, allows_bfloat16=wire_dtype == "bfloat16")
+        self._runner = PassRunner(self._forward_weights.with_loss, wire_dtype, allows_bfloat16=wire_dtype == "bfloat16")
 
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
@@ -125,7 +131,6 @@ class DenseStage:
     def take_interim(self, *, is_remote: bool) -> bytes:
         return self._sums.take_interim(is_remote=is_remote)
 
-    @np.errstate(all="ignore")
     def forward(
         self,
         weights: Weights,
@@ -147,61 +152,61 @@ class DenseStage:
                 stash.projection, stash.features = payload, encode_items(features, self._wire_dtype)
         elif len(payload) == len(_EMPTY_MESSAGE):
             return _EMPTY_MESSAGE, stash
-        x_WR, labels = self._decode_payload(payload)
+        x, labels = _split_payload(payload)
         needs_interim = needs_interim and self._has_head and self._dataset is None and weights.interim_trust > 0
         has_loss = self._is_last or (self._has_head and (accumulate or needs_interim) and not is_shedding)
         needs_gradient = has_loss and self._dataset is None and (self._is_last or needs_interim)
-        gradient_WR = get_scratch("gradient", *x_WR.shape) if needs_gradient else EMPTY
         gradients, row_count = self._gradients, len(labels)
+        output, gradient = (
+            allocate_message(len(payload)),
+            self._allocate_gradient(row_count) if needs_gradient else NO_BYTES,
+        )
+        output[: -len(x)] = memoryview(payload)[: -len(x)]
         loss_sum = self._runner.run_pass(
             views.with_loss if has_loss else views.block,
-            x_WR,
+            x,
             labels=labels,
             features_RF=features,
             gradients=gradients.with_loss if has_loss and accumulate else NO_MATRICES,
-            output_WR=x_WR,
-            x_gradient_WR=gradient_WR,
+            output=output[-len(x) :],
+            x_gradient=gradient[_GRADIENT_HEADER.size :],
         )
-        check_finite(x_WR, "the stage's output")
         loss = loss_sum / row_count
+        self._runner.require_finite_results()
         if self._is_last:
             if not math.isfinite(loss):
                 raise NonFiniteError(f"The loss is {loss}.")
-            result = self._encode_gradient(gradient_WR, loss) if needs_gradient else b""
             if accumulate:
                 self._sums.add_update(gradients.stage_vectors, row_count, loss)
-            return result, stash
-        if needs_gradient:
-            stash.interim = self._encode_gradient(gradient_WR, 0.0, weights.interim_trust)
+            return _complete_gradient(gradient, loss, 0.0), stash
+        stash.interim = _complete_gradient(gradient, 0.0, weights.interim_trust)
         if accumulate and has_loss:
             stash.estimate = self._sums.add_synthetic(
                 gradients.stage_vectors, gradients.head_vectors, row_count, loss, ids.start
             )
         elif accumulate and self._has_head:
             self._sums.add_shed(row_count)
-        return self._encode_payload(x_WR, labels), stash
+        return cast(bytes, output), stash
 
-    @np.errstate(all="ignore")
     def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         if len(gradient) == len(_EMPTY_MESSAGE):
             return _EMPTY_MESSAGE if self._dataset is None else b""
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
         if self._dataset is None or accumulate:
-            gradient_WR = decode_boundary(
-                gradient, _GRADIENT_HEADER.size, self._width, self._gradient_dtype, "gradient"
-            )
             block = self._late_weights.load_weights(stash.weights).block
-            (features, x_WR), row_count = self._restore_input(stash, block.input), gradient_WR.shape[1]
+            features, x = self._restore_input(stash, block.input)
+            row_count = len(x) // self._runner.activation_row_bytes
+            x_gradient = self._allocate_gradient(row_count) if self._dataset is None else NO_BYTES
             self._runner.run_pass(
                 block,
-                x_WR,
+                x,
                 features_RF=features,
-                output_gradient_WR=gradient_WR,
+                output_gradient=memoryview(gradient)[_GRADIENT_HEADER.size :],
                 gradients=self._gradients.block if accumulate else NO_MATRICES,
-                x_gradient_WR=x_WR if self._dataset is None else EMPTY,
+                x_gradient=x_gradient[_GRADIENT_HEADER.size :],
             )
-            if self._dataset is None:
-                result = self._encode_gradient(x_WR, loss, trust)
+            self._runner.require_finite_results()
+            result = _complete_gradient(x_gradient, loss, trust)
             if accumulate:
                 if is_interim:
                     self._sums.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
@@ -215,7 +220,7 @@ class DenseStage:
             stash.projection, stash.features = b"", None
         return result
 
-    def _restore_input(self, stash: DenseStash, input_WF: Array) -> tuple[Array, Array]:
+    def _restore_input(self, stash: DenseStash, input_WF: Array) -> tuple[Array, memoryview]:
         """Return the features (at the first stage) and the block's input."""
         features, payload = EMPTY, stash.payload
         if stash.features is not None:
@@ -223,27 +228,38 @@ class DenseStage:
         elif self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(stash.ids))
             features, payload = batch.features, self._encode_projection(input_WF, batch)
-        return features, self._decode_payload(payload)[0]
+        return features, memoryview(payload)[_count_header_bytes(*_PAYLOAD_HEADER.unpack_from(payload)) :]
 
     def _encode_projection(self, input_WF: Array, batch: Batch) -> bytes:
-        x_WR = self._runner.project_features(input_WF, batch.features)
-        check_finite(x_WR, "the projected features")
-        return self._encode_payload(x_WR, batch.labels)
+        labels = batch.labels
+        header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if labels.dtype.kind == "f" else 0) + labels.tobytes()
+        payload = allocate_message(len(header) + len(labels) * self._runner.activation_row_bytes)
+        payload[: len(header)] = header
+        square_sum = self._runner.project_features(input_WF, batch.features, payload[len(header) :])
+        require_finite(square_sum, "the projected features")
+        return cast(bytes, payload)
 
-    def _encode_payload(self, x_WR: Array, labels: Array) -> bytes:
-        is_regression = labels.dtype.kind == "f"
-        header = _PAYLOAD_HEADER.pack(len(labels), labels[0].size if is_regression else 0)
-        header += labels.tobytes()
-        return encode_boundary(header, x_WR, self._activation_dtype)
+    def _allocate_gradient(self, row_count: int) -> memoryview:
+        return allocate_message(_GRADIENT_HEADER.size + row_count * self._runner.gradient_row_bytes)
 
-    def _decode_payload(self, payload: bytes) -> tuple[Array, Array]:
-        """Return the activations and the labels."""
-        row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
-        shape, dtype = ((row_count, target_count), np.float32) if target_count else ((row_count,), np.int32)
-        labels = np.ndarray(shape, dtype, payload, _PAYLOAD_HEADER.size).copy()  # `payload` may be unaligned
-        offset = _PAYLOAD_HEADER.size + labels.nbytes
-        return decode_boundary(payload, offset, self._width, self._activation_dtype, "x"), labels
 
-    def _encode_gradient(self, gradient_WR: Array, loss: float, trust: float = 0.0) -> bytes:
-        check_finite(gradient_WR, "the gradient of the stage's input")
-        return encode_boundary(_GRADIENT_HEADER.pack(loss, trust), gradient_WR, self._gradient_dtype)
+def _count_header_bytes(row_count: int, target_count: int) -> int:
+    return _PAYLOAD_HEADER.size + 4 * row_count * (target_count or 1)
+
+
+def _split_payload(payload: bytes) -> tuple[memoryview, Array]:
+    """Return the encoded activations and the labels."""
+    row_count, target_count = _PAYLOAD_HEADER.unpack_from(payload)
+    if target_count:
+        labels = view_items(payload, _PAYLOAD_HEADER.size, "float32", row_count * target_count).reshape(row_count, -1)
+    else:
+        labels = view_items(payload, _PAYLOAD_HEADER.size, "int32", row_count)
+    return memoryview(payload)[_count_header_bytes(row_count, target_count) :], labels
+
+
+def _complete_gradient(gradient: memoryview, loss: float, trust: float) -> bytes:
+    """Write the header, unless `gradient` is empty."""
+    if not gradient:
+        return b""
+    _GRADIENT_HEADER.pack_into(gradient, 0, loss, trust)
+    return cast(bytes, gradient)
