@@ -34,7 +34,7 @@ def create_arguments(row_count, labels=None):
     }
 
 
-def compute_results(row_count, source, allows_bfloat16):
+def compute_results(row_count, source, allows_packing):
     weights = draw_matrices()
     for up in (weights.up, weights.head_up):  # no unit is near its threshold, where rounding would switch it
         up[:, -1] = np.resize([8, -8], len(up))
@@ -42,7 +42,7 @@ def compute_results(row_count, source, allows_bfloat16):
     if source == "gradient":
         weights = Matrices(weights.up, weights.down, input=weights.input)
         arguments["output_gradient"] = draw_boundary(row_count)
-    runner = PassRunner(weights, allows_bfloat16=allows_bfloat16)
+    runner = PassRunner(weights, allows_packing=allows_packing)
     runner.project_features(weights.input, arguments["features_RF"], x := draw_boundary(row_count))
     loss_sum = runner.run_pass(weights, x, **arguments)
     return [
@@ -54,9 +54,9 @@ def compute_results(row_count, source, allows_bfloat16):
 
 @pytest.mark.parametrize("row_count", [1, 63, 64, 65, 333])
 @pytest.mark.parametrize("source", ["classes", "targets", "gradient"])
-@pytest.mark.parametrize(("allows_bfloat16", "tolerance"), [(False, 1e-5), (True, 0.02)])
-def test_compiled_passes_match_blas(monkeypatch, row_count, source, allows_bfloat16, tolerance):
-    results = compute_results(row_count, source, allows_bfloat16)
+@pytest.mark.parametrize(("allows_packing", "tolerance"), [(False, 1e-5), (True, 0.02)])
+def test_compiled_passes_match_blas(monkeypatch, row_count, source, allows_packing, tolerance):
+    results = compute_results(row_count, source, allows_packing)
     monkeypatch.setattr(matrices, "COMPILED_MATRIX_SIZE_MAX", 0)
     for actual, expected in zip(results, compute_results(row_count, source, False), strict=True):
         assert np.linalg.norm(actual - expected) <= tolerance * np.linalg.norm(expected)
@@ -66,8 +66,8 @@ def test_bfloat16_rounding_leaves_weight_gradients_unbiased():
     weights = Matrices(*map(np.abs, draw_matrices()[:2]))
     x_WR, gradient_WR = np.random.default_rng(0).uniform(1, 2, (2, WIDTH, 1023)).astype(np.float32)
     weights.up[:], results = np.round(16 * weights.up), [Matrices(*draw_matrices()[:2]) for _ in range(2)]
-    for allows_bfloat16, gradients in zip((True, False), results, strict=True):
-        runner = PassRunner(weights, allows_bfloat16=allows_bfloat16)
+    for allows_packing, gradients in zip((True, False), results, strict=True):
+        runner = PassRunner(weights, allows_packing=allows_packing)
         runner.run_pass(
             weights, encode_boundary(x_WR), output_gradient=encode_boundary(gradient_WR), gradients=gradients
         )
@@ -78,12 +78,12 @@ def test_bfloat16_rounding_leaves_weight_gradients_unbiased():
 def test_a_label_out_of_range_is_a_data_error(label):
     weights, labels = draw_matrices(), np.array([0, label, 1], np.int32)
     with pytest.raises(DataError, match="labels from 0 to 4"):
-        PassRunner(weights, allows_bfloat16=False).run_pass(weights, draw_boundary(3), labels=labels)
+        PassRunner(weights, allows_packing=False).run_pass(weights, draw_boundary(3), labels=labels)
 
 
 def test_a_pass_refuses_each_array_that_is_too_small():
     weights, x, arguments = draw_matrices(), draw_boundary(70), create_arguments(70)
-    runner, arguments = PassRunner(weights, allows_bfloat16=False), arguments | {"weights": weights, "x": x}
+    runner, arguments = PassRunner(weights, allows_packing=False), arguments | {"weights": weights, "x": x}
     for name, value in arguments.items():
         invalid_values = [value[:-1]]
         if isinstance(value, Matrices):
@@ -92,4 +92,4 @@ def test_a_pass_refuses_each_array_that_is_too_small():
             with pytest.raises((ValueError, DataError), match=r"sizes|dimension|labels"):
                 runner.run_pass(**arguments | {name: invalid_value})
     with pytest.raises(ValueError, match="size"):
-        PassRunner(Matrices(down=weights.head_down, out=weights.out), allows_bfloat16=False).run_pass(**arguments)
+        PassRunner(Matrices(down=weights.head_down, out=weights.out), allows_packing=False).run_pass(**arguments)

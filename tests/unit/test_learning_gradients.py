@@ -61,7 +61,7 @@ def test_head_gradients_match_autograd(is_regression):
 
     identity_block = np.zeros((2, WIDTH + 1), np.float32), np.zeros((WIDTH, 2), np.float32)
     weights, gradients = Matrices(*identity_block, *parameters), Matrices(EMPTY, EMPTY, *layout.list_views(flat))
-    runner, synthetic = PassRunner(weights, allows_bfloat16=False), encode_boundary(np.zeros_like(x_WR))
+    runner, synthetic = PassRunner(weights, allows_packing=False), encode_boundary(np.zeros_like(x_WR))
     loss = runner.run_pass(weights, encode_boundary(x_WR), labels=labels, gradients=gradients, x_gradient=synthetic)
     assert loss == pytest.approx(expected_loss.item())
     assert_close(decode_boundary(synthetic, WIDTH).T, expected_synthetic.numpy())

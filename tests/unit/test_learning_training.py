@@ -301,8 +301,13 @@ def test_state_of_version_4_keeps_its_weights_moments_and_bias(has_head):
 
 
 def test_a_narrower_saved_default_head_is_widened_without_changing_its_gradient():
-    chain, sums = train_chain(build_model(2, predictor={"hidden_width": 16}, lookahead_steps=0), 50, 5, 600), []
-    widened = train_chain(build_model(2), 0, 0, 1)
+    chain, sums = (
+        train_chain(
+            build_model(2, predictor={"hidden_width": 16}, lookahead_steps=0, wire_dtype="float32"), 50, 5, 600
+        ),
+        [],
+    )
+    widened = train_chain(build_model(2, wire_dtype="float32"), 0, 0, 1)
     widened.optimizers[0] = widened.model.create_optimizer(0, copy_state(chain.optimizers[0]))
     for item in (chain, widened):
         run_forward(item, range(1))

@@ -36,14 +36,41 @@ def test_products_match_numpy_and_write_only_their_output(epilogue, is_transpose
             expected = np.full((row_count + 8, column_count + 70), 9, np.float32)
             padded = expected.copy()
             expected[1:-7, 1:-69] = compute_expected_product(left, right, epilogue, operand)
-            native.multiply_matrices(left, right, padded[1:-7, 1:-69], epilogue, operand, False)
+            native.multiply_matrices(left, right, padded[1:-7, 1:-69], epilogue, operand, False, 1.0)
             np.testing.assert_allclose(padded, expected, atol=1e-5)
+
+
+def multiply_packed(left, right):
+    packed_left = np.empty((len(left), (len(right) + 1) // 2), np.float32)
+    packed_right, out = (np.empty((size, right.shape[1]), np.float32) for size in (packed_left.shape[1], len(left)))
+    scale = native.pack_columns(left, packed_left) * native.pack_rows(right, packed_right)
+    native.multiply_matrices(packed_left, packed_right, out, Epilogue.RELU, out, True, scale)
+    return out
+
+
+@pytest.mark.parametrize("term_count", [1, 2, 33, 512])
+@pytest.mark.parametrize("magnitude", [0, 1e-12, 1, 1e15])
+def test_packed_products_have_the_precision_of_bfloat16_and_do_not_overflow(term_count, magnitude):
+    for left, right in [
+        (draw_array(9, term_count), draw_array(term_count, 70)),
+        (np.full((9, term_count), -3, np.float32), np.full((term_count, 70), -7, np.float32)),  # the largest sums
+    ]:
+        expected = (magnitude * left.astype(np.float64) @ right).clip(0)
+        error = multiply_packed(np.float32(magnitude) * left, right) - expected
+        assert np.linalg.norm(error) <= 2**-7 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_packed_products_of_a_value_that_is_not_finite_are_not_finite(value):
+    left, right = np.ones((2, 5, 5), np.float32)
+    left[1, 2] = value
+    assert not np.isfinite(multiply_packed(left, right)).all() and not np.isfinite(multiply_packed(right, left)).all()
 
 
 @pytest.mark.parametrize("epilogue", Epilogue)
 def test_large_products_use_blas_with_the_same_epilogue(epilogue):
     left, right, operand, product = draw_array(5, 7), draw_array(7, 9), draw_array(5, 9), np.empty((5, 9), np.float32)
-    dense.multiply_operands(left, right, product, epilogue, operand, False)
+    dense.multiply_operands(left, right, product, epilogue, operand)
     np.testing.assert_allclose(product, compute_expected_product(left, right, epilogue, operand), atol=1e-5)
 
 
@@ -56,7 +83,7 @@ def test_products_do_not_read_past_their_inputs(tmp_path):
     matrix = page[-25:].reshape(5, 5)
     matrix[:] = draw_array(5, 5)
     out = np.empty((5, 5), np.float32)
-    native.multiply_matrices(matrix, matrix, out, Epilogue.ADD, matrix, False)
+    native.multiply_matrices(matrix, matrix, out, Epilogue.ADD, matrix, False, 1.0)
     np.testing.assert_allclose(out, matrix @ matrix + matrix, atol=1e-5)
 
 
@@ -129,7 +156,7 @@ def list_valid_calls():
         "encode_boundary": (matrix(), np.ones(6 * 24, np.uint8), 4, 0),
         "encode_bfloat16": (vector(), bits),
         "gather_windows": (vector(), labels, 1, matrix()),
-        "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), 0),
+        "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), False, 1.0),
         "pack_columns": (np.ones((6, 5), np.float32), np.ones((6, 3), np.float32)),
         "pack_rows": (matrix(), np.ones((3, 6), np.float32)),
         "normalize_columns": (matrix(), matrix(), vector(), 1.0),
@@ -145,7 +172,7 @@ def test_kernels_refuse_each_invalid_argument(name):
         "add_to_sketch",
         "answer_during_stalls",
         "has_avx2",
-        "has_fast_bfloat16",
+        "has_fast_packing",
         "run_dense_pass",  # see test_dense_passes.py
         "scale_basis",
         "scale_values",
@@ -178,7 +205,7 @@ def test_kernels_refuse_read_only_and_strided_outputs_and_release_their_argument
     native.sum_squares(values)
     assert sys.getrefcount(values) == reference_count
     with pytest.raises(ValueError, match="multiply_matrices"):
-        native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix, False)
+        native.multiply_matrices(matrix, matrix, matrix.copy().T, 0, matrix, False, 1.0)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
@@ -190,7 +217,7 @@ def test_non_finite_values_propagate(value, index):
         check_finite(values, "the values")
     logits, labels, hidden = np.vstack([values, -values]), np.zeros(133, np.int32), np.empty((2, 133), np.float32)
     assert not np.isfinite(native.backpropagate_cross_entropy(logits, labels, hidden[0]))
-    native.multiply_matrices(np.array([[1], [-1]], np.float32), values, hidden, Epilogue.RELU, hidden, False)
+    native.multiply_matrices(np.array([[1], [-1]], np.float32), values, hidden, Epilogue.RELU, hidden, False, 1.0)
     assert not np.isfinite(hidden[:, index]).all()
 
 

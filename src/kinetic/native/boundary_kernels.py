@@ -19,7 +19,7 @@ _MAGNITUDE_MIN = np.float32(1e-24)
 _INT8_MAX, _INT16_MAX = np.float32(127), np.float32(32767)
 
 
-@register_jitable(_nrt=False, inline="always")  # type: ignore[untyped-decorator]
+@register_jitable(_nrt=False)  # type: ignore[untyped-decorator]
 def _check_range(data: Any, item_bytes: int, start: int, matrix: Any) -> int:
     """Return the bytes of one row."""
     row_bytes: int = count_row_bytes(len(matrix), item_bytes)
@@ -31,7 +31,7 @@ def _check_range(data: Any, item_bytes: int, start: int, matrix: Any) -> int:
     return row_bytes
 
 
-@register_jitable(_nrt=False, inline="always")  # type: ignore[untyped-decorator]
+@register_jitable(_nrt=False)  # type: ignore[untyped-decorator]
 def _quantize_block(matrix: Any, first: int, scales: Any, items: Any, item_max: Any) -> Any:
     count, square_sum = len(scales), _ZERO
     scales[:] = _MAGNITUDE_MIN
@@ -51,7 +51,7 @@ def _quantize_block(matrix: Any, first: int, scales: Any, items: Any, item_max: 
     return square_sum
 
 
-@register_jitable(_nrt=False, inline="always")  # type: ignore[untyped-decorator]
+@register_jitable(_nrt=False)  # type: ignore[untyped-decorator]
 def _dequantize_block(matrix: Any, first: int, scales: Any, items: Any) -> None:
     for unit in range(len(matrix)):
         values, out = items[unit * len(scales) :], matrix[unit, first:]

@@ -21,11 +21,20 @@ from numba.core.typing.templates import make_concrete_template
 from numba.extending import overload, register_jitable
 
 from kinetic import native
-from kinetic.native import boundary_kernels, dense, kernels, matrices, responder, whitening, whitening_kernels
+from kinetic.native import (
+    boundary_kernels,
+    dense,
+    kernels,
+    matrices,
+    product_kernels,
+    responder,
+    whitening,
+    whitening_kernels,
+)
 from kinetic.native.intrinsics import call_function, reshape_vector
 from kinetic.native.loader import METHOD_TABLE_NAME
 
-_SOURCES = (boundary_kernels, kernels, responder, whitening_kernels)
+_SOURCES = (boundary_kernels, kernels, product_kernels, responder, whitening_kernels)
 _PASSES = (  # they call the kernels
     *(dense.run_dense_pass, dense.project_features),
     *(whitening.observe_gradient, whitening.update_transforms, whitening.whiten_change, whitening.whiten_gradient),
@@ -170,13 +179,19 @@ def _view_matrix(vector: Any, row_count: Any, column_count: Any) -> Any:
     return reshape_vector(vector, row_count, column_count)
 
 
+def _multiply_operands(left: Any, right: Any, out: Any, epilogue: Any, operand: Any) -> None:
+    native.multiply_matrices(left, right, out, epilogue, operand, False, 1.0)
+
+
 def _register_helpers(module: Any, entry_points: dict[str, _EntryPointBuilder]) -> None:
     """Make everything that `_PASSES` call known to Numba."""
     del native.__getattr__  # Numba probes the module for attributes, which must not start another compiler
     for name, entry_point in entry_points.items():
         setattr(native, name, entry_point.kernel)
         _declare_kernel(entry_point.kernel, entry_point.compiled)
-    _declare_kernel(matrices.multiply_operands, entry_points["multiply_matrices"].compiled)
+    overload(matrices.multiply_operands, {"_nrt": False}, strict=False)(
+        lambda left, right, out, epilogue, operand: _multiply_operands
+    )
     overload(matrices.view_matrix, {"_nrt": True}, strict=False)(lambda vector, row_count, column_count: _view_matrix)
     # Only code with Numba's runtime may return a view. No array has an owner here, so there is no reference to count.
     for name in ("NRT_incref", "NRT_decref"):

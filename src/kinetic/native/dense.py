@@ -26,14 +26,19 @@ PACKED_ROW_COUNT = 10  # of `packed`: five weight matrices and their transposes
 
 class _Memory(NamedTuple):
     workspace: Array
-    is_packed: bool  # whether the operands of products are rounded to bfloat16
+    is_packed: bool  # whether the operands of products are rounded to 16 bits
+
+
+class _Operand(NamedTuple):
+    matrix: Array
+    scale: float  # of a packed matrix
 
 
 class _Linear(NamedTuple):
     """The left operands of a layer's two products, packed if the pass is, and the sum of its weight gradient."""
 
-    weights: Array
-    transposed: Array
+    weights: _Operand
+    transposed: _Operand  # without the bias
     gradient: Array
 
 
@@ -52,16 +57,14 @@ def count_row_bytes(width: int, item_bytes: int) -> int:
     return width * item_bytes + 4 * (item_bytes < 4)
 
 
-def _pack_rows(matrix: Array, vector: Array) -> Array:
+def _pack_rows(matrix: Array, vector: Array) -> _Operand:
     out = view_matrix(vector, (len(matrix) + 1) // 2, matrix.shape[1])
-    native.pack_rows(matrix, out)
-    return out
+    return _Operand(out, native.pack_rows(matrix, out))
 
 
-def _pack_columns(matrix: Array, vector: Array) -> Array:
+def _pack_columns(matrix: Array, vector: Array) -> _Operand:
     out = view_matrix(vector, len(matrix), (matrix.shape[1] + 1) // 2)
-    native.pack_columns(matrix, out)
-    return out
+    return _Operand(out, native.pack_columns(matrix, out))
 
 
 def _transpose_matrix(matrix: Array, workspace: Array) -> Array:
@@ -70,19 +73,24 @@ def _transpose_matrix(matrix: Array, workspace: Array) -> Array:
     return out
 
 
-def _create_linear(weights: Array, gradient: Array, packed: Array) -> _Linear:
-    if not len(packed):
-        return _Linear(weights, weights.T, gradient)
-    return _Linear(_pack_columns(weights, packed[0]), _pack_rows(weights, packed[1]).T, gradient)
+def _create_linear(weights: Array, gradient: Array, packed: Array, bias_count: int) -> _Linear:
+    left, right = _Operand(weights, 1.0), _Operand(weights, 1.0)
+    if len(packed):
+        left, right = _pack_columns(weights, packed[0]), _pack_rows(weights, packed[1])
+    return _Linear(left, _Operand(right.matrix.T[: weights.shape[1] - bias_count], right.scale), gradient)
 
 
-def _multiply_weights(memory: _Memory, left: Array, right: Array, index: int, epilogue: int, operand: Array) -> Array:
+def _multiply_weights(
+    memory: _Memory, left: _Operand, right: Array, index: int, epilogue: int, operand: Array
+) -> Array:
     """Return `left @ right` after `epilogue`, in row `index` of the workspace. Only MASK and ADD read `operand`."""
-    out = view_matrix(memory.workspace[index], len(left), right.shape[1])
+    out = view_matrix(memory.workspace[index], len(left.matrix), right.shape[1])
+    operand = operand if epilogue == Epilogue.MASK or epilogue == Epilogue.ADD else out
     if memory.is_packed:
-        right = _pack_rows(right, memory.workspace[_RIGHT])
-    has_operand = epilogue == Epilogue.MASK or epilogue == Epilogue.ADD
-    multiply_operands(left, right, out, epilogue, operand if has_operand else out, memory.is_packed)
+        right, scale = _pack_rows(right, memory.workspace[_RIGHT])
+        native.multiply_matrices(left.matrix, right, out, epilogue, operand, True, left.scale * scale)
+    else:
+        multiply_operands(left.matrix, right, out, epilogue, operand)
     return out
 
 
@@ -90,16 +98,11 @@ def _sum_weight_gradient(memory: _Memory, gradient: Array, inputs: Array, out: A
     """Write `gradient @ inputs.T` to `out`, or add it."""
     workspace = memory.workspace
     if memory.is_packed:  # packing first halves the transposition
-        gradient, inputs = _pack_columns(gradient, workspace[_LEFT]), _pack_columns(inputs, workspace[_RIGHT])
-    multiply_operands(gradient, _transpose_matrix(inputs, workspace), out, epilogue, out, memory.is_packed)
-
-
-def _sum_input_gradient(memory: _Memory, gradient_WR: Array, features_RF: Array, out_WF: Array, epilogue: int) -> None:
-    if memory.is_packed:
-        left = _pack_columns(gradient_WR, memory.workspace[_LEFT])
-        multiply_operands(left, _pack_rows(features_RF, memory.workspace[_RIGHT]), out_WF, epilogue, out_WF, True)
+        left, right = _pack_columns(gradient, workspace[_LEFT]), _pack_columns(inputs, workspace[_RIGHT])
+        transposed = _transpose_matrix(right.matrix, workspace)
+        native.multiply_matrices(left.matrix, transposed, out, epilogue, out, True, left.scale * right.scale)
     else:
-        multiply_operands(gradient_WR, features_RF, out_WF, epilogue, out_WF, False)
+        multiply_operands(gradient, _transpose_matrix(inputs, workspace), out, epilogue, out)
 
 
 def _evaluate_branch(memory: _Memory, up: _Linear, down: _Linear, x_WR: Array, index: int) -> _Branch:
@@ -176,7 +179,7 @@ def run_dense_pass(
 
     The gradient is that of the loss of the layer `out`, which follows a head if `head_up` is given. Without `out` it is
     `output_gradient`. `input_gradient` is that of the layer that projected `features_RF` to `x`. The loss is the
-    squared error if there are `targets_RC`. With `packed`, the operands of the products are rounded to bfloat16.
+    squared error if there are `targets_RC`. With `packed`, the operands of the products are rounded to 16 bits.
     """
     if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(packed) not in (0, PACKED_ROW_COUNT):
         raise ValueError
@@ -184,10 +187,13 @@ def run_dense_pass(
         raise ValueError
     memory, width, loss_sum = _Memory(workspace, len(packed) > 0), len(down), 0.0
     row_count, square_sums[:] = len(x) // count_row_bytes(width, activation_bytes), 0
-    up_layer, down_layer = _create_linear(up, up_gradient, packed), _create_linear(down, down_gradient, packed[2:])
-    head_up_layer = _create_linear(head_up, head_up_gradient, packed[4:])
-    head_down_layer = _create_linear(head_down, head_down_gradient, packed[6:])
-    out_layer = _create_linear(out, out_gradient, packed[8:])
+    up_layer, down_layer = (
+        _create_linear(up, up_gradient, packed, 1),
+        _create_linear(down, down_gradient, packed[2:], 0),
+    )
+    head_up_layer = _create_linear(head_up, head_up_gradient, packed[4:], 1)
+    head_down_layer = _create_linear(head_down, head_down_gradient, packed[6:], 0)
+    out_layer = _create_linear(out, out_gradient, packed[8:], 0)
     for start in range(0, row_count, chunk_rows):
         stop, epilogue = min(start + chunk_rows, row_count), Epilogue.ADD if start else Epilogue.NONE
         values_WR, sums_R = view_matrix(workspace[_X], width, stop - start), workspace[_SUMS][: stop - start]
@@ -212,18 +218,18 @@ def run_dense_pass(
         else:
             continue
         if len(head_up):
-            gradient_HR, left = _backpropagate_branch(memory, head, gradient_WR, epilogue), head.up.transposed[:width]
+            gradient_HR, left = _backpropagate_branch(memory, head, gradient_WR, epilogue), head.up.transposed
             gradient_WR = _multiply_weights(memory, left, gradient_HR, _TEMPORARY, Epilogue.ADD, gradient_WR)
             native.backpropagate_norm(gradient_WR, head.normalized_WR, head.scale_R, sums_R)
-        gradient_HR, left = _backpropagate_branch(memory, block, gradient_WR, epilogue), block.up.transposed[:width]
+        gradient_HR, left = _backpropagate_branch(memory, block, gradient_WR, epilogue), block.up.transposed
         if len(x_gradient) or len(input_gradient):
             result_WR = _multiply_weights(memory, left, gradient_HR, _X, Epilogue.NONE, gradient_WR)
             native.backpropagate_norm(result_WR, block.normalized_WR, block.scale_R, sums_R)
             native.add_matrix(result_WR, gradient_WR)
             if len(x_gradient):
                 square_sums[1] += native.encode_boundary(result_WR, x_gradient, gradient_bytes, start)
-            if len(input_gradient):
-                _sum_input_gradient(memory, result_WR, features_RF[start:stop], input_gradient, epilogue)
+            if len(input_gradient):  # It is never packed, because the features may have very different scales.
+                multiply_operands(result_WR, features_RF[start:stop], input_gradient, epilogue, input_gradient)
     return loss_sum
 
 
@@ -242,6 +248,6 @@ def project_features(
     for start in range(0, len(features_RF), chunk_rows):
         chunk_FR = _transpose_matrix(features_RF[start : start + chunk_rows], workspace)
         x_WR = view_matrix(workspace[_X], len(input_WF), chunk_FR.shape[1])
-        multiply_operands(input_WF, chunk_FR, x_WR, Epilogue.NONE, x_WR, False)
+        multiply_operands(input_WF, chunk_FR, x_WR, Epilogue.NONE, x_WR)
         square_sum += native.encode_boundary(x_WR, x, item_bytes, start)
     return square_sum

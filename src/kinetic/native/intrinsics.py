@@ -1,6 +1,7 @@
 """LLVM operations that Numba does not generate from Python. None of them checks its indices."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import llvmlite.binding as llvm
@@ -18,9 +19,11 @@ HAS_AVX512 = bool(llvm.get_host_cpu_features().get("avx512f"))
 HAS_FAST_BFLOAT16 = bool(llvm.get_host_cpu_features().get("avx512bf16")) and llvm.get_host_cpu_name().startswith(
     "znver"
 )
+# Zen 3 multiplies pairs of int16 at twice the rate of float32. Other processors were not measured.
+HAS_FAST_INT16 = HAS_AVX2 and llvm.get_host_cpu_name() == "znver3"
 _INT, _INDEX = ir.IntType(32), ir.IntType(64)
 _MASKED_LOAD, _MASKED_STORE = "llvm.masked.load.v16f32.p0", "llvm.masked.store.v16f32.p0"
-_QUAD = ir.VectorType(ir.FloatType(), 4)
+_QUAD, _INT_VECTOR = ir.VectorType(ir.FloatType(), 4), ir.VectorType(_INT, TILE_SIZE)
 _VECTOR, _MASK = ir.VectorType(ir.FloatType(), TILE_SIZE), ir.VectorType(ir.IntType(1), TILE_SIZE)
 
 
@@ -69,7 +72,10 @@ def reshape_vector(_: Any, vector: Any, row_count: Any, column_count: Any) -> An
 
 @intrinsic
 def cast_vector(_: Any, vector: Any, item_type: Any) -> Any:
-    """Return the memory of a contiguous array as a vector of another type. Numba's `view` needs its C library."""
+    """Return the memory of a contiguous array as a vector of another type. Numba's `view` needs its C library.
+
+    Numba does not know that the two are aliases, and drops stores to the result if the caller inlines a function.
+    """
     result_type = vector.copy(dtype=item_type.dtype, ndim=1, layout="C")
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -123,6 +129,24 @@ def transpose_tile(_: Any, source: Any, out: Any, row: Any, column: Any) -> Any:
     return types.void(source, out, types.intp, types.intp), generate_code
 
 
+def _add_product(builder: Any, *operands: Any) -> Any:
+    return call_function(builder, "llvm.fmuladd.v16f32", _VECTOR, *operands)
+
+
+def _add_bfloat16_pairs(builder: Any, *operands: Any) -> Any:
+    """llvmlite lacks the bfloat16 type of LLVM's intrinsic."""
+    return builder.asm(ir.FunctionType(_VECTOR, [_VECTOR] * 3), "vdpbf16ps $1, $2, $0", "=v,v,v,0", operands, False)
+
+
+def _add_int16_pairs(builder: Any, left: Any, right: Any, total: Any) -> Any:
+    """LLVM selects `vpmaddwd` for this pattern. `total` holds the bits of int32 values."""
+    narrow_type, wide_type = (ir.VectorType(ir.IntType(bits), 2 * TILE_SIZE) for bits in (16, 32))
+    products = builder.mul(*(builder.sext(builder.bitcast(item, narrow_type), wide_type) for item in (left, right)))
+    lanes = (_INT_VECTOR(list(range(start, 2 * TILE_SIZE, 2))) for start in (0, 1))
+    sums = builder.add(*(builder.shuffle_vector(products, products, item) for item in lanes))
+    return builder.bitcast(builder.add(builder.bitcast(total, _INT_VECTOR), sums), _VECTOR)
+
+
 class _ProductTile:
     """Generates the code for `row_count` x `vector_count` vectors of a matrix product, which stay in registers.
 
@@ -135,8 +159,8 @@ class _ProductTile:
             context.make_array(array_type)(context, builder, value)
             for array_type, value in zip(signature.args[:4], arguments, strict=False)
         )
-        self._epilogue, self._is_packed, first_row, self._column = arguments[4:8]
-        row_count, self._vector_count, is_masked = (literal.literal_value for literal in signature.args[8:])
+        self._epilogue, self._is_packed, self._scale, first_row, self._column = arguments[4:9]
+        row_count, self._vector_count, is_masked = (literal.literal_value for literal in signature.args[9:])
         out_rows, out_columns = cgutils.unpack_tuple(builder, self._out.shape)
         last_row = builder.sub(out_rows, _INDEX(1))
         self._rows = [self._select_minimum(builder.add(first_row, _INDEX(i)), last_row) for i in range(row_count)]
@@ -154,9 +178,11 @@ class _ProductTile:
                 builder.store(zero, total)
         with builder.if_else(builder.icmp_signed("!=", self._is_packed, _INDEX(0))) as (packed, plain):
             with packed:
-                self._sum_products(is_packed=HAS_FAST_BFLOAT16)
+                self._sum_products(_add_bfloat16_pairs if HAS_FAST_BFLOAT16 else _add_int16_pairs)
+                if not HAS_FAST_BFLOAT16:
+                    self._scale_integers()
             with plain:
-                self._sum_products(is_packed=False)
+                self._sum_products(_add_product)
         for epilogue in (Epilogue.RELU, Epilogue.MASK, Epilogue.ADD):
             with builder.if_then(builder.icmp_signed("==", self._epilogue, _INDEX(epilogue.value))):
                 self._apply_epilogue(epilogue)
@@ -164,19 +190,20 @@ class _ProductTile:
             for pointer, mask, total in zip(self._list_pointers(self._out, row), self._masks, sums, strict=True):
                 call_function(builder, _MASKED_STORE, ir.VoidType(), builder.load(total), pointer, _INT(4), mask)
 
-    def _sum_products(self, *, is_packed: bool) -> None:
-        builder, signature = self._builder, ir.FunctionType(_VECTOR, [_VECTOR] * 3)
+    def _sum_products(self, add_product: Callable[..., Any]) -> None:
+        builder = self._builder
         with cgutils.for_range(builder, builder.extract_value(self._left.shape, 1)) as loop:
             vectors = self._load_vectors(self._right, loop.index)
             for row, sums in zip(self._rows, self._sums, strict=True):
                 factor = _broadcast_scalar(builder, builder.load(self._get_address(self._left, row, loop.index)))
                 for vector, total in zip(vectors, sums, strict=True):
-                    operands = factor, vector, builder.load(total)
-                    if is_packed:  # llvmlite lacks the bfloat16 type of LLVM's intrinsic
-                        result = builder.asm(signature, "vdpbf16ps $1, $2, $0", "=v,v,v,0", operands, False)
-                    else:
-                        result = call_function(builder, "llvm.fmuladd.v16f32", _VECTOR, *operands)
-                    builder.store(result, total)
+                    builder.store(add_product(builder, factor, vector, builder.load(total)), total)
+
+    def _scale_integers(self) -> None:
+        builder, scale = self._builder, _broadcast_scalar(self._builder, self._scale)
+        for total in itertools.chain(*self._sums):
+            integers = builder.bitcast(builder.load(total), _INT_VECTOR)
+            builder.store(builder.fmul(builder.sitofp(integers, _VECTOR), scale), total)
 
     def _apply_epilogue(self, epilogue: Epilogue) -> None:
         builder, zero = self._builder, _VECTOR(None)
@@ -221,6 +248,7 @@ def multiply_tile(
     out: Any,
     epilogue: Any,
     is_packed: Any,
+    scale: Any,
     row: Any,
     column: Any,
     rows: Any,
@@ -229,6 +257,17 @@ def multiply_tile(
 ) -> Any:
     """Write `rows` x `vectors` vectors of the product from `out[row, column]` on. The last three are literals."""
     signature = types.void(
-        left, right, operand, out, types.intp, types.intp, types.intp, types.intp, rows, vectors, is_masked
+        left,
+        right,
+        operand,
+        out,
+        types.intp,
+        types.intp,
+        types.float32,
+        types.intp,
+        types.intp,
+        rows,
+        vectors,
+        is_masked,
     )
     return signature, lambda *arguments: _ProductTile(*arguments).generate_code()

@@ -14,16 +14,7 @@ from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 from kinetic.native.epilogue import Epilogue
-from kinetic.native.intrinsics import (
-    HAS_AVX2,
-    HAS_AVX512,
-    HAS_FAST_BFLOAT16,
-    TILE_SIZE,
-    cast_vector,
-    multiply_tile,
-    prefetch_item,
-    transpose_tile,
-)
+from kinetic.native.intrinsics import HAS_AVX2, TILE_SIZE, prefetch_item, transpose_tile
 
 Vector = Annotated[NDArray[Any], types.Array(types.float32, 1, "C", readonly=True)]
 Matrix = Annotated[NDArray[Any], types.Array(types.float32, 2, "C", readonly=True)]
@@ -45,7 +36,6 @@ _LOG2_E, _LN_2 = np.float32(math.log2(math.e)), np.float32(math.log(2))
 _EXPONENT_MIN = np.float32(-40)  # products of smaller probabilities would be subnormal
 _EXPONENTIAL_SERIES = tuple(np.float32(1 / math.factorial(order)) for order in range(6, -1, -1))
 _PREFETCH_ROW_COUNT = 4
-_TILE_VECTORS = 4 if HAS_AVX512 else 1
 _SKETCH_STRIDE = 1543  # a prime, so that consecutive blocks visit every window
 
 
@@ -58,12 +48,6 @@ def _convert_bfloat16(bits: Any) -> Any:
 def _flush_small(value: Any) -> Any:
     """Zero a value that would otherwise decay to a subnormal, which is slow."""
     return _ZERO if abs(value) < _SMALL_VALUE_MAX else value
-
-
-@register_jitable(_nrt=False, inline="always")
-def _pack_pair(low: Any, high: Any) -> Any:
-    low_bits, high_bits = np.float32(low).view(np.uint32) + 0x8000, np.float32(high).view(np.uint32) + 0x8000
-    return np.uint32(np.uint32(low_bits) >> 16 | high_bits & 0xFFFF0000).view(np.float32)
 
 
 @register_jitable(_nrt=False, inline="always")
@@ -152,70 +136,6 @@ def add_matrix(total: MutableMatrix, values: Matrix) -> None:
 
 def has_avx2() -> bool:
     return HAS_AVX2
-
-
-def has_fast_bfloat16() -> bool:
-    return HAS_FAST_BFLOAT16
-
-
-def pack_rows(matrix: Matrix, out: MutableMatrix) -> None:
-    """Round each two successive rows to bfloat16, into the halves of one row's items. An odd count is padded with 0."""
-    if out.shape != ((len(matrix) + 1) // 2, matrix.shape[1]):
-        raise ValueError
-    for row in range(len(matrix) // 2):
-        for column in range(matrix.shape[1]):
-            out[row, column] = _pack_pair(matrix[2 * row, column], matrix[2 * row + 1, column])
-    for column in range(len(matrix) % 2 * matrix.shape[1]):
-        out[-1, column] = _pack_pair(matrix[-1, column], _ZERO)
-
-
-def pack_columns(matrix: Matrix, out: MutableMatrix) -> None:
-    """Like `pack_rows`, for each two successive columns."""
-    if out.shape != (len(matrix), (matrix.shape[1] + 1) // 2):
-        raise ValueError
-    bits, items, size = cast_vector(matrix, np.uint32), cast_vector(out, np.uint16), matrix.shape[1]
-    run_count, run_size = (len(matrix), size) if size % 2 else (1, matrix.size)  # Without padding, one loop is faster.
-    for run in range(run_count):
-        run_bits, run_items = bits[run * size :], items[run * (size + 1) :]
-        for index in range(run_size):
-            run_items[index] = (run_bits[index] + np.uint32(0x8000)) >> 16
-        if size % 2:
-            run_items[size] = 0
-
-
-def multiply_matrices(
-    left: StridedMatrix, right: Matrix, out: MutableStridedMatrix, epilogue: int, operand: StridedMatrix, is_packed: int
-) -> None:
-    """Write `left @ right` after the `Epilogue`. `operand` has the shape of `out`; both have dense rows.
-
-    It reads the matrices in place, so it is fast only while they fit the cache. A tile of 6 x 4 vectors takes 24 of
-    AVX-512's 32 registers, and one of 6 x 1 takes 12 of AVX2's 16. With `is_packed`, `left` is from `pack_columns` and
-    `right` from `pack_rows`.
-    """
-    row_count, column_count = out.shape
-    if left.shape != (row_count, len(right)) or right.shape[1] != column_count or operand.shape != out.shape:
-        raise ValueError
-    if column_count > 1 and not out.strides[1] == operand.strides[1] == out.itemsize:
-        raise ValueError
-    for column in range(0, column_count, _TILE_VECTORS * TILE_SIZE):
-        row, vector_count = 0, min(_TILE_VECTORS, (column_count - column + TILE_SIZE - 1) // TILE_SIZE)
-        is_whole = column + _TILE_VECTORS * TILE_SIZE <= column_count  # AVX2's masked stores are slow
-        while row < row_count:
-            if is_whole and row_count - row in (4, 8):  # no power of two is a multiple of 6
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 4, _TILE_VECTORS, False)
-                row += 4
-                continue
-            if is_whole:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, _TILE_VECTORS, False)
-            elif vector_count == 4:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 4, True)
-            elif vector_count == 3:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 3, True)
-            elif vector_count == 2:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 2, True)
-            else:
-                multiply_tile(left, right, operand, out, epilogue, is_packed, row, column, 6, 1, True)
-            row += 6
 
 
 def apply_epilogue(product: MutableVector, epilogue: int, operand: Vector) -> None:

@@ -28,8 +28,8 @@ def view_matrix(vector: Array, row_count: int, column_count: int) -> Array:
 
 
 @np.errstate(all="ignore")  # The callers check their results.
-def multiply_operands(left: Array, right: Array, out: Array, epilogue: int, operand: Array, is_packed: bool) -> None:
-    """Write `left @ right` after `epilogue`. `compiler` replaces it, and only then may `is_packed` be set."""
+def multiply_operands(left: Array, right: Array, out: Array, epilogue: int, operand: Array) -> None:
+    """Write `left @ right` after `epilogue`. `compiler` replaces this function."""
     np.matmul(left, right, out)
     if epilogue != Epilogue.NONE:
         native.apply_epilogue(out.ravel(), epilogue, operand.ravel())

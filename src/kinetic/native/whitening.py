@@ -67,7 +67,7 @@ def _view_tensor(values: Array, row_count: int, row_state: Array, column_state: 
 
 def _multiply_matrices(left: Array, right: Array, vector: Array) -> Array:
     out = view_matrix(vector, len(left), right.shape[1])
-    multiply_operands(left, right, out, Epilogue.NONE, out, False)
+    multiply_operands(left, right, out, Epilogue.NONE, out)
     return out
 
 
@@ -83,10 +83,10 @@ def _transform_matrix(matrix: Array, rows: Axis, columns: Axis, power: int, work
             out = view_matrix(workspace[index], len(matrix), matrix.shape[1])
             if step % 2:
                 projection = _multiply_matrices(matrix, axis.basis_NR, workspace[_PROJECTION])
-                multiply_operands(projection, axis.scaled_RN, out, Epilogue.ADD, matrix, False)
+                multiply_operands(projection, axis.scaled_RN, out, Epilogue.ADD, matrix)
             else:
                 projection = _multiply_matrices(axis.scaled_RN, matrix, workspace[_PROJECTION])
-                multiply_operands(axis.basis_NR, projection, out, Epilogue.ADD, matrix, False)
+                multiply_operands(axis.basis_NR, projection, out, Epilogue.ADD, matrix)
             matrix = out
     return workspace[index][: matrix.size], (float(rows.factor[0]) * float(columns.factor[0])) ** power
 

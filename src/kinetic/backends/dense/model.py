@@ -93,7 +93,7 @@ class DenseModel:
             weights |= layout.split_buffer(layout.join_tensors(parameters))
         blocks = [Matrices(weights[f"blocks.{i}.up"], weights[f"blocks.{i}.down"]) for i in range(self.stage_count)]
         blocks[-1] = blocks[-1]._replace(out=weights["output"], input=weights["input"])
-        row_count, totals, runner = 0, {"loss": 0.0}, PassRunner(blocks[-1], allows_bfloat16=False)
+        row_count, totals, runner = 0, {"loss": 0.0}, PassRunner(blocks[-1], allows_packing=False)
         for batch in map(select_frames, batches):
             if not len(batch.labels):
                 continue

@@ -38,17 +38,19 @@ NO_MATRICES = Matrices()
 class PassRunner:
     """Runs passes whose matrices are no larger than `weights`, on the boundaries of `kinetic.native.boundary_kernels`.
 
-    With `allows_bfloat16`, the operands of products are rounded to bfloat16 where that is faster. Sums are float32.
+    With `allows_packing`, the operands of products are rounded to 16 bits where that is faster. Sums have 32 bits.
     """
 
-    def __init__(self, weights: Matrices, wire_dtype: str = "float32", *, allows_bfloat16: bool) -> None:
+    def __init__(self, weights: Matrices, wire_dtype: str = "float32", *, allows_packing: bool) -> None:
         size, block_rows = max(matrix.size for matrix in weights), dense.BLOCK_ROW_COUNT
         self._dimension = max(max(matrix.shape) for matrix in weights)
         # Small chunks stay in the first cache, and large weights need more rows for each time that they are read.
         self._chunk_rows = block_rows * (1 + math.isqrt(size) // (2 * block_rows))
         self._is_compiled = is_compiled_faster(size)
         self._functions = native if self._is_compiled else dense
-        is_packed = self._is_compiled and allows_bfloat16 and native.has_fast_bfloat16()
+        is_packed = (
+            self._is_compiled and allows_packing and native.has_fast_packing(max(self._dimension, self._chunk_rows))
+        )
         self._packed_shape = (dense.PACKED_ROW_COUNT, size) if is_packed else EMPTY.shape
         self._item_bytes, self._square_sums = BOUNDARY_ITEM_BYTES[wire_dtype], np.zeros(2, np.float32)
         self.activation_row_bytes, self.gradient_row_bytes = (

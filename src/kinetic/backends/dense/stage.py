@@ -117,7 +117,7 @@ class DenseStage:
         self._is_last = "output" in layout.shapes
         self._forward_weights, self._gradients = (_ParameterViews(layout, head_layout) for _ in range(2))
         self._late_weights = _ParameterViews(layout, Layout({}))
-        self._runner = PassRunner(self._forward_weights.with_loss, wire_dtype, allows_bfloat16=wire_dtype == "bfloat16")
+        self._runner = PassRunner(self._forward_weights.with_loss, wire_dtype, allows_packing=wire_dtype == "bfloat16")
 
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
