@@ -213,11 +213,11 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
 
 
 def measure_plateau(get_delay, seed, **training):
-    """Return the mean held-out losses around the steps 2,250 and 3,250 of a job with a constant learning rate."""
-    dataset, losses = open_task("generator", None, 0, 128, 3500), []
+    """Return the mean held-out losses around the steps 2,250 and 4,250 of a job with a constant learning rate."""
+    dataset, losses = open_task("generator", None, 0, 128, 4500), []
     model = build_model(4, dataset, learning_rate=0.01, decay_fraction=0, seed=seed, **training)
-    chain = Chain(model, 3500, get_delay)
-    while chain.step < 3500:
+    chain = Chain(model, 4500, get_delay)
+    while chain.step < 4500:
         chain.run_step()
         if chain.step > 2000 and chain.step % 25 == 0:
             losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
