@@ -79,7 +79,10 @@ def main() -> None:
         os.environ.update(
             {DIRECTORY_VARIABLE: name} | create_hook_environment("benchmarks.detection_hooks:install_detection_hooks")
         )
+        *worker_cores, injector_core = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, worker_cores)  # A worker that wakes on the injector's core would delay its signals.
         with launch_local_run(config, directory / "run", [], None) as (run, check_health):
+            os.sched_setaffinity(0, [injector_core])
             wait_for_start(run, check_health)
             time.sleep(3)
             pids = sorted(get_pids(run).items())

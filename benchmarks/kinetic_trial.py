@@ -32,6 +32,7 @@ from benchmarks.trial import (
 )
 from kinetic import api
 from kinetic.errors import KineticError
+from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.protocol.records import CommitRecord, WorkerRecord
 from kinetic.runtime.job import open_job_dataset
 from kinetic.runtime.process.launcher import launch_local_run
@@ -108,6 +109,12 @@ def compute_metrics(commit_records: Mapping[int, CommitRecord]) -> dict[str, flo
     }
 
 
+def compute_lost_metrics(run: Run) -> dict[str, float]:
+    """Return what the job reports as lost, for a comparison with the duration of a run without lag."""
+    lost = compute_lost_time(run.plan, run.read_commit_records())
+    return {f"lost_{name}_s": getattr(lost, f"{name}_seconds") for name in ("lag", "failure", "other") if lost}
+
+
 def record_snapshots(
     trial: Trial, run: Run, check_health: Callable[[], None], start_time: float, interval_s: float = POLL_INTERVAL_S
 ) -> SnapshotRecorder:
@@ -139,7 +146,7 @@ def build_result(trial: Trial, run: Run, recorder: SnapshotRecorder, metrics: di
         frame_count=count_frames(run),
         curve=evaluate_snapshots(trial, recorder.snapshots),
         numerics_shares=recorder.compute_numerics_shares(),
-        metrics=metrics,
+        metrics=metrics | compute_lost_metrics(run),
     )
 
 

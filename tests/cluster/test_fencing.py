@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from kinetic import api
+from kinetic.errors import KineticError
 from kinetic.protocol.records import WORKER_PREFIX
 from tests.cluster.support import THROTTLED, hash_files, stop_processes, wait_until
 from tests.etcd import EtcdCluster
@@ -115,7 +116,8 @@ def test_restored_store_fails_the_audit_until_a_resume_brings_it_forward(create_
     saved_step = job.run.read_commit_records()[1].commit.state.step
     shutil.rmtree(store_directory)
     backup_directory.rename(store_directory)
-    assert any("was acknowledged" in item.message for item in api.audit_run(job.location).violations)
+    with pytest.raises(KineticError, match="nothing was audited"):
+        api.audit_run(job.location)
     job.start_training()
     job.wait_for_commit_records(lambda commit_records: commit_records[1].commit.state.step > saved_step)
     job.assert_audit_passes()

@@ -33,7 +33,7 @@ class JobQueue:
         self._process, self._scheduler = process, process.scheduler
         self._unit_seconds, self._holds_lock, self._on_work = unit_seconds, holds_lock, on_work
         self._jobs = deque()
-        self._work = 0.0
+        self._work = self._total_seconds = self._ends_at = 0.0
         self._hang_count = self._job_count = 0
         self._hung_results = self.running_job = None
 
@@ -41,6 +41,10 @@ class JobQueue:
         self._jobs.append((function, on_result))
         if len(self._jobs) == 1:
             self._scheduler.call_later(_JOB_OVERHEAD_SECONDS, self._start_job)
+
+    @property
+    def busy_seconds(self):
+        return self._total_seconds - max(0.0, self._ends_at - self._scheduler.now)
 
     def add_work(self, work):
         """Lengthen the running job by `work` times `unit_seconds`."""
@@ -70,6 +74,7 @@ class JobQueue:
                 self._hung_results = results
                 return
             self._scheduler.call_later(seconds, self._finish_job, results)
+            self._total_seconds, self._ends_at = self._total_seconds + seconds, self._scheduler.now + seconds
             if self._work and self._holds_lock:
                 process.block_for(seconds)
 
@@ -103,6 +108,7 @@ class Process:
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
         self.detector = LagDetector(cluster.plan)
+        self._utilization, self._sampled = 0.0, (self.scheduler.now, 0.0)  # the time, and the passes' until then
         self._measured_at, self._stall_seconds = self.scheduler.now, 0.0
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
         self.epoch = self.node = self._group = None  # until the store needs no recovery
@@ -175,7 +181,7 @@ class Process:
 
     @property
     def load(self):
-        return ProcessLoad(contention=self.contention, is_leaving=self.is_leaving)
+        return ProcessLoad(self._utilization, contention=self.contention, is_leaving=self.is_leaving)
 
     def get_running_job(self, queue):
         """Stands for the `Activity` that a `Watchdog` reads."""
@@ -290,6 +296,9 @@ class Process:
     def _handle_tick(self):
         self._is_tick_queued = False
         self._tick_count += 1
+        if (seconds := self.scheduler.now - self._sampled[0]) >= self._cluster.plan.heartbeat_seconds:
+            self._utilization = min(1.0, (self.passes.busy_seconds - self._sampled[1]) / seconds)
+            self._sampled = self.scheduler.now, self.passes.busy_seconds
         if self.disk.state.is_restored and self.epoch is not None:
             self._catch_up_disk()
         if not self._group:

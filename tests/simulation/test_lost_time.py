@@ -4,7 +4,7 @@ import pytest
 
 from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.protocol.records import Charge
-from tests.simulation.lending import scale_slowdown, start_cluster
+from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
 
 
 class Job:
@@ -83,3 +83,25 @@ def test_charges_of_many_machines_stay_bounded_and_keep_their_sum_and_the_greate
     assert len(charges) <= 26
     assert sum(charge.seconds for charge in charges) == 1050
     assert Charge(("lag", "worst"), 50.0, 0) in charges
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_job_that_is_never_free_of_lag_reports_most_of_its_loss(replica_count):
+    """Bug 590. Standbys take the slow stage's work, so no stage ever runs at the lag-free rate."""
+    shape = {"stage_count": 4, "replica_count": replica_count, "pass_seconds": 0.02}
+    usual_rate, cluster = measure_goodput(start_cluster(**shape), 4), start_cluster(**shape)
+    scale_slowdown(cluster, 1, 4)
+    true_seconds = 30 * (1 - measure_goodput(cluster, 30) / usual_rate)
+    lost = compute_lost_time(cluster.plan, cluster.commit_records)
+    assert lost.is_rate_uncertain and lost.stages[0].stage == 1
+    assert 0.7 * true_seconds < lost.lag_seconds < 1.05 * true_seconds
+
+
+def test_mild_contention_is_charged_to_its_machine():
+    """Bug 591."""
+    job = Job(1)
+    scale_slowdown(job.cluster, 1, 1.5)
+    job.run_for(10)
+    assert [(cause.stage, cause.lag_seconds) for cause in job.get_lost_time().stages] == [
+        (1, pytest.approx(job.get_true_loss(), rel=0.15))
+    ]

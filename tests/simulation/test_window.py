@@ -209,7 +209,7 @@ def test_stage_that_is_slowed_while_it_runs_only_replays_lags(stage, monkeypatch
     assert count_saved_steps(cluster, 4, stage=1) > 30
 
 
-@pytest.mark.parametrize(("slowdown", "expected_term"), [(10, 1), (40, 2)])
+@pytest.mark.parametrize(("slowdown", "expected_term"), [(10, 1), (30, 1), (90, 2)])
 def test_leader_hands_over_only_for_more_contention_than_the_job_causes(slowdown, expected_term):
     cluster = start_training(create_cluster(workers_per_core=30, **ENDLESS))
     leader = cluster.get_leader(1)

@@ -22,6 +22,7 @@ from kinetic.protocol.records import LAG_SLOWDOWN
 
 _RECOVERY_SLOWDOWN = 1.5
 _STALL_SLOWDOWN = 0.9 * LAG_SLOWDOWN  # The start of a stall is not observed, so the measured share is too low.
+_CONTENTION_SLACK = 0.25  # which interrupts and a hypervisor cause on a quiet machine too
 _THRESHOLD_SECONDS_MIN = 0.008  # of delay beyond the tolerated share
 _WINDOW_SECONDS_MIN = 0.03
 _THRESHOLD_PASSES, _WINDOW_PASSES = 2, 3
@@ -127,7 +128,7 @@ class LagDetector:
         return min(self._round_trips, default=math.inf)
 
     def set_usual_contention(self, contention: float) -> None:
-        self.usual_contention = max(contention, self._contention_min)
+        self.usual_contention = max(contention - _CONTENTION_SLACK, self._contention_min)
 
     def record_stall(self, now: float, seconds: float, stall_seconds: float) -> None:
         """The process was stalled for `stall_seconds` of the `seconds` before `now`."""
@@ -141,7 +142,8 @@ class LagDetector:
                 )
             test.test_recovery(now, seconds, stall_seconds, _RECOVERY_SLOWDOWN * contention, window)
         elif contention < math.inf:
-            threshold = max(self.noise_seconds, self._pass_seconds / 4)
+            # The tolerated share already grows with the contention.
+            threshold = max(self.noise_seconds / math.sqrt(contention), self._pass_seconds / 4)
             test.test_onset(now, seconds, stall_seconds, _STALL_SLOWDOWN * contention, threshold)
         if self._passes.is_slow:  # Without passes, only a trial can show that a GPU has recovered.
             hold_seconds = max(self._timeout_seconds / 2, 4 * self._passes.slowdown * self._pass_seconds)

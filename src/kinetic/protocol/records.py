@@ -195,6 +195,10 @@ class TimeAccount(Struct, array_like=True):
     counted_batches: int = 0
     rates: dict[int, tuple[float, int]] = {}  # the seconds and batches without a fault, by the logarithm of the rate
     charges: list[Charge] = []
+    # For a job that is never free of lag, as seconds and batches: the busiest member's work while no member lags,
+    # and its idle time while one does.
+    usual_work: tuple[float, int] = (0.0, 0)
+    lag_idle_time: tuple[float, int] = (0.0, 0)
 
 
 class CommitRecord(Struct, frozen=True):

@@ -11,6 +11,7 @@ from kinetic.protocol.records import Charge, CommitRecord, Fault, TimeAccount
 
 _CLEAN_SECONDS_MIN = 2.0
 _CAPACITY_QUANTILE = 0.9
+_BATCH_COUNT_MIN = 16
 
 
 def compute_lost_time(
@@ -27,6 +28,9 @@ def compute_lost_time(
     # drained a backlog, but the slowest stage never exceeds the lag-free rate.
     rate = _estimate_rate(max(reversed(measured), key=_sum_lag_seconds), 0.5)
     rate = min(rate, *(_estimate_rate(account, _CAPACITY_QUANTILE) for account in measured))
+    is_rate_uncertain = 2 * sum(map(_sum_lag_seconds, accounts.values())) > last.counted_seconds
+    if is_rate_uncertain:
+        rate = max(rate, _infer_rate(accounts.values()))
     clock_seconds = max(account.clock_seconds for account in accounts.values())
     gaps = {stage: clock_seconds - accounts[stage].clock_seconds for stage in silent_stages}
     outages: list[tuple[int, Fault, float]] = []
@@ -58,7 +62,7 @@ def compute_lost_time(
         failure_seconds=total.failure_seconds,
         other_seconds=round(other_seconds, 2),
         lag_free_microbatches_per_second=round(rate * plan.batch_microbatches, 3),
-        is_rate_uncertain=2 * sum(map(_sum_lag_seconds, accounts.values())) > seconds,
+        is_rate_uncertain=is_rate_uncertain,
         stages=sum_causes(lambda stage, _: (stage, None)),
         hosts=sum_causes(lambda _, host: (None, host or "others")),
     )
@@ -66,6 +70,19 @@ def compute_lost_time(
 
 def _sum_lag_seconds(account: TimeAccount) -> float:
     return sum(charge.seconds for charge in account.charges if charge.fault[0] == "lag")
+
+
+def _infer_rate(accounts: Collection[TimeAccount]) -> float:
+    """Return the lag-free rate of a job that may never have shown it, or 0.
+
+    A batch takes the work of the busiest worker, and the time for which that one waits. The work is known from stages
+    without lag. Under lag the busiest worker is in the lagging stage, and it waits no less than without lag.
+    """
+    works = [seconds / count for seconds, count in (item.usual_work for item in accounts) if count > _BATCH_COUNT_MIN]
+    count = sum(item.lag_idle_time[1] for item in accounts)
+    if not any(works) or count <= _BATCH_COUNT_MIN:
+        return 0.0
+    return 1 / (max(works) + sum(item.lag_idle_time[0] for item in accounts) / count)
 
 
 def _estimate_rate(account: TimeAccount, quantile: float) -> float:

@@ -20,6 +20,7 @@ _USUAL_PASSES = 200  # over which the mixture of kinds and sizes is averaged
 _TIME_BINS_PER_OCTAVE, _SIZE_BINS_PER_OCTAVE = 8, 3
 _LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgotten
 _OVERDUE_PASS_COUNT = 4
+_EARLY_PASSES, _SETTLED_PASSES = 5, 16
 
 
 class _PassTimes:
@@ -28,10 +29,18 @@ class _PassTimes:
     def __init__(self) -> None:
         self.count, self.usual_seconds = 0, 0.0
         self._histogram: Counter[int] = Counter()
+        self._early_seconds = 0.0  # the longest of the first few
         self._counted = 0  # `count` when `usual_seconds` was computed
+
+    @property
+    def reference_seconds(self) -> float:
+        """`usual_seconds`, or more while that rests on few passes."""
+        return max(self.usual_seconds * (1 + 1 / self.count), self._early_seconds * (self.count < _SETTLED_PASSES))
 
     def add_pass(self, seconds: float) -> None:
         self.count += 1
+        if self.count <= _EARLY_PASSES:
+            self._early_seconds = max(self._early_seconds, seconds)
         self._histogram[round(_TIME_BINS_PER_OCTAVE * math.log2(max(seconds, 1e-6)))] += 1
         if self.count > 1.05 * self._counted:
             self._counted, bins = self.count, sorted(self._histogram)
@@ -94,13 +103,13 @@ class SpeedMeter:
         times, work_seconds = self._times[kind, size_bin], self._host.pass_clock - self._started_clock
         # Replays are rare, so most may have run under lag. They take no longer than a whole pass.
         whole = self._times.get(("forward", size_bin)) if kind == "replay" else None
-        if references := [item.usual_seconds * (1 + 1 / item.count) for item in (times, whole) if item and item.count]:
+        if references := [item.reference_seconds for item in (times, whole) if item and item.count]:
             self._detector.record_pass(self._host.now, work_seconds, min(references))
         times.add_pass(work_seconds)
         self._follow_verdict()
         self._actual_seconds += seconds
         self._expected_seconds += times.usual_seconds
-        self._longest_usual_seconds = max(self._longest_usual_seconds, times.usual_seconds)
+        self._longest_usual_seconds = max(self._longest_usual_seconds, times.reference_seconds)
         weight = max(1 / _USUAL_PASSES, 1 / (self._counts[kind] - 1))
         if kind == "backward":
             self._backward_seconds += weight * (times.usual_seconds - self._backward_seconds)

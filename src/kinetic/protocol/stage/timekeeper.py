@@ -12,10 +12,10 @@ import math
 from collections.abc import Iterable
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.records import LAG_SLOWDOWN, STANDBY_SLOT, Charge, CommitRecord, Control, Fault
+from kinetic.protocol.records import STANDBY_SLOT, Charge, CommitRecord, Control, Fault
 from kinetic.protocol.stage.followers import Follower
 
-_SLOWDOWN_MIN = 1.4  # counts once it has lasted a failure timeout, and `LAG_SLOWDOWN` after a heartbeat
+_CONTENTION_RATIO = 1.4  # to the other stages'; it explains lost time, although it is too mild to move any work
 _INTERVAL_SECONDS_MIN = 0.4
 _BINS_PER_OCTAVE = 6
 _CHARGE_COUNT_MAX = 24
@@ -32,9 +32,13 @@ class Timekeeper:
         is_handover = previous != context.member and any(
             report.member == previous and not report.load.is_leaving for report in record.replicas
         )
-        self._fault: Fault | None = ("lag" if is_handover else "failure", previous.host)
+        is_return = is_handover and previous.is_standby and not context.member.is_standby
+        self._fault: Fault | None = (
+            "lag" if is_handover else "failure",
+            (context.member if is_return else previous).host,
+        )
         self._is_first_interval = True
-        self._slow_since: dict[str, float] = {}  # by worker id
+        self._changed_at, self._state = context.host.now, ""
         self._hosts = {member.slot: member.host for member in (*record.get_members(), previous)}
 
     def handle_poll(self, control: Control, records: Iterable[CommitRecord]) -> None:
@@ -75,6 +79,7 @@ class Timekeeper:
             return
         else:
             self._fault = self._find_fault(followers) or self._fault
+        self._record_utilization(seconds, batch_count, followers)
         self._seconds, self._batch_count = self._seconds + seconds, self._batch_count + batch_count
         if self._fault:
             self._add_charge(Charge(self._fault, self._seconds, self._batch_count))
@@ -87,21 +92,32 @@ class Timekeeper:
             self._seconds, self._batch_count, self._fault = 0.0, 0, None
             self._ends_at, self._is_first_interval = now + _INTERVAL_SECONDS_MIN, False
 
+    def _record_utilization(self, seconds: float, batch_count: int, followers: list[Follower]) -> None:
+        """A report's utilization is up to two heartbeats old, so the time after each change of state is left out."""
+        account, plan, now = self.account, self._context.plan, self._context.host.now
+        fault, reports = self._find_fault(followers), [item.report for item in followers]
+        is_shared = any(report.time_share < 1 or report.member.is_standby for report in reports)
+        if self._state != (state := fault[0] if fault else "shared" if is_shared else "usual"):
+            self._changed_at, self._state = now, state
+        if not reports or state == "failure" or now - self._changed_at <= 2 * plan.heartbeat_seconds:
+            return
+        utilization = max(report.load.utilization for report in reports)
+        if state == "lag":
+            idle_seconds, count = account.lag_idle_time
+            account.lag_idle_time = idle_seconds + seconds * (1 - utilization), count + batch_count
+            return
+        if state == "shared":  # The utilization includes other stages' passes.
+            utilization = sum(report.pass_share for report in reports) / min(plan.replica_count, plan.batches_per_step)
+        account.usual_work = account.usual_work[0] + seconds * utilization, account.usual_work[1] + batch_count
+
     def _find_fault(self, followers: list[Follower]) -> Fault | None:
-        plan, now = self._context.plan, self._context.host.now
-        slow = sorted(
-            (item.report for item in followers if item.report.slowdown >= _SLOWDOWN_MIN), key=lambda r: -r.slowdown
-        )
-        self._slow_since = {item.member.worker_id: self._slow_since.get(item.member.worker_id, now) for item in slow}
         slots = {item.report.member.slot for item in followers if item.is_present}
         for slot, host in self._hosts.items():
             if slot not in slots and slot != STANDBY_SLOT:
                 return "failure", host
-        for report in slow:
-            seconds_min = plan.heartbeat_seconds if report.slowdown >= LAG_SLOWDOWN else plan.failure_timeout_seconds
-            if now - self._slow_since[report.member.worker_id] > seconds_min:
-                return "lag", report.member.host
-        return None
+        contention_min = _CONTENTION_RATIO * self._context.host.detector.usual_contention
+        slow = [item.report for item in followers if item.is_slow or item.report.load.contention >= contention_min]
+        return ("lag", max(slow, key=lambda item: (item.slowdown, item.load.contention)).member.host) if slow else None
 
     def _add_charge(self, charge: Charge) -> None:
         """A new fault at the limit merges the host with the shortest time into the entry without a host."""

@@ -8,7 +8,7 @@ from contextlib import suppress
 from kinetic.protocol.lag import LagDetector
 
 _TIMER_SLACK_SECONDS = 0.0015  # uvloop's timers count whole milliseconds
-_AVERAGE_SECONDS = 1.0
+_AVERAGE_SECONDS = 0.25
 _BUSY_SHARE_MIN = 0.25  # so that a few late timers are no contention for a process that mostly sleeps
 
 
@@ -28,7 +28,7 @@ class StallMeter:
         self._queued_seconds = 0.0  # that thread's time on the run queue that is accounted for
         self._unused_seconds: float | None = None  # wall time without processor time in its running pass
         self._sampled = self._measured_at, self._process_seconds, 0.0
-        self._stall_share, self._busy_share = 0.0, 1.0
+        self._stall_share = 0.0
 
     def watch_thread(self, native_id: int) -> None:
         with suppress(FileNotFoundError):  # The kernel may lack CONFIG_SCHED_INFO.
@@ -65,14 +65,17 @@ class StallMeter:
         self._detector.record_stall(now, seconds, stall_seconds)
 
     def sample_contention(self) -> float:
-        """Return `ProcessLoad.contention`."""
+        """Return `ProcessLoad.contention`. It rises slowly and falls at once, so that past lag hides no other."""
         previous, self._sampled = self._sampled, (self._measured_at, self._process_seconds, self.stall_seconds)
         seconds, used_seconds, stall_seconds = (new - old for new, old in zip(self._sampled, previous, strict=True))
-        if seconds:
-            weight = 1 - math.exp(-seconds / _AVERAGE_SECONDS)
-            self._stall_share += weight * (stall_seconds / seconds - self._stall_share)
-            self._busy_share += weight * (min(1.0, used_seconds / seconds) - self._busy_share)
-        return 1 + self._stall_share / max(self._busy_share, _BUSY_SHARE_MIN * (1 - self._stall_share), 0.01)
+        seconds = max(seconds, 1e-6)
+        stall_share, weight = stall_seconds / seconds, 1 - math.exp(-seconds / _AVERAGE_SECONDS)
+        self._stall_share = min(stall_share, self._stall_share + weight * (stall_share - self._stall_share))
+        busy_share = max(min(1.0, used_seconds / seconds), _BUSY_SHARE_MIN * (1 - stall_share), 0.01)
+        return 1 + self._stall_share / busy_share
 
     def _read_queued_seconds(self) -> float:
-        return 0.0 if self._schedstat is None else int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+        if self._schedstat is not None:
+            with suppress(ProcessLookupError):  # The thread ends when a pass raises.
+                return int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+        return self._queued_seconds
