@@ -13,7 +13,7 @@ from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.group import NodeGroup
-from kinetic.protocol.standby.placement import Placement, place_standbys
+from kinetic.protocol.standby.placement import Placement, place_spare_standbys, place_standbys
 from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
@@ -149,19 +149,33 @@ class Process:
         self._serve_slot()
 
     def _serve_slot(self):
-        """Without a slot, serve only the disk. A read of the store restarts the process if a recovery has begun."""
+        """Without a slot, serve as a spare. A read of the store restarts the process if a recovery has begun."""
         cluster, machine = self._cluster, self.machine
+        has_standbys = cluster.plan.has_standbys and cluster.plan.stage_count > 1
         if not claim_slot(cluster, machine):
+            if has_standbys and not self._group:
+                stages, count = place_spare_standbys(cluster.plan, 0)
+                node = self._build_standby(stages[0])
+                builder = StandbyBuilder(node.context, Placement(stages[1:], count - 1), self._build_standby, 0.0)
+                self._group = NodeGroup(node, builder)
             read = cluster.store.start_read, self, [], lambda _: self._can_start_pass and self._serve_slot()
             self.scheduler.call_later(cluster.plan.failure_timeout_seconds, self.queue_event, *read)
+            return
+        if self._group:
+            self._restart_for_slot()
             return
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)
         self._register_worker()
         self.node = NodeHost(cluster, self, machine.stage, self.member).node
-        has_standbys = cluster.plan.has_standbys and cluster.plan.stage_count > 1
         placement = place_standbys(cluster.plan, machine.stage, machine.slot) if has_standbys else Placement([], 0)
         builder = StandbyBuilder(self.node.context, placement, self._build_standby, 0.0)
         self._group, self._slot_check = NodeGroup(self.node, builder), SlotCheck(cluster, self)
+
+    def _restart_for_slot(self):
+        if self.prepare_exit():
+            self.restart()
+        else:
+            self.scheduler.call_later(self._tick_seconds, self.queue_event, self._restart_for_slot)
 
     @property
     def hosts(self):
@@ -237,7 +251,8 @@ class Process:
 
     def _build_standby(self, stage):
         self.passes.add_work(self._scenario.build_seconds / self._scenario.pass_seconds)
-        return NodeHost(self._cluster, self, stage, replace(self.member, slot=STANDBY_SLOT)).node
+        member = replace(self.member, slot=STANDBY_SLOT, stores_copies=self.node is not None)
+        return NodeHost(self._cluster, self, stage, member).node
 
     def _resume(self):
         if self.is_paused and self.scheduler.now >= self._paused_until:
@@ -309,7 +324,8 @@ class Process:
             self._group.check_invariants()
             self._check_memory()
         self._group.handle_tick()
-        self._slot_check.handle_tick()
+        if self.node:
+            self._slot_check.handle_tick()
 
     def _check_memory(self):
         for host in self.hosts:

@@ -17,8 +17,8 @@ def is_displaced(cluster, machine):
 
 def claim_slot(cluster, machine):
     """Return whether `machine` holds a slot. A displaced one moves to a free slot if there is one."""
-    if not is_displaced(cluster, machine):
-        return True
+    if machine.stage is None or not is_displaced(cluster, machine):
+        return machine.stage is not None
     plan, held_slots = cluster.plan, {(other.stage, other.slot) for other in cluster.machines}
     slots = {(stage, slot) for stage in range(plan.stage_count) for slot in range(plan.replica_count)} - held_slots
     if slots:

@@ -1,6 +1,6 @@
 """Support for a factory that returns the same modules from every call, as under `functools.cache`.
 
-A worker calls the factory again for each guest, and then gets modules that its running stages have changed.
+A worker calls the factory again for each standby, and then gets modules that its running stages have changed.
 """
 
 from collections.abc import Iterator

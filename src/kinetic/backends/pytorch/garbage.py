@@ -41,4 +41,4 @@ def _read_resident_bytes() -> int:
     return psutil.Process().memory_info().rss
 
 
-garbage_collector = GarbageCollector()  # one a process, whose guest stage shares the heap
+garbage_collector = GarbageCollector()  # one a process, whose standbys share the heap

@@ -31,6 +31,7 @@ _STAGE_GAUGES = {
     "capacity_microbatches_per_second": "The rate if the replicas never waited; 0 when unknown.",
     "is_lagging": "1 while the stage is far slower than usual.",
     "is_shedding": "1 while a replica skips its optional passes.",
+    "idle_standby_count": "Standbys that are ready to take over.",
     "waiting_batches": "Batches queued for this stage.",
     "buffer_bytes": "Buffer use of the fullest replica.",
 }

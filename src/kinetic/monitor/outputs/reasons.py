@@ -93,6 +93,8 @@ def describe_lag(stages: Sequence[StageStatus]) -> str:
 
 
 def describe_loan(stage: StageStatus) -> str | None:
-    lenders = [replica.lent_by_stage for replica in stage.replicas if replica.lent_by_stage is not None]
-    workers = "1 worker" if len(lenders) == 1 else f"{len(lenders):,} workers"
-    return f"Stage {stage.stage} borrows {workers} from {name_stages(lenders).lower()}" if lenders else None
+    stages = [replica.lent_by_stage for replica in stage.replicas if replica.is_standby]
+    lenders = [index for index in stages if index is not None]
+    workers = "1 worker" if len(stages) == 1 else f"{len(stages):,} workers"
+    sources = ([name_stages(lenders).lower()] if lenders else []) + ["the spares"] * (None in stages)
+    return f"Stage {stage.stage} borrows {workers} from {' and '.join(sources)}" if stages else None

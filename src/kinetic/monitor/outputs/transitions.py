@@ -137,7 +137,7 @@ class TransitionDetector:
                 self._reported[stage.stage] = stage
         for name, stage in describe_stages(changed):
             yield describe_state(name, stage)
-        if elected := [stage.stage for stage, old in pairs if stage.term != old.term]:
+        if elected := [stage.stage for stage, old in pairs if _count_elections(stage) != _count_elections(old)]:
             yield f"{name_stages(elected)} elected a new leader"
         for stage in status.stages:
             if not is_blocked(stage):
@@ -152,7 +152,7 @@ class TransitionDetector:
     def _describe_replica_changes(self, status: RunStatus) -> list[str]:
         current: dict[str, _Assignment] = {}
         for stage in status.stages:
-            for replica in (replica for replica in stage.replicas if replica.lent_by_stage is None):
+            for replica in (replica for replica in stage.replicas if not replica.is_standby):
                 # A worker that restarts in another stage has moved once its old stage no longer lists it.
                 old_stage, _ = self._assignments.get(replica.worker_id, (None, None))
                 if replica.worker_id not in current or stage.stage == old_stage:
@@ -169,6 +169,10 @@ class TransitionDetector:
                 changes.setdefault(predicate, []).append(assignment)
         self._assignments |= current
         return [line for predicate, group in changes.items() for line in _describe_replicas(group, predicate)]
+
+
+def _count_elections(stage: StageStatus) -> int:
+    return stage.term - stage.handover_count
 
 
 def _describe_arrival(previous: _Assignment | None, current: _Assignment, *, has_left: bool) -> str | None:

@@ -48,6 +48,8 @@ def create_stage_status(
         replicas=[_create_replica_status(plan, commit_record, index, workers) for index in range(len(reports))],
         missing_replicas=_list_missing_replicas(stage, free_slots, workers),
         missing_replica_count=len(free_slots),
+        handover_count=commit_record.handover_count,
+        idle_standby_count=len(commit_record.standbys),
     )
 
 
@@ -121,6 +123,7 @@ def _create_replica_status(
         pause=report.pause,
         batch_share=commit_record.shares[index] if len(commit_record.shares) == len(commit_record.replicas) else None,
         time_share=report.time_share,
+        is_standby=report.member.is_standby,
         lent_by_stage=worker.stage if worker and report.member.is_standby else None,
         inbox_batches=report.inbox_batches,
         outbox_batches=report.outbox_batches,

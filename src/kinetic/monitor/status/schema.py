@@ -24,8 +24,9 @@ class ReplicaStatus(Struct, kw_only=True):
     state: ReplicaActivity = "running"  # `unknown` while its stage sends no heartbeats
     pause: str | None
     batch_share: float | None  # of its stage's batches, in the routing table
-    time_share: float  # of its process that serves this stage; the rest is on loan, or serves its own stage
-    lent_by_stage: int | None  # its own stage, if it is here on loan
+    time_share: float  # of its process that serves this stage; the rest serves other stages
+    is_standby: bool = False
+    lent_by_stage: int | None  # the own stage of a standby's worker, unless that is a spare
     inbox_batches: int
     outbox_batches: int
     oldest_feedback_steps: int
@@ -79,6 +80,8 @@ class StageStatus(Struct, kw_only=True):
     replicas: list[ReplicaStatus] = []
     missing_replicas: list[WorkerStatus] = []  # registered for a slot in which the leader hears no replica
     missing_replica_count: int = 0  # of such slots, including those that no worker has ever held
+    idle_standby_count: int = 0
+    handover_count: int = 0  # of the terms that a slow or retired leader has passed on; the others follow elections
 
 
 class LostTimeCause(Struct):

@@ -678,6 +678,8 @@ class Leader:
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning, failed_disks=failed_disks)
 
     def _handle_poll(self, records: Iterable[CommitRecord]) -> None:
+        other_seconds = [record.step_seconds for record in self._poller.commit_records.values()]
+        self.standbys.compare_stages(other_seconds + [self._poller.upstream_step_seconds] * bool(self._context.stage))
         self._timekeeper.handle_poll(self.control, records)
         self._router.upstream_step_seconds = self._poller.upstream_step_seconds
         self._update_disks()

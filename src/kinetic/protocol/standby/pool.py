@@ -4,6 +4,9 @@ An *active* standby is one of `Followers.members`. An *idle* one only exchanges 
 A *retired* member gets no batches: it is a replica that standbys replace, or a standby that is finishing its batches.
 """
 
+import math
+import statistics
+
 from kinetic.protocol.context import Context, NullLink
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.messages import FollowerState, Sync
@@ -13,13 +16,18 @@ from kinetic.protocol.stage.followers import Follower, Followers
 
 _TOLERATED_DEFICIT_SHARE = 1 / 8  # of a stage's replicas; their work costs the others no more than it would a host
 _ACTIVE_PREFERENCE = 1.15  # an idle standby replaces an active one only if it offers this many times as much time
+# A stage that always takes this many times as long as its neighbours gets standbys, until it is below the second.
+_BOTTLENECK_RATIOS = 2.5, 1.8
 _RETIRED_PER_STANDBY = 2  # further slow replicas keep their batches
+_SPREAD_FACTOR = 2  # with several replicas, this many hosts share the work of one, so that each loses less time
 
 
 class StandbyPool:
     def __init__(self, context: Context, followers: Followers) -> None:
         self._context, self._followers = context, followers
         self.idle: list[Follower] = []
+        self._reference_seconds, self._bottleneck_since = math.inf, math.inf
+        self._excess = 0.0  # the replicas that a bottleneck lacks
 
     def add_follower(self, follower: Follower) -> None:
         report = follower.report
@@ -55,6 +63,20 @@ class StandbyPool:
             if follower.synced_at is None or now - follower.synced_at >= period_seconds:
                 follower.synced_at = now
                 follower.link.send(sync)
+
+    def compare_stages(self, step_seconds: list[float]) -> None:
+        """Find out whether this stage is a bottleneck without lag. `step_seconds` are other stages', 0 if unknown."""
+        plan, now = self._context.plan, self._context.host.now
+        if not self._excess:  # Afterwards their times include the work of this stage's standbys.
+            self._reference_seconds = max((seconds or math.inf for seconds in step_seconds), default=math.inf)
+        own = [item.report for item in self._followers.members if not item.report.member.is_standby]
+        capacities = [report.capacity * report.slowdown for report in own if report.capacity]
+        capacity = min(plan.replica_count, plan.batches_per_step) * statistics.median(capacities or [math.inf])
+        ratio = plan.batches_per_step / capacity / self._reference_seconds
+        is_bottleneck = ratio > _BOTTLENECK_RATIOS[self._excess > 0]
+        self._bottleneck_since = min(self._bottleneck_since, now) if is_bottleneck else math.inf
+        is_lasting = now - self._bottleneck_since > plan.failure_timeout_seconds
+        self._excess = (self._excess or plan.replica_count * (ratio - 1)) if is_lasting else 0.0
 
     def update_members(self, *, is_complete: bool) -> bool:
         """Return whether anything has changed. Until `is_complete`, an absent replica may still be joining."""
@@ -103,9 +125,9 @@ class StandbyPool:
         return [item for item in active + idle if self._is_healthy(item)]
 
     def _select_standbys(self, impaired: list[Follower], absent_count: int) -> list[Follower]:
-        """Take the best ones until they offer the missing time, or each batch of a step has a replica of its own."""
+        """Take the best ones until they offer the missing time, or a step has too few batches for more."""
         plan = self._context.plan
-        if not (deficit := len(impaired) + absent_count):
+        if not (deficit := len(impaired) + absent_count + self._excess):
             return []
         hosts, candidates = {item.report.member.host for item in impaired}, self._list_available()
         if deficit <= _TOLERATED_DEFICIT_SHARE * plan.replica_count:
@@ -117,9 +139,11 @@ class StandbyPool:
                 _ACTIVE_PREFERENCE if is_active else 1
             ), item.report.member.host not in hosts
 
-        count_max = max(deficit + plan.batches_per_step - plan.replica_count, -(-deficit // _RETIRED_PER_STANDBY))
+        factor = _SPREAD_FACTOR if plan.replica_count > 1 else 1
+        count_max = factor * (math.ceil(deficit) + max(0, plan.batches_per_step - plan.replica_count))
         selected: list[Follower] = []
         for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
-            if sum(item.report.time_share for item in selected) < deficit:
+            shares = (item.report.time_share for item in selected)
+            if sum(share if share == 1 else share / factor for share in shares) < deficit:  # A spare loses nothing.
                 selected.append(follower)
         return selected

@@ -22,7 +22,7 @@ const GLOSSARY = {
   Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one whose backlog takes longest, or else the busiest.",
   State: "Green: running, or waiting for the window. ▼: lagging. ‖: paused at a limit. …: starting. ×: not working.",
   Window: "The few steps of work that may wait between two stages. It opens to K only in front of a lagging stage.",
-  Lagging: "Far slower than the stage's own usual speed. Such a stage sheds optional passes and may borrow workers.",
+  Lagging: "Far slower than the stage's own usual speed. Standbys take its work. Without any, it sheds optional passes.",
   Rate: "Microbatches a second that the stage saves.",
   Queue: "Batches that wait for the stage. Far more than the window is a backlog.",
   "Buffer fill": "The fullest replica's share of limits.buffer_bytes. At 100% the stage pauses.",
@@ -351,10 +351,11 @@ function drawCharts({ training, held_out: heldOut }) {
   drawChart(getElement("goodput"), [goodput], listTimeTicks, { isFromZero: true });
 }
 
-function describeRole({ state, is_leader: isLeader, lent_by_stage: lender, time_share: timeShare }) {
+function describeRole({ state, is_leader: isLeader, is_standby: isStandby, lent_by_stage: lender, time_share: timeShare }) {
   const role = isLeader ? "leader" : "follower";
-  if (state === "unknown") return role; // its last report is outdated, and a loan ends with its link
+  if (state === "unknown") return role; // its last report is outdated
   if (lender != null) return `${role}, ${formatPercent(timeShare)} on loan from stage ${lender}`;
+  if (isStandby) return `${role}, a spare`;
   return timeShare < 1 ? `${role}, lends ${formatPercent(1 - timeShare)}` : role;
 }
 

@@ -1,0 +1,127 @@
+"""Standbys on the simulator, whose checkers watch every promise meanwhile. All times are simulated."""
+
+from random import Random
+
+import pytest
+
+from tests.simulation.cluster import Cluster
+from tests.simulation.departures import remove_machines
+from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
+from tests.simulation.progress import run_for
+from tests.simulation.runs import await_checkpoint
+from tests.simulation.scenario import change_scenario
+
+SETTINGS = {"pass_seconds": 0.02, "outruns_slower_stages": False}
+
+
+def start_chain(stage_count=4, replica_count=1, spare_count=0, **changes):
+    cluster = start_cluster(stage_count, replica_count, **SETTINGS | {"batches_per_step": replica_count} | changes)
+    for index in range(spare_count):
+        cluster.start_process(cluster.add_machine(None, 0, f"spare{index}", f"spare{index}"))
+    run_for(cluster, 2 * spare_count)
+    return cluster
+
+
+def list_active_standbys(cluster):
+    return [host for host in cluster.get_hosts() if host.node.context.member.is_standby and not host.node.is_idle]
+
+
+def count_restarts(cluster):
+    return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts())
+
+
+@pytest.mark.parametrize("replica_count", [1, 2, 4])
+@pytest.mark.parametrize("stage", [0, 2, 3])
+def test_standbys_replace_a_slow_stage_and_return_it_without_a_repeated_pass(stage, replica_count):
+    cluster = start_chain(4, replica_count, batches_per_step=2 * replica_count)
+    goodput = measure_goodput(cluster, 4)
+    assert not cluster.standby_pass_counts
+    scale_slowdown(cluster, stage, 8)
+    run_for(cluster, 3)
+    assert {host.stage for host in list_active_standbys(cluster)} == {stage}
+    assert cluster.commit_records[stage].leader.is_standby and not cluster.commit_records[stage].is_lagging
+    assert measure_goodput(cluster, 4) > 0.55 * goodput
+    cluster.request_checkpoint()
+    await_checkpoint(cluster)
+    scale_slowdown(cluster, stage, 1 / 8)
+    run_for(cluster, 5)
+    assert not list_active_standbys(cluster) and not cluster.commit_records[stage].leader.is_standby
+    assert measure_goodput(cluster, 4) > 0.95 * goodput
+    assert not count_restarts(cluster) and not cluster.statistics["missed cuts"]
+
+
+def test_idle_standby_gets_no_weights_and_is_not_a_replica_in_the_commit_record():
+    cluster = start_chain()
+    standbys = [host for host in cluster.get_hosts() if host.node.context.member.is_standby]
+    assert {host.stage for host in standbys} == set(range(4))
+    assert all(host.node.is_idle and not +host.model.usage for host in standbys)
+    for stage, record in cluster.commit_records.items():
+        assert record.get_members() == [record.leader] and record.term == 1
+        assert {member.address for member in record.standbys} == {h.address for h in standbys if h.stage == stage}
+
+
+def test_spare_takes_a_slow_stage_at_the_full_rate_and_stores_no_copy():
+    cluster = start_chain(spare_count=1)
+    goodput = measure_goodput(cluster, 4)
+    scale_slowdown(cluster, 1, 8)
+    run_for(cluster, 2)
+    assert [host.process.machine for host in list_active_standbys(cluster)] == [cluster.machines[-1]]
+    assert measure_goodput(cluster, 4) > 0.95 * goodput
+    assert cluster.get_leader(1) is cluster.machines[-1] and not cluster.machines[-1].disk.files
+
+
+def test_stage_moves_on_when_the_host_of_its_standby_becomes_slow():
+    cluster = start_chain(6)
+    scale_slowdown(cluster, 1, 8)
+    run_for(cluster, 2)
+    assert cluster.get_leader(1).stage == 5
+    scale_slowdown(cluster, 5, 8)
+    run_for(cluster, 3)
+    assert {cluster.get_leader(stage).stage for stage in (1, 5)}.isdisjoint({1, 5})
+
+
+@pytest.mark.parametrize("is_power_loss", [False, True])
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_chain_trains_on_after_all_machines_of_a_stage_have_failed(replica_count, is_power_loss):
+    cluster = start_chain(4, replica_count, durable_copies=3)
+    goodput = measure_goodput(cluster, 4)
+    for machine in cluster.get_machines(1):
+        cluster.stop_process(machine, is_power_loss=is_power_loss)
+    cluster.scheduler.run_for(4 * cluster.plan.failure_timeout_seconds)
+    assert measure_goodput(cluster, 4) > 0.4 * goodput
+
+
+@pytest.mark.parametrize("spare_count", [0, 1])
+def test_sole_replica_that_leaves_hands_its_stage_to_a_standby(spare_count):
+    cluster = start_chain(spare_count=spare_count)
+    counts, history = [], cluster.checkers.histories[1]
+    for seconds in range(8):
+        cluster.scheduler.call_later(seconds, lambda: counts.append(history.applied.bit_count()))
+    remove_machines(cluster, [cluster.machines[1]])
+    run_for(cluster, 8)
+    assert len(set(counts)) == 8 and cluster.commit_records[1].leader.is_standby
+
+
+def test_stage_that_is_always_far_slower_than_the_others_gets_standbys():
+    cluster = start_chain(4, 2, batches_per_step=8, has_standbys=False)
+    expected = measure_goodput(cluster, 4)
+    cluster = Cluster(change_scenario(cluster.scenario, has_standbys=True), Random(0))
+    for machine in cluster.get_machines(1):
+        machine.slowdown = 4
+    run_for(cluster, 10)
+    assert set(cluster.standby_pass_counts) == {1} and measure_goodput(cluster, 4) > 0.55 * expected
+
+
+def test_one_slow_replica_of_many_gets_no_standby_from_another_stage():
+    cluster = start_chain(3, 8)
+    machine = cluster.find_machine(1, is_leader=False)
+    machine.slowdown, machine.is_contended = 8, True
+    run_for(cluster, 3)
+    assert not cluster.standby_pass_counts
+
+
+def test_standbys_are_in_other_failure_domains_than_their_stage():
+    cluster = start_chain(6, host_count=3)  # The preferred stage of each process is on its own machine.
+    for stage in range(5):
+        own, standby = cluster.machines[stage].process.hosts
+        assert cluster.machines[standby.stage].disk.host != own.process.disk.host
