@@ -25,6 +25,14 @@ def create_job(tmp_path, monkeypatch):
 
 
 @pytest.fixture
+def without_standbys(monkeypatch):
+    """For tests in which a stage must stay slow or down, or one process must run all of its passes."""
+    from tests.cluster.support import DEFAULT_SETTINGS
+
+    monkeypatch.setitem(DEFAULT_SETTINGS, "cluster.move_workers", False)
+
+
+@pytest.fixture
 def cluster_settings(tmp_path):
     api.create_credentials(tmp_path / "credentials")
     with EtcdCluster(tmp_path / "etcd") as etcd:

@@ -61,6 +61,7 @@ def wait_for_requested_pin(job, stage):
 @pytest.mark.parametrize(
     ("rule", "is_pinned"), [("synthetic", True), ("synthetic", False), ("backprop", False), ("delayed", False)]
 )
+@pytest.mark.usefixtures("without_standbys")
 def test_checkpoint_is_consistent_when_leaders_are_killed_during_the_request(create_job, rule, is_pinned):
     limits = THROTTLED | ({"limits.max_staleness_steps": 10**6} if is_pinned else {})
     job = create_job({"training.rule": rule, **limits})
@@ -91,6 +92,7 @@ def test_checkpoint_is_consistent_when_leaders_are_killed_during_the_request(cre
     assert sample.exported_metrics == sample.reloaded_metrics
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_request_behind_a_stopped_stage_says_why_and_leaves_nothing_when_interrupted(create_job):
     job = create_job({"cluster.replicas": 1, "model.stages": 4, **THROTTLED})
     job.start_training()
@@ -135,6 +137,7 @@ def test_export_requests_a_new_cut_when_every_copy_of_a_pin_is_lost(create_job):
     assert read_manifest(job.directory / "checkpoint")["microbatch_count"] > lost_microbatch_count
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_each_of_overlapping_requests_completes_with_its_first_cut(create_job):
     job = create_job({"cluster.replicas": 1, "cluster.durable_copies": 1, "limits.max_unsaved_steps": 8})
     job.start_training()

@@ -122,6 +122,7 @@ def test_stage_with_emptied_data_directories_continues_from_a_borrowed_disk(crea
         job.wait_for_progress()
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_stage_waits_while_every_copy_is_corrupt_and_continues_from_one_valid_copy(create_job):
     job = create_job({"cluster.replicas": 1, **THROTTLED})
     job.start_training()

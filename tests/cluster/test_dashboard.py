@@ -22,12 +22,7 @@ def wait_for_event(page, text):
     page.wait_for_selector(f"#events td:has-text('{text}')")
 
 
-def list_own_pids(job, stage):
-    """Return the process ids of the stage's replicas without its guests, the leader's first."""
-    own_pids = {worker.pid for worker in job.run.read_workers().values() if worker.stage == stage}
-    return [pid for pid in job.get_pids(stage) if pid in own_pids]
-
-
+@pytest.mark.usefixtures("without_standbys")
 def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_path, page):
     api.create_credentials(tmp_path / "credentials")
     output_directory = tmp_path / "output"
@@ -47,16 +42,16 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
             page.wait_for_selector("#figures div:has-text('Time left') dd:text-matches('[0-9]:[0-9]')")
             page.click("#heat-map button[data-stage='1']")
 
-            with stop_processes(list_own_pids(job, 1)[-1:]):
+            with stop_processes(job.get_pids(1)[-1:]):
                 page.wait_for_selector("#replicas tr[data-state=missing]")
                 wait_for_event(page, "left stage 1")
             wait_for_event(page, "rejoined stage 1")
 
-            os.kill(list_own_pids(job, 0)[-1], signal.SIGKILL)
+            os.kill(job.get_pids(0)[-1], signal.SIGKILL)
             wait_for_event(page, "restarted and rejoined stage 0")
 
             job.wait_for_replicas()
-            with stop_processes(list_own_pids(job, 1)):
+            with stop_processes(job.get_pids(1)):
                 page.wait_for_selector("#state:text-is('stalled')")
                 page.wait_for_selector("#figures div:has-text('Stage 1'):has-text('does not answer')")
                 assert "%" not in page.inner_text("#replicas")
@@ -87,7 +82,7 @@ def test_loan_to_a_slow_stage_is_shown(create_job, page):
     replicas = api.get_status(job.run_directory).stages[1].replicas
     with (
         api.serve_dashboard(job.run_directory) as url,
-        slow_processes([replica.pid for replica in replicas if replica.lent_by_stage is None], 20),
+        slow_processes([replica.pid for replica in replicas if not replica.is_standby], 20),
     ):
         page.goto(url)
         page.click("#heat-map button[data-stage='1']")

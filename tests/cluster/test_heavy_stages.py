@@ -85,6 +85,7 @@ def create_heavy_job(create_job):
 
 
 @pytest.mark.parametrize(("replica_count", "holds_gil"), [(1, False), (2, False), (1, True), (2, True)])
+@pytest.mark.usefixtures("without_standbys")
 def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_step_size(
     create_heavy_job, replica_count, holds_gil
 ):
@@ -104,6 +105,7 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     job.assert_audit_passes()
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_stage_saves_its_steps_while_every_pass_holds_the_interpreter_lock(create_heavy_job):
     settings = {"model.factory": "heavy_model:build_locking_model", "training.microbatches_per_step": 1}
     job = create_heavy_job(settings | {"cluster.replicas": 1}, 10_000)

@@ -1,5 +1,6 @@
 """A stage that stays slow or is stopped: declared limits and interim gradients."""
 
+import pytest
 from pyroaring import BitMap
 
 from kinetic.protocol.ledger import decode_ids
@@ -16,6 +17,7 @@ def count_interim(commit_record, batches):
     return decode_ids(commit_record.commit.state.interim).intersection_cardinality(batches)
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(create_job):
     job = create_job({"cluster.replicas": 1, "limits.max_staleness_steps": 700})
     job.start_training()
@@ -33,6 +35,7 @@ def test_contention_at_one_stage_slows_the_first_only_at_the_staleness_limit(cre
     assert report["staleness_steps_max"] == 700
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(create_job):
     job = create_job({"model.stages": 4, "cluster.replicas": 1, "limits.max_staleness_steps": 500})
     job.trace_workers()

@@ -5,11 +5,14 @@ import signal
 import time
 from urllib.request import urlopen
 
+import pytest
+
 from kinetic import api
 from tests.browser import open_page
 from tests.cluster.support import run_command, stop_processes, wait_until
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_outage_is_charged_to_its_stage_in_every_output_and_a_stop_is_not_counted(create_job):
     job = create_job({"cluster.replicas": 1, "model.stages": 2})
     training = job.start_training()

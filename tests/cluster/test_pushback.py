@@ -56,6 +56,7 @@ def has_source_stopped(job):
     return applied == decode_ids(job.run.read_commit_records()[0].commit.state.applied)
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_upstream_stages_keep_training_within_large_limits(create_job):
     job = start_job(create_job, 10**6, "1GiB")
     with job.check_promises():
@@ -73,6 +74,7 @@ def test_upstream_stages_keep_training_within_large_limits(create_job):
 
 
 @pytest.mark.parametrize("stopped_stage", [1, 2])
+@pytest.mark.usefixtures("without_standbys")
 def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stopped_stage):
     job = start_job(create_job, 10**6, "1MiB")
     with job.check_promises() as report:
@@ -97,6 +99,7 @@ def test_pushback_reaches_the_first_stage_when_buffers_are_full(create_job, stop
     assert report["buffer_mib_max"] == 1
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_stages_pause_at_the_staleness_limit_and_name_the_cause(create_job):
     job = start_job(create_job, 57, "1GiB")
     with job.check_promises() as report:
@@ -120,6 +123,7 @@ def has_mapped_file(process, directory):
     return any(region.path.startswith(str(directory)) for region in process.memory_maps())
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_buffer_above_the_spill_threshold_is_held_in_files_and_survives_a_failover(create_job):
     job = create_job({"limits.spill_threshold_bytes": "64KiB", "limits.buffer_bytes": "4MiB"})
     job.start_training()

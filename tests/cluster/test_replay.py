@@ -4,6 +4,8 @@ import copy
 import os
 import signal
 
+import pytest
+
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Kind
 from tests.cluster.support import stop_processes, wait_until
@@ -44,6 +46,7 @@ def has_repeated_step(calls):
     return len(set(steps)) < len(steps)
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job):
     job = create_job(
         {"model.stages": 4, "limits.max_staleness_steps": MAX_STALENESS_STEPS, "training.warmup_steps": 10}
@@ -54,7 +57,7 @@ def test_replay_reproduces_the_saved_versions_and_detects_a_lost_term(create_job
     job.wait_for_commit_records(lambda commit_records: commit_records[0].commit.state.step > 150)
     saved_versions = fetch_saved_versions(job.run)
     saved_versions |= stop_stage_until_interim_gradient(job, 2)
-    follower_pids = wait_until(lambda: job.get_pids(0)[1:])  # one that was lent to the stopped stage has to rejoin
+    follower_pids = wait_until(lambda: job.get_pids(0)[1:])
     os.kill(follower_pids[0], signal.SIGKILL)
     job.wait_for_progress()
     while not has_repeated_step(job.read_trace()):  # a kill right after a commit rolls nothing back

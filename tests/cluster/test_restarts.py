@@ -83,6 +83,7 @@ def run_faulty_job(create_job):
     return run_job
 
 
+@pytest.mark.usefixtures("without_standbys")
 def test_job_fails_after_five_crashes_without_progress(run_faulty_job):
     _, result, fault_count = run_faulty_job(["out of memory", "kill"] * 10, 1, 100)
     assert (result.returncode, fault_count) == (1, 5)

@@ -37,10 +37,10 @@ def list_overrides(settings: Mapping[str, object]) -> list[str]:
 
 
 def list_pids(run: Run, stage: int) -> list[int]:
-    """Return the process ids of the stage's replicas, the leader's first."""
+    """Return the process ids of the stage's own replicas, the leader's first."""
     commit_record, workers = run.read_commit_records()[stage], run.read_workers()
     members = sorted(commit_record.get_members(), key=lambda member: member.worker_id != commit_record.leader.worker_id)
-    return [workers[member.worker_id].pid for member in members]
+    return [workers[member.worker_id].pid for member in members if not member.is_standby]
 
 
 def inject_random_fault(run: Run, launcher_pid: int, generator: random.Random, stop_s_max: float) -> str:

@@ -48,11 +48,12 @@ BASE_SETTINGS = {
     "data.microbatch_frames": 16,
     "training.total_frames": 2 * 10**9,
 }
+_NO_STANDBYS = {"cluster.move_workers": "false"}  # so that a stopped or slow stage stays so
 SCENARIO_SETTINGS = {
-    "cutoff": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "2GiB"},
-    "cutoff_buffer": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "32MiB"},
-    "cutoff_staleness": {"limits.max_staleness_steps": 500},
-    "window": {"model.width": 64, "data.microbatch_frames": 256},
+    "cutoff": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "2GiB", **_NO_STANDBYS},
+    "cutoff_buffer": {"limits.max_staleness_steps": 10**6, "limits.buffer_bytes": "32MiB", **_NO_STANDBYS},
+    "cutoff_staleness": {"limits.max_staleness_steps": 500, **_NO_STANDBYS},
+    "window": {"model.width": 64, "data.microbatch_frames": 256, **_NO_STANDBYS},
     "deaths": {},
     "slow_follower": {},
     "slow_leader": {},
