@@ -78,15 +78,9 @@ def start_cluster(stage_count, replica_count, seed=0, **changes):
 
 
 def measure_rate(cluster, seconds, busy_count=0, factors=(4, 16), *, includes_leaders=False):
-    """Return the batches a second that the slowest stage applies."""
-
-    def count_batches():
-        return [
-            max(host.node.replica._contributor._accepted[0].__len__() for host in cluster.get_hosts(stage))
-            for stage in range(cluster.plan.stage_count)
-        ]
-
-    random, counts = Random(1), count_batches()
+    """Return the distinct batches a second that reach the last stage."""
+    random, forwarded, last_stage = Random(1), cluster.checkers.forwarded, cluster.plan.stage_count - 1
+    count = forwarded[last_stage].bit_count()
     for _ in range(seconds // _EPISODE_SECONDS):
         leaders = [] if includes_leaders else [cluster.get_leader(stage) for stage in cluster.commit_records]
         machines = random.sample([machine for machine in cluster.machines if machine not in leaders], busy_count)
@@ -95,13 +89,14 @@ def measure_rate(cluster, seconds, busy_count=0, factors=(4, 16), *, includes_le
         cluster.scheduler.run_for(_EPISODE_SECONDS)
         for machine in machines:
             machine.process.busy_factor = 1.0
-    return min(after - before for before, after in zip(counts, count_batches(), strict=True)) / seconds
+    return (forwarded[last_stage].bit_count() - count) / seconds
 
 
 def measure_cell(arguments, item):
     shape, case, is_busy = item
     size, busy_count = shape.split(":")
-    cluster = start_cluster(*map(int, size.split("x")), **CASES[case])
+    has_standbys = arguments.standbys and case != "backprop"
+    cluster = start_cluster(*map(int, size.split("x")), has_standbys=has_standbys, **CASES[case])
     seconds = arguments.seconds if is_busy else _EPISODE_SECONDS
     return measure_rate(
         cluster, seconds, is_busy * int(busy_count), arguments.factors, includes_leaders=arguments.leaders
@@ -114,6 +109,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=8)
     parser.add_argument("--factors", type=float, nargs=2, default=(4, 16), help="the range of the slowdowns")
     parser.add_argument("--leaders", action="store_true", help="leaders can be busy too")
+    parser.add_argument("--standbys", action="store_true")
     parser.add_argument("--processes", type=int, default=2)
     arguments = parser.parse_args()
     rows = [(shape, case) for shape in arguments.shapes for case in CASES]
