@@ -27,7 +27,7 @@ class Router:
         self._term = term
         self.deposed_address: str | None = None  # the previous leader, until its links have timed out
         self.is_lagging = self.lacks_capacity = False  # the latter never counts retired replicas
-        self._is_slow = self._is_slower_than_upstream = False
+        self._is_slower_than_upstream = False
         self.step_seconds = 0.0  # with the next field, see `CommitRecord.step_seconds`
         self.upstream_step_seconds = 0.0
 
@@ -62,8 +62,7 @@ class Router:
     def _update_lag(self, reports: list[ReplicaReport], optimizer_seconds: float, *, has_replaced: bool) -> None:
         """Standbys end the lag, unless the user's limits ask the earlier stages to run ahead of any slower stage."""
         plan, speed = self._plan, sum(1 / report.slowdown for report in reports)
-        self._is_slow = _is_slow(len(reports), speed, self._is_slow)
-        self.lacks_capacity = self._is_slow or LAG_SLOWDOWN * speed <= plan.replica_count
+        self.lacks_capacity = LAG_SLOWDOWN * speed <= max(plan.replica_count, len(reports))
         capacities = [report.capacity for report in reports if report.capacity]
         busy_count = min(sum(report.time_share for report in reports), plan.batches_per_step)
         if capacities and busy_count:
@@ -98,10 +97,6 @@ class Router:
         timeout = max(self._plan.failure_timeout_seconds, silence_timeout)
         overdue = [item for item in followers if item.is_silent or item.report.running_seconds > timeout]
         return overdue if any(item.is_present and item not in overdue for item in followers) else []
-
-
-def _is_slow(usual_speed: float, speed: float, was_slow: bool) -> bool:
-    return (_RECOVERY_SLOWDOWN if was_slow else LAG_SLOWDOWN) * speed < usual_speed
 
 
 def _list_addresses(followers: list[Follower]) -> tuple[str, ...]:
