@@ -108,6 +108,7 @@ class Process:
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
         self.detector = LagDetector(cluster.plan)
+        self.detector.record_round_trip(0.0, "", 2 * scenario.latency_seconds, 2 * scenario.latency_seconds)
         self._utilization, self._sampled = 0.0, (self.scheduler.now, 0.0)  # the time, and the passes' until then
         self._measured_at, self._stall_seconds = self.scheduler.now, 0.0
         self.member = Member(self.disk.worker_id, self.address, self.disk.host, machine.slot)

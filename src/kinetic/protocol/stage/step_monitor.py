@@ -44,8 +44,9 @@ class StepMonitor:
         return has_changed
 
     def _request_reports(self, followers: list[Follower]) -> None:
-        """A usual step includes a round trip. The requests end once silence shows a frozen follower as soon."""
-        now, plan, seconds = self._host.now, self._context.plan, self._usual_seconds
+        """The requests end after half a failure timeout, since a frozen follower is silent by then."""
+        now, plan = self._host.now, self._context.plan
+        seconds = max(self._usual_seconds, _NOISE_RATIO * self._host.detector.round_trip_seconds)
         is_long = now - self._stepped_at > plan.failure_timeout_seconds / 2
         self._request_at = math.inf if is_long else 2 * now - self._stepped_at
         for follower in followers:
