@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Literal
 
 from msgspec import Struct
@@ -13,7 +14,7 @@ LAG_LEAD_FRACTION = 1 / 128  # of the job's remaining steps; see `Plan.get_lag_l
 ADVANCE_CUT_STEPS_MIN = 32  # between the cuts inside a backlog
 
 
-class Plan(Struct, frozen=True, kw_only=True):
+class Plan(Struct, frozen=True, kw_only=True, dict=True):
     stage_count: int
     replica_count: int
     rule: Literal["synthetic", "backprop", "delayed"]
@@ -41,20 +42,20 @@ class Plan(Struct, frozen=True, kw_only=True):
     outruns_slower_stages: bool = False  # whether a stage also lags if it takes twice as long as the previous one
     advance_pin_count: int = 0  # the most cuts that the first stage pins inside a backlog; see `Allocator`
 
-    @property
+    @cached_property
     def batch_count(self) -> int:
         return -((self.first_microbatch - self.microbatch_count) // self.batch_microbatches)
 
-    @property
+    @cached_property
     def step_count(self) -> int:
         return -(-self.batch_count // self.batches_per_step)
 
-    @property
+    @cached_property
     def disk_stage_count(self) -> int:
         """The number of following stages whose disks a leader always knows. The first stage follows the last."""
         return -(-(self.durable_copies + 2) // self.replica_count)
 
-    @property
+    @cached_property
     def quorum(self) -> int:
         """The number of batches without which a step cannot close. The rest is one replica's share, or 15%."""
         count = self.batches_per_step
@@ -62,37 +63,37 @@ class Plan(Struct, frozen=True, kw_only=True):
             return count
         return max(1, count - max(self.get_share(self.replica_count), round(0.15 * count)))
 
-    @property
+    @cached_property
     def has_overlap(self) -> bool:
         """Whether a replica may run the next step's batches while the open step is being reduced."""
         return self.rule == "synthetic" and self.replica_count > 1 and self.allows_old_weights
 
-    @property
+    @cached_property
     def has_handover(self) -> bool:
         """Whether a stage can have several replicas at once, and so a change of leader without a rollback."""
         return self.replica_count > 1 or self.has_standbys
 
-    @property
+    @cached_property
     def round_steps(self) -> int:
         """The steps in which every replica can have a batch."""
         return -(-self.replica_count // self.batches_per_step)
 
-    @property
+    @cached_property
     def round_trip_steps(self) -> int:
         """The steps in which a true gradient returns to the first stage if no stage has a backlog."""
         return 2 * self.stage_count + self.window_steps
 
-    @property
+    @cached_property
     def cycle_steps(self) -> int:
         """The steps whose batches a routing table divides. Under `backprop` each step must be balanced by itself."""
         return 1 if self.rule == "backprop" else len(ROUND_PHASES) * self.round_steps
 
-    @property
+    @cached_property
     def heartbeat_seconds(self) -> float:
         """The period of reports, syncs and store heartbeats."""
         return self.failure_timeout_seconds / 6
 
-    @property
+    @cached_property
     def tick_seconds(self) -> float:
         return min(self.commit_seconds / 2, self.heartbeat_seconds / 2, self.tick_seconds_max or math.inf)
 

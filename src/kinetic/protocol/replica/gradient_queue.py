@@ -23,8 +23,11 @@ class GradientQueue:
 
     def find_next(self) -> Attempt | None:
         """A dropped attempt needs no credit, which a closed link would never return."""
-        heads = (queue[0] for queue in self._queues.values())
-        entry = min((head for head in heads if head[1].is_dropped or self._has_credit(head[1])), default=None)
+        entry = None
+        for queue in self._queues.values():
+            head = queue[0]
+            if (not entry or head < entry) and (head[1].is_dropped or self._has_credit(head[1])):
+                entry = head
         return entry[1] if entry else None
 
     def pop_attempt(self, attempt: Attempt) -> None:

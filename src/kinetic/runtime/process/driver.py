@@ -39,6 +39,7 @@ from kinetic.runtime.storage.versions import VersionService
 
 # After a pass that held the interpreter lock, the disk, store and control threads get this share of its time.
 _RECOVERY_SHARE = 0.02
+_LONG_PASS_SECONDS = 1e-4  # A shorter job of the pass queue, such as encoding a sum, costs less than a poll.
 _WATCH_SECONDS = 0.004  # the longest wait for events, and so the shortest stall that an idle process sees
 
 T = TypeVar("T")
@@ -272,19 +273,21 @@ class Driver(ServiceHost):
                 self._handle_error(error)
 
     def _run_brief_jobs(self, group: NodeGroup) -> None:
-        """Run the steps, and at most one pass, so that no neighbour waits for a message or for credit."""
+        """Run the steps, and at most one long pass, so that no neighbour waits for a message or for credit."""
         meter, started_at, has_run_pass = self._meter, time.monotonic(), False
         self._activity.toggle_job(PASS_QUEUE)
-        while self._steps or (self._passes and not has_run_pass):
+        while self._steps or self._passes:
             self.network.flush()
             is_step, started_seconds = bool(self._steps), time.thread_time()
             function, on_result = (self._steps if is_step else self._passes).popleft()
             result = job_thread.call_job(function)
             meter.job_process_seconds += (seconds := time.thread_time() - started_seconds)
+            on_result(result)
             if not is_step:
                 meter.pass_thread_seconds += seconds
                 has_run_pass = True
-            on_result(result)
+                if seconds > _LONG_PASS_SECONDS:
+                    break
             # The next pass is chosen after the poll, which may bring new weights.
             group.advance(can_start_pass=self.can_start_pass and not has_run_pass)
         self._activity.toggle_job(PASS_QUEUE)
