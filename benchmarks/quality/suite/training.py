@@ -24,6 +24,7 @@ from kinetic.runtime.process.launcher import launch_local_run
 from kinetic.runtime.run import Run
 
 Measurements = dict[str, float]
+_REPOSITORY_PATH = str(Path(__file__).resolve().parents[3])
 _POLL_SECONDS, _SCHEDULE_SECONDS = 0.05, 3600
 _OUTAGE_PROGRESS, _STALL_SECONDS = {"outage": 0.4, "early_outage": 0.005}, 5.0
 
@@ -60,7 +61,7 @@ def train_in_process(config: api.JobConfig, delay_steps: int) -> Tensors:
 def train_on_workers(config: api.JobConfig, lag: str, directory: Path) -> tuple[Tensors, Measurements]:
     """`lag` is a name of `benchmarks.schedules`, "outage" or "early_outage". The run must pass the audit."""
     measurements, leads = Measurements(), [0]
-    with launch_local_run(config, directory / "run", sys.path, None) as (run, check_health):
+    with launch_local_run(config, directory / "run", [_REPOSITORY_PATH], None) as (run, check_health):
         start_time, plan = wait_for_start(run, check_health), run.plan
         while len(get_pids(run)) < plan.stage_count * plan.replica_count:
             check_health()
