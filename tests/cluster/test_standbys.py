@@ -1,9 +1,46 @@
 """Standbys in other stages' workers and in spares serve a slow or leaving stage without a restart."""
 
 import pytest
+from safetensors.numpy import load_file
 
-from tests.cluster.support import THROTTLED, slow_processes, wait_until, write_shards
+from tests.cluster.support import MICROBATCH_FRAMES, THROTTLED, slow_processes, wait_until, write_shards
 from tests.cluster.test_departure import remove_machines
+
+MODEL_SOURCE = """
+import sys
+
+import torch
+from torch import nn
+
+call_count = 0
+
+
+class Layer(nn.Linear):
+    def __init__(self, *sizes, counts_passes):
+        super().__init__(*sizes)
+        self.counts_passes = counts_passes
+        self.register_buffer("count", torch.zeros(()))
+
+    def forward(self, values):
+        self.count += self.training and self.counts_passes
+        return super().forward(values)
+
+
+def build_model(counts_passes=False, fails_again=False):
+    global call_count
+    call_count += "supervisor" in sys.argv[0]
+    if fails_again and call_count > 1:
+        raise RuntimeError("one build a process")
+    return [nn.Sequential(Layer(8, 16, counts_passes=counts_passes), nn.BatchNorm1d(16)), nn.Linear(16, 4)]
+"""
+
+
+def create_pytorch_job(create_job, settings, *arguments):
+    defaults = {"model.factory": "standby_model:build_model", "model.stages": 2, "cluster.replicas": 1}
+    job = create_job(defaults | {"data.path": "shards"} | settings, *arguments)
+    (job.directory / "standby_model.py").write_text(MODEL_SOURCE)
+    write_shards(job.directory / "shards", 64 * MICROBATCH_FRAMES)
+    return job
 
 
 def wait_for_idle_standby(job, stage, worker_ids):
@@ -68,3 +105,32 @@ def test_sole_replica_that_gets_sigterm_hands_its_stage_to_a_standby(create_job,
         job.wait_for_commit_records(lambda records: (records[1].leader.host, records[1].leader.slot) == ("d", 0))
         job.wait_for_progress()
     job.assert_audit_passes()
+
+
+def test_standby_of_a_pytorch_stage_takes_over_a_slow_worker_and_counts_each_batch_once(create_job):
+    job = create_pytorch_job(create_job, THROTTLED, 400)
+    job.block_completion()
+    training = job.start_training()
+    job.wait_for_replicas()
+    with slow_processes(job.get_pids(0), 10):
+        wait_for_steps_of_standby(job, 0)
+    job.allow_completion()
+    assert training.wait_for_exit() == 0, training.read_output()
+    (count,) = (
+        item for name, item in load_file(job.final_directory / "model.safetensors").items() if "tracked" in name
+    )
+    assert count == 400
+    job.assert_audit_passes()
+
+
+def test_sole_replica_whose_passes_change_a_buffer_has_no_standby(create_job):
+    job = create_pytorch_job(create_job, {"model.arguments.counts_passes": True}, 40)
+    assert job.run_training().returncode == 0 and not job.run.plan.has_standbys
+
+
+def test_failed_build_of_a_standby_does_not_stop_the_job(create_job):
+    job = create_pytorch_job(create_job, {"model.arguments.fails_again": True})
+    job.start_training()
+    log_path = job.run_directory / "workers" / "0001-00" / "log.jsonl"
+    wait_until(lambda: log_path.exists() and "no standby of stage 0" in log_path.read_text(), job.describe_state)
+    job.wait_for_progress()
