@@ -24,7 +24,7 @@ class Layer(nn.Linear):
     sleep_seconds, holds_gil, runs_out_of_memory, call_count, long_pass_count = 0, False, False, 0, 0
 
     def is_long_pass(self):
-        # A slow or lent replica may get no further batch, so another one makes its remaining long passes.
+        # A slow replica may get no further batch, so another one makes its remaining long passes.
         if self.call_count in (50, 51):
             return LOG_PATH.read_text().split()[::2].count(str(self.out_features)) < self.long_pass_count
         return self.call_count in (20, 21)
@@ -98,9 +98,9 @@ def test_passes_longer_than_the_failure_timeout_cause_no_election_and_keep_the_s
     long_passes, pids = fields[::2], set(map(int, fields[1::2]))
     workers = job.run.read_workers()
     assert pids <= {worker.pid for worker in workers.values()}, "a worker was restarted"
-    assert min(map(long_passes.count, ("16", "4"))) >= 2 * replica_count  # a lent follower makes two more
+    assert min(map(long_passes.count, ("16", "4"))) >= 2 * replica_count
     for commit_record in job.run.read_commit_records().values():
-        assert (commit_record.commit.id.term, commit_record.commit.state.step) == (1, 200 // 4)
+        assert (commit_record.term - commit_record.handover_count, commit_record.commit.state.step) == (1, 200 // 4)
         assert workers[commit_record.leader.worker_id].pid in pids, "the leader made no long pass"
     job.assert_audit_passes()
 

@@ -10,10 +10,10 @@ from kinetic.runtime.checkpoints import _fetch_cut
 from kinetic.runtime.export_lease import ExportLease
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
-from tests.simulation.lending import scale_slowdown
 from tests.simulation.progress import run_for, run_until
 from tests.simulation.runs import await_checkpoint, check_audit, finish_job, start_training
 from tests.simulation.scenario import create_cluster
+from tests.simulation.standbys import scale_slowdown
 from tests.simulation.test_export import SimulatedRun
 
 ENDLESS = {"microbatch_count": 10**6, "max_unsaved_steps": 10**6, "max_staleness_steps": 2000}

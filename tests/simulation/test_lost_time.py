@@ -4,7 +4,7 @@ import pytest
 
 from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.protocol.records import Charge
-from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
+from tests.simulation.standbys import measure_goodput, scale_slowdown, start_cluster
 
 
 class Job:

@@ -3,10 +3,10 @@
 import pytest
 
 from tests.simulation.faults import Faults
-from tests.simulation.lending import measure_goodput, start_cluster
 from tests.simulation.progress import run_for
 from tests.simulation.runs import finish_job, run_with_slow_stage, start_training
 from tests.simulation.scenario import create_cluster
+from tests.simulation.standbys import measure_goodput, start_cluster
 
 ENDLESS = {"microbatch_count": 10**6, "max_unsaved_steps": 10**6}
 

@@ -6,10 +6,10 @@ import pytest
 
 from tests.simulation.cluster import Cluster
 from tests.simulation.departures import remove_machines
-from tests.simulation.lending import measure_goodput, scale_slowdown, start_cluster
 from tests.simulation.progress import run_for
 from tests.simulation.runs import await_checkpoint
 from tests.simulation.scenario import change_scenario
+from tests.simulation.standbys import measure_goodput, scale_slowdown, start_cluster
 
 SETTINGS = {"pass_seconds": 0.02, "outruns_slower_stages": False}
 

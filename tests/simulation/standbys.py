@@ -1,4 +1,4 @@
-"""Tabulates goodput under 4x lag as a share of the lag-free goodput: `python -m tests.simulation.lending`."""
+"""Tabulates goodput under 4x lag as a share of the lag-free goodput: `python -m tests.simulation.standbys`."""
 
 import argparse
 import multiprocessing
@@ -58,12 +58,15 @@ def main():
     parser.add_argument("--pass-seconds", type=float, default=0.0025)
     parser.add_argument("--seconds", type=float, default=20.0)
     options = parser.parse_args()
-    cases = [("none", True), *((name, lends) for name in ("moving", "slow_stage") for lends in (False, True))]
+    cases = [
+        ("none", True),
+        *((name, has_standbys) for name in ("moving", "slow_stage") for has_standbys in (False, True)),
+    ]
     with multiprocessing.Pool(len(cases)) as pool:
         results = pool.starmap(partial(measure_schedule, options), cases)
-    print("| lag | lending | batches a second | share | guests |\n|---|---|---|---|---|")
-    for (name, lends), (goodput, guest_count) in zip(cases, results, strict=True):
-        print(f"| {name} | {lends} | {goodput:.0f} | {goodput / results[0][0]:.0%} | {guest_count} |")
+    print("| lag | standbys | batches a second | share | their passes |\n|---|---|---|---|---|")
+    for (name, has_standbys), (goodput, pass_count) in zip(cases, results, strict=True):
+        print(f"| {name} | {has_standbys} | {goodput:.0f} | {goodput / results[0][0]:.0%} | {pass_count} |")
 
 
 if __name__ == "__main__":
