@@ -36,6 +36,11 @@ class Layout:
         """Return each parameter's part of `buffer` as a flat view."""
         return [buffer[part] for part, _ in self._parts]
 
+    def find_vector_indices(self) -> Array:
+        """Return the flat indices of the parameters with at most one axis longer than 1, such as gains and biases."""
+        parts = [part for part, shape in self._parts if sum(size > 1 for size in shape) <= 1]
+        return np.concatenate([np.arange(0), *(np.arange(part.start, part.stop) for part in parts)])
+
     def join_tensors(self, tensors: Mapping[str, Array], prefix: str = "") -> Array:
         """Return a new flat buffer with the entries `prefix` + name of `tensors`. Other entries are ignored."""
         buffer = np.empty(self.size, np.float32)

@@ -12,17 +12,22 @@ import numpy as np
 from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array
-from kinetic.learning.wire import allocate_items, write_items
+from kinetic.learning.wire import allocate_items, read_items, write_items
 
 _FULL_COSINE = 0.7  # between consecutive steps; from it, the extrapolation has its full length
 _COSINE_RATE, _SAMPLE_SIZE_MAX = 0.5, 1024
 
 
 class Lookahead:
-    """Encodes `weights` plus a multiple of their last change. `name` is the key of the saved state."""
+    """Encodes `weights` plus a multiple of their last change. `name` is the key of the saved state.
 
-    def __init__(self, weights: Array, wire_dtype: str, name: str) -> None:
+    The values at `exact_indices` are also available in float32.
+    """
+
+    def __init__(self, weights: Array, wire_dtype: str, name: str, exact_indices: Array | None = None) -> None:
         self._weights, self._name = weights, name
+        self._exact_indices = np.arange(0) if exact_indices is None else exact_indices
+        self._exact_values = np.empty(len(self._exact_indices), np.float32)
         self._items, self._has_items = allocate_items(len(weights), wire_dtype), False  # unused, it costs no memory
         self._stride = len(weights) // _SAMPLE_SIZE_MAX + 1 | 1  # odd, so that it visits all columns of most matrices
         self._history = np.zeros(len(weights[:: self._stride]) + 1, np.float32)
@@ -34,6 +39,8 @@ class Lookahead:
         if step_count:
             native.extrapolate_weights(self._weights, change, step_count * self._measure_persistence(change))
             write_items(change, self._items)
+            if len(self._exact_indices):
+                change.take(self._exact_indices, out=self._exact_values)
 
     def write_weights(self, out: Array) -> None:
         if self._has_items:
@@ -41,15 +48,21 @@ class Lookahead:
         else:
             write_items(self._weights, out)
 
+    def get_exact_values(self) -> Array:
+        return self._exact_values if self._has_items else self._weights[self._exact_indices]
+
     def dump_state(self) -> Tensors:
-        return ({self._name: self._items} if self._has_items else {}) | (
-            {f"{self._name}_history": self._history} if self._history.any() else {}
-        )
+        state: Tensors = {self._name: self._items} if self._has_items else {}
+        if self._has_items and len(self._exact_indices):
+            state[f"{self._name}_exact"] = self._exact_values
+        return state | ({f"{self._name}_history": self._history} if self._history.any() else {})
 
     def load_state(self, state: Tensors) -> None:
         saved, items = state.get(self._name), self._items
         if saved is not None and (saved.shape, saved.dtype) == (items.shape, items.dtype):
             items[:], self._has_items = saved, True
+            exact_items = state.get(f"{self._name}_exact", items[self._exact_indices])  # not in formats 1 to 4
+            read_items(exact_items, self._exact_values)
         history = state.get(f"{self._name}_history")
         if history is not None and history.shape == self._history.shape:
             self._history[:] = history

@@ -62,6 +62,7 @@ class StageParameters:
     is_normalized: bool  # whether a scale-invariant optimizer gets gradients divided by their usual norm
     rate_factors: Mapping[str, float] | None = None  # see `AdamW`
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
+    has_exact_vectors: bool = False  # whether `encode_exact_values` is used
 
 
 @dataclass(slots=True)
@@ -123,6 +124,7 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
+        is_exact = stage.has_exact_vectors and training.wire_dtype != "float32"
         self._whitener = self._head_whitener = None
         if has_whitening(training):
             self._whitener = Whitener(layout, self._weights, self._gradient, "optimizer/whitening/")
@@ -130,8 +132,13 @@ class FlatOptimizer:
             self._head_whitener = Whitener(
                 head_layout, self._head_weights, self._head_gradient, "optimizer/predictor_whitening/"
             )
-        self._lookahead = Lookahead(self._weights, training.wire_dtype, "optimizer/lookahead_weights")
-        self._head_lookahead = Lookahead(self._head_weights, training.wire_dtype, "optimizer/predictor_lookahead")
+        self._lookahead, self._head_lookahead = (
+            Lookahead(weights, training.wire_dtype, name, item.find_vector_indices() if is_exact else None)
+            for weights, item, name in (
+                (self._weights, layout, "optimizer/lookahead_weights"),
+                (self._head_weights, head_layout, "optimizer/predictor_lookahead"),
+            )
+        )
         self._limiter = GradientLimiter()
         self._rule, self._lead = None, LeadController(stage.stage_count)
         if head_layout.size:
@@ -245,6 +252,13 @@ class FlatOptimizer:
         """Return the encoded parameters of the stage and the head, the scalars of `Weights`, and `trailer`."""
         size = len(self._weights) + len(self._head_weights) + 2
         return create_encoded(b"", size, self._training.wire_dtype, self._write_weights, trailer)
+
+    def encode_exact_values(self) -> list[bytes]:
+        """Return the stage's and the head's float32 values at `find_vector_indices`, if `dump_weights` rounds them.
+
+        Bfloat16 rounds a normalization gain of 1.003 to 1.
+        """
+        return [item.get_exact_values().tobytes() for item in (self._lookahead, self._head_lookahead)]
 
     def dump_state(self) -> Tensors:
         state = self._stage.layout.split_buffer(self._weights, "model/") | self._updater.dump_state()

@@ -67,6 +67,7 @@ class PytorchOptimizer(FlatOptimizer):
             is_held=True,
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
+            has_exact_vectors=True,
         )
         super().__init__(parameters, training, predictor, trained_state, create_updater)
         self._weight_average = (
@@ -97,7 +98,7 @@ class PytorchOptimizer(FlatOptimizer):
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         values = [buffers.encode_values() for buffers in self._buffers]
-        return super().dump_weights(msgspec.msgpack.encode([*values, self._applied]))
+        return super().dump_weights(msgspec.msgpack.encode([*values, self._applied, self.encode_exact_values()]))
 
     def dump_state(self) -> Tensors:
         state = super().dump_state() | (self._weight_average.dump_state() if self._weight_average else {})

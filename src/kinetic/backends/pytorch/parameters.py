@@ -62,12 +62,16 @@ class FlatParameters:
         self._layout, self._device = create_layout(parameters), device
         self._flat = torch.empty(self._layout.size if device.type == "cpu" else 0)
         self._views = self._split_tensor(self._flat) if device.type == "cpu" else []
+        self._vector_indices = torch.from_numpy(self._layout.find_vector_indices()).to(device)
         self._device_versions: dict[int, tuple[Array, Tensor]] = {}
 
-    def load_items(self, items: Array) -> None:
-        """Load float32 values or the bits of bfloat16."""
+    def load_items(self, items: Array, exact_data: bytes | memoryview = b"") -> None:
+        """Load float32 values or the bits of bfloat16. `exact_data` is a result of `encode_exact_values`."""
+        exact_values = np.frombuffer(exact_data, np.float32)
         if self._device.type == "cpu":
             read_items(items, self._flat.numpy())
+            if len(exact_values):
+                self._flat.numpy()[self._vector_indices.numpy()] = exact_values
             for parameter, view in zip(self.parameters, self._views, strict=True):
                 if parameter.data_ptr() != view.data_ptr():  # the first call, or user code assigned to `data`
                     parameter.data = view
@@ -75,9 +79,12 @@ class FlatParameters:
         key = items.ctypes.data  # the entry keeps `items` alive, so no other version can have this address
         entry = self._device_versions.pop(key, None) or (items, self._upload_items(items))
         self._device_versions = dict([*self._device_versions.items(), (key, entry)][-_DEVICE_VERSION_COUNT:])
+        values = entry[1].float()
+        if len(exact_values):
+            values[self._vector_indices] = torch.tensor(exact_values, device=self._device)
         # CUDA kernels and cuDNN's recurrent layers need the alignment and layout of the original allocations.
         if self.parameters:
-            copy_tensors([item.data for item in self.parameters], self._split_tensor(entry[1].float()))
+            copy_tensors([item.data for item in self.parameters], self._split_tensor(values))
 
     @torch.no_grad()
     def multiply_gradients(self, gradients: Sequence[Array | Tensor | None]) -> float:

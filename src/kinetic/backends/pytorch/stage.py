@@ -54,8 +54,8 @@ from kinetic.learning.settings import TrainingSettings
 # A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
 # stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
 HEAD_SAMPLE_STEPS = 8
-# The buffers of the stage and of its head, and the microbatches that they have counted.
-_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview, AppliedIds | None])
+# The buffers of the stage and of its head, the microbatches that they have counted, and the vectors of both in float32.
+_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview, AppliedIds | None, list[memoryview]])
 
 
 class ForwardPass(NamedTuple):
@@ -247,10 +247,10 @@ class PytorchStage:
     def _activate_weights(self, weights: Weights) -> None:
         if weights is not self._active_weights:
             self._write_checker.require_unchanged()
-            stage_values, head_values, self._applied = _trailer_decoder.decode(weights.trailer)
+            stage_values, head_values, self._applied, (exact_data, _) = _trailer_decoder.decode(weights.trailer)
             self._buffers.load_values(stage_values)
             self._head_buffers.load_values(head_values)
-            self._weights.load_items(weights.items[: self._size])
+            self._weights.load_items(weights.items[: self._size], exact_data)
             if self._active_weights is None:
                 self._buffers.run_load_hooks(self._module)
             self._write_checker.record_checksums()
@@ -328,7 +328,7 @@ class PytorchStage:
         """One backward pass yields both the update sum and the interim gradient."""
         weights, targets = stash.weights, forward_pass.targets
         if weights is not self._head_weights:
-            head.parameters.load_items(weights.items[self._size :])
+            head.parameters.load_items(weights.items[self._size :], _trailer_decoder.decode(weights.trailer)[-1][1])
             self._head_weights = weights
         predict_gradients = partial(head.predict_gradients, forward_pass.outputs, targets, forward_pass.seed)
         (loss, synthetic, head_gradients), effect = self._head_buffers.run_pass(
