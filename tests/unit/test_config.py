@@ -137,6 +137,7 @@ def test_override_of_the_length_replaces_its_alternative():
 @pytest.mark.parametrize(
     ("override", "expected_text"),
     [
+        ("model.threads=2", "model.threads=2 needs model.factory"),
         ("model.device=cuda", "model.device='cuda' needs model.factory"),
         ("model.arguments.width=8", "model.arguments needs model.factory"),
         ("model.initial_weights={}", "is the directory .* expected its model.safetensors"),

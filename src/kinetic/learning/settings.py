@@ -18,6 +18,10 @@ class ModelSettings(Struct, frozen=True, forbid_unknown_fields=True):
     factory: str | None = None  # "package:function" that returns PyTorch stages
     arguments: dict[str, Any] = {}  # keyword arguments of the factory
     device: str = "cpu"
+    # PyTorch's threads in each worker. More shorten a large stage's passes without more copies of its weights. It is 1
+    # because threads that wait for each other are very slow without a core each; raise it where a machine has more
+    # cores than workers (journal/large-stages.md).
+    threads: Annotated[int, Meta(gt=0, le=1024)] = 1
     initial_weights: str | None = None  # path of a model.safetensors file
 
 

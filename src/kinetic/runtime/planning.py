@@ -62,8 +62,8 @@ def select_spill_threshold(
 
 
 def _count_workers_per_core(config: JobConfig) -> float:
-    worker_count = (config.model.stages or 0) * config.cluster.replicas
-    return 1.0 if config.cluster.store else max(1.0, worker_count / count_cores())
+    thread_count = (config.model.stages or 0) * config.cluster.replicas * config.model.threads
+    return 1.0 if config.cluster.store else max(1.0, thread_count / count_cores())
 
 
 def _scale_time(config: JobConfig) -> float:

@@ -158,6 +158,8 @@ def _create_new_job(config: JobConfig, import_paths: list[str]) -> Job:
     if not model.factory and (model.device != "cpu" or model.arguments):
         name = "model.arguments" if model.arguments else f"model.device={model.device!r}"
         raise ConfigError(f"{name} needs model.factory; the built-in model has no arguments, and runs on the CPU")
+    if not model.factory and model.threads > 1:
+        raise ConfigError(f"model.threads={model.threads} needs model.factory; the built-in model uses one thread")
     if model.initial_weights and Path(model.initial_weights).is_dir():
         raise ConfigError(f"model.initial_weights is the directory {model.initial_weights}; expected its {MODEL_NAME}")
     job = create_job(config, import_paths)

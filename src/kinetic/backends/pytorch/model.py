@@ -55,6 +55,7 @@ class PytorchModel:
         if model.device != "cpu" and torch.cuda.is_available():  # so that its generators are seeded for the factory
             torch.cuda.init()  # type: ignore[no-untyped-call]
         self._training, self._predictor, self._dataset = training, predictor, dataset
+        self._thread_count = model.threads
         builder = self._builder = PipelineBuilder(
             *(model, training, predictor, dataset, profile or ModelProfile()),
             signatures=decode_signatures(profile.signatures if profile else None),
@@ -110,6 +111,7 @@ class PytorchModel:
             pass_lengths=pipeline.pass_lengths,
             buffer_policy=self._builder.create_buffer_policy(chain.buffer_rules),
             verify_passes=pipeline.verify_passes,
+            thread_count=self._thread_count,
         )
 
     @convert_memory_errors()

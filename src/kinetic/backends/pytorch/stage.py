@@ -107,7 +107,9 @@ class PytorchStage:
         pass_lengths: bool,
         buffer_policy: BufferPolicy,
         verify_passes: bool,
+        thread_count: int,
     ) -> None:
+        self._thread_count = thread_count
         self._index, self._head, self._device = definition.index, definition.head, definition.device
         self._dataset, self._loss, self._pass_lengths, self._seed = dataset, loss, pass_lengths, training.seed
         self._is_last, self._step_microbatches = (
@@ -246,6 +248,8 @@ class PytorchStage:
 
     def _activate_weights(self, weights: Weights) -> None:
         if weights is not self._active_weights:
+            if torch.get_num_threads() < self._thread_count:  # The setting belongs to the calling thread.
+                torch.set_num_threads(self._thread_count)
             self._write_checker.require_unchanged()
             stage_values, head_values, self._applied, (exact_data, _) = _trailer_decoder.decode(weights.trailer)
             self._buffers.load_values(stage_values)
