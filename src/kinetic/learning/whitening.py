@@ -19,7 +19,7 @@ from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.workspace import get_scratch
-from kinetic.native import whitening
+from kinetic.native import blocked_whitening, whitening
 from kinetic.native.matrices import is_compiled_faster
 
 RANK_MAX = 16
@@ -52,7 +52,8 @@ class _WhitenedTensor:
         self.weights, self.arguments = weights, (values, sizes[0], *states)
         self.mean, self.deviation_share = np.zeros(sizes if ranks else 0, np.float32), np.ones(1, np.float32)
         self.workspace_size = max(len(values), max(sizes) * max(ranks.values(), default=0))
-        self.functions = native if is_compiled_faster(len(values)) else whitening
+        large_functions = blocked_whitening if native.has_avx2() else whitening
+        self.functions = native if is_compiled_faster(len(values)) else large_functions
         self.functions.update_transforms(*self.arguments)
 
 

@@ -54,7 +54,7 @@ def view_axis(state: Array, size: int) -> Axis:
     )
 
 
-def _view_tensor(values: Array, row_count: int, row_state: Array, column_state: Array) -> tuple[Array, Axis, Axis]:
+def view_tensor(values: Array, row_count: int, row_state: Array, column_state: Array) -> tuple[Array, Axis, Axis]:
     if row_count < 1 or len(values) % row_count:
         raise ValueError
     column_count = len(values) // row_count
@@ -117,7 +117,7 @@ def _renew_basis(axis: Axis, strength: float, workspace: Array) -> None:
 def update_transforms(
     values: "MutableVector", row_count: int, row_state: "MutableVector", column_state: "MutableVector"
 ) -> None:
-    _, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    _, rows, columns = view_tensor(values, row_count, row_state, column_state)
     _update_transform(rows)
     _update_transform(columns)
 
@@ -137,7 +137,7 @@ def observe_gradient(
     renews_bases: bool,
 ) -> None:
     """Advance the moving averages. `deviation_share` averages `share_factor` times the deviation's share of energy."""
-    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
     if len(workspace) != WORKSPACE_ROW_COUNT or len(deviation_share) != 1:
         raise ValueError
     deviation = workspace[_FIRST][: len(values)]
@@ -164,7 +164,7 @@ def whiten_gradient(
     workspace: "MutableMatrix",
     power: int,
 ) -> None:
-    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
     result, factor = _transform_matrix(matrix, rows, columns, power, workspace)
     native.replace_nonzero(values, result, factor)
 
@@ -178,7 +178,7 @@ def whiten_change(
     weights: "MutableVector",
     norm_ratio_min: float,
 ) -> None:
-    matrix, rows, columns = _view_tensor(values, row_count, row_state, column_state)
+    matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
     result, factor = _transform_matrix(matrix, rows, columns, 1, workspace)
     square_ratio = native.sum_squares(values) / max(native.sum_squares(result), SQUARE_SUM_MIN)
     native.replace_change(weights, values, result, max(factor, norm_ratio_min * math.sqrt(square_ratio)))
