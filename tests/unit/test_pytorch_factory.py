@@ -1,5 +1,6 @@
 """What a factory may return, and what is refused before any worker starts."""
 
+import weakref
 from collections import OrderedDict
 
 import numpy as np
@@ -13,7 +14,15 @@ from kinetic.backends.pytorch.model import PytorchModel
 from kinetic.errors import ConfigError, DeviceError
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.pytorch import Pipeline, split_sequential
-from tests.pytorch_support import Chain, SampleDataset, convert_to_tensors, create_model
+from tests.pytorch_support import (
+    CLASS_COUNT,
+    FEATURE_COUNT,
+    Chain,
+    SampleDataset,
+    convert_to_tensors,
+    create_model,
+    select_parameters,
+)
 
 
 class Function(nn.Module):
@@ -315,3 +324,17 @@ def test_only_a_hardware_fault_becomes_a_device_error(message, expected_type):
     errors.append(RuntimeError(message))
     with pytest.raises(expected_type, match=message):
         chain.run_forward(0)
+
+
+def test_follower_releases_its_initial_weights_and_can_still_lead_from_them():
+    def build_model():
+        return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)])
+
+    leader, model = Chain(build_model), create_model(build_model)
+    expected, follower = leader.get_parameters(), model.create_stage(0)
+    initial_weights = weakref.ref(model._definitions[0].initial_weights)
+    for step in range(2):
+        weights = follower.load_weights(leader.train_steps([step]).leaders[0].dump_weights())
+        follower.forward(weights, range(1), b"", accumulate=False, is_backlogged=False)
+    assert initial_weights() is None
+    np.testing.assert_equal(select_parameters(model.create_optimizer(0, None).dump_state()), expected)

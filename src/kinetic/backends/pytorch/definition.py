@@ -33,8 +33,8 @@ def create_signature(module: nn.Module, names: Mapping[str, list[str]], head: He
 class StageDefinition:
     """One stage's module and its initial values, under their names in the unsplit model.
 
-    The first optimizer takes over the initial weights, so that no third copy stays in memory. A later one gets them
-    from `rebuild`, which calls the factory again. Without `rebuild` they are kept.
+    The first optimizer takes over the initial weights, and a follower releases them once the stage has stepped. A later
+    optimizer gets them from `rebuild`, which calls the factory again. Without `rebuild` they are kept.
     """
 
     def __init__(

@@ -125,6 +125,7 @@ class PytorchStage:
         self._weights = FlatParameters(definition.trainable, self._device)
         assert definition.initial_weights is not None
         self._weights.load_items(definition.initial_weights)
+        self._release_initial_weights = definition.release_initial_weights
         allow_single_frame_batches(self._module)
         self._buffers = ReplicaBuffers(
             definition.fixed_state, self._device, buffer_policy, self._step_microbatches * self._is_backprop
@@ -257,6 +258,8 @@ class PytorchStage:
             self._weights.load_items(weights.items[: self._size], exact_data)
             if self._active_weights is None:
                 self._buffers.run_load_hooks(self._module)
+            else:  # The stage has stepped, so a later leader will almost always start from a saved version.
+                self._release_initial_weights()
             self._write_checker.record_checksums()
             self._active_weights, self._load_count = weights, self._load_count + 1
 
