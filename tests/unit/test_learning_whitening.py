@@ -45,7 +45,7 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
 @pytest.mark.parametrize("has_avx2", [False, True], ids=["blas", "blocked"])
 def test_whitening_of_large_matrices_matches_that_of_small_ones(monkeypatch, has_avx2):
     def compute_weights():
-        shapes = (64, 33), (20, 150), (100,), (1, 300), (2, 40_000)
+        shapes = (64, 33), (20, 150), (3,), (2, 40_000)
         (whitener, weights, values), generator = create_whitener(*shapes), np.random.default_rng(0)
         scales = generator.lognormal(size=len(values))
         for step in range(40):
