@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from kinetic.protocol.messages import Handover
+from kinetic.protocol.messages import Handover, Join
 from kinetic.protocol.stage.election import Election
 from kinetic.protocol.stage.leader import Leader
 from tests.simulation.faults import Faults
@@ -190,3 +190,16 @@ def test_leader_backs_off_from_a_successor_that_cannot_write_to_the_store():
     repeat_handovers(cluster, 0.05, lambda: False)
     run_for(cluster, 60)
     assert 2 < cluster.commit_records[0].term < 8
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_steps_do_not_wait_until_a_slow_predecessor_has_joined(stage):
+    cluster = start_job(batches_per_step=6, allows_old_weights=False)
+    machine = cluster.get_leader(stage)
+    machine.slowdown, machine.is_contended = 4, True
+    cluster.network.filters.append(
+        lambda sender, _, message: float(sender == machine.address and type(message) is Join)
+    )
+    while cluster.commit_records[stage].term == 1:
+        cluster.scheduler.run_for(0.005)
+    assert measure_step_gap(cluster, stage, 0.9) < 0.1

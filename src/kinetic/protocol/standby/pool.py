@@ -51,6 +51,9 @@ class StandbyPool:
         for state in states:
             follower = Follower(NullLink(), state.report, decode_ids(state.held), self._context.host.now)
             follower.is_retired, follower.is_silent = state.is_retired, state.is_silent
+            # A slow one needs many round trips to join, so the others take the batches for which a step would wait.
+            follower.is_asked = follower.is_unresponsive = state.report.is_slow and not self._is_local(follower)
+            follower.routed_at = self._context.host.now if follower.is_asked else follower.routed_at
             (self.idle.append if self._can_become_idle(follower) else self._followers.add_follower)(follower)
 
     def list_idle_members(self) -> tuple[Member, ...]:
@@ -103,9 +106,11 @@ class StandbyPool:
                 follower.synced_at = None
         return previous != [(item, item.is_retired) for item in members]
 
+    def _is_local(self, follower: Follower) -> bool:
+        return follower.report.member == self._context.member
+
     def _is_healthy(self, follower: Follower) -> bool:
-        is_local = follower.report.member == self._context.member
-        load = self._context.host.load if is_local else follower.report.load
+        load = self._context.host.load if self._is_local(follower) else follower.report.load
         return follower.is_present and not (follower.is_slow or load.is_leaving)
 
     def _can_become_idle(self, follower: Follower) -> bool:
