@@ -35,14 +35,15 @@ def train_rank(trial: Trial, placement: Placement) -> None:
         report = trainer.train_model(start_time)
     for index, (_, parameters) in enumerate(report.snapshots):  # one key each, because a value has a size limit
         store.set(f"snapshot/{rank}/{index}", safetensors.numpy.save(parameters))
-    store.set(f"report/{rank}", msgspec.json.encode(([time_s for time_s, _ in report.snapshots], report.cpu_s)))
+    times_s = [time_s for time_s, _ in report.snapshots]
+    store.set(f"report/{rank}", msgspec.json.encode((times_s, report.step_times, report.cpu_s)))
     os._exit(0)  # an orderly shutdown of the process groups can hang once other ranks have left
 
 
 def read_report(store: dist.TCPStore, rank: int) -> RankReport:
-    times_s, cpu_s = msgspec.json.decode(store.get(f"report/{rank}"))
+    times_s, step_times, cpu_s = msgspec.json.decode(store.get(f"report/{rank}"))
     parameters = [safetensors.numpy.load(store.get(f"snapshot/{rank}/{index}")) for index in range(len(times_s))]
-    return RankReport(list(zip(times_s, parameters, strict=True)), cpu_s)
+    return RankReport(list(zip(times_s, parameters, strict=True)), step_times, cpu_s)
 
 
 def run_trial(trial: Trial, directory: Path, placement: Placement) -> Result | None:

@@ -130,7 +130,8 @@ def test_kinetic_trial_on_cluster_records_audited_curve(shard_directory, tmp_pat
 
 
 def test_etcd_trial_has_its_slow_link(shard_directory):
-    result = run_trial(create_trial("backprop", uses_etcd=True, lag="slow_link", data_path=str(shard_directory)))
+    fields = {"data_path": str(shard_directory), "overrides": {"cluster.move_workers": False}}  # No standby avoids it.
+    result = run_trial(create_trial("backprop", uses_etcd=True, lag="slow_link", **fields))
     assert result.error is None
     assert result.metrics["step_ms"] > 0.9 * 1000 * draw_slow_link("slow_link", 2, seed=0).round_trip_s
     assert result.final_loss < 0.4
