@@ -95,6 +95,7 @@ class Sync(_Message):
     routing: Routing
     is_lagging: bool
     may_shed: bool  # the stage lags although its active standbys are counted
+    usual_capacity: float  # see `Followers.compute_usual_capacity`
     usual_contention: float  # the other stages' median `ProcessLoad.contention`; 0 if unknown
     downstream: list[str]  # the addresses of the next stage's replicas
     downstream_standbys: list[str]  # of its idle standbys

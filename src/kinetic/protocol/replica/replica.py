@@ -108,6 +108,7 @@ class Replica:
 
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         self.history.handle_sync(message, leader_address)
+        self._meter.usual_capacity = message.usual_capacity
         if message.usual_contention:
             self._host.detector.set_usual_contention(message.usual_contention)
         previous_term, self.term = self.term, message.term

@@ -2,6 +2,7 @@
 
 A kind and size of pass *usually* takes the median of its durations so far, without stalls. A slow GPU therefore becomes
 the usual speed only once it covers half of the replica's passes, and a long clip is compared with other long clips.
+A replica that is usually several times slower than its stage's others has their usual times as its reference.
 """
 
 import math
@@ -11,6 +12,7 @@ from itertools import accumulate
 from typing import Literal
 
 from kinetic.protocol.context import Context
+from kinetic.protocol.records import LAG_SLOWDOWN
 
 # "headless": see `Stash.is_head_unused`. "replay": a forward pass that adds no update.
 PassKind = Literal["forward", "headless", "replay", "backward"]
@@ -20,6 +22,8 @@ _USUAL_PASSES = 200  # over which the mixture of kinds and sizes is averaged
 _TIME_BINS_PER_OCTAVE, _SIZE_BINS_PER_OCTAVE = 8, 3
 _LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgotten
 _OVERDUE_PASS_COUNT = 4
+_PRIOR_PASSES = 4  # usual ones that count with the recent passes, so that a single one does not set the capacity
+_HANDICAP_MIN = 3.0  # A leader's passes compete with its optimizer, and the replicas' batches differ.
 _EARLY_PASSES, _SETTLED_PASSES = 5, 16
 
 
@@ -57,7 +61,7 @@ class SpeedMeter:
         self._counts: Counter[PassKind] = Counter()
         self._forward_seconds = self._backward_seconds = 0.0  # the means of the passes' usual times
         self.longest_seconds = self.pass_share = self.overhead_share = 0.0
-        self._longest_usual_seconds = 0.0
+        self._longest_usual_seconds = self.usual_capacity = 0.0  # see `Sync` for the latter
         self._started_at: float | None = None
         self._started_clock = 0.0
         self._sampled_at, self._overhead_seconds = self._host.now, self._host.overhead_seconds
@@ -81,9 +85,13 @@ class SpeedMeter:
         if not self._forward_seconds:
             return 0.0
         self._follow_verdict()
-        slowdown = self._actual_seconds / self._expected_seconds if self._expected_seconds else 1.0
-        batch_seconds = self._forward_seconds + (self._backward_seconds or self._has_backward * self._forward_seconds)
-        return 1 / (batch_seconds * max(slowdown, self._was_slow * self._detector.slowdown, 0.01))
+        prior_seconds = _PRIOR_PASSES * self._forward_seconds
+        slowdown = (self._actual_seconds + prior_seconds) / (self._expected_seconds + prior_seconds)
+        if self._was_slow:
+            slowdown = max(slowdown, self._detector.slowdown / self._compute_handicap())
+        else:  # One long stall is no lag.
+            slowdown = min(slowdown, LAG_SLOWDOWN * self._detector.contention)
+        return 1 / (self._get_batch_seconds() * slowdown)
 
     def start_pass(self) -> None:
         self._started_at, self._started_clock = self._host.now, self._host.pass_clock
@@ -104,7 +112,7 @@ class SpeedMeter:
         # Replays are rare, so most may have run under lag. They take no longer than a whole pass.
         whole = self._times.get(("forward", size_bin)) if kind == "replay" else None
         if references := [item.reference_seconds for item in (times, whole) if item and item.count]:
-            self._detector.record_pass(self._host.now, work_seconds, min(references))
+            self._detector.record_pass(self._host.now, work_seconds, min(references) / self._compute_handicap())
         times.add_pass(work_seconds)
         self._follow_verdict()
         self._actual_seconds += seconds
@@ -126,9 +134,8 @@ class SpeedMeter:
         self._sums = sums = [retention * total + value for total, value in zip(self._sums, values, strict=True)]
         if sums[0]:
             self.pass_share, self.overhead_share = sums[1] / sums[0], sums[2] / sums[0]
-        if self._pass_count:
-            self._actual_seconds *= retention
-            self._expected_seconds *= retention
+        self._actual_seconds *= retention
+        self._expected_seconds *= retention
         self._detector.forget_noise(now)
         if self.is_running and self._counts["backward" if self._has_backward else "forward"] > 1:
             slowdown = (self._host.pass_clock - self._started_clock) / self._longest_usual_seconds
@@ -137,6 +144,13 @@ class SpeedMeter:
         self.longest_seconds *= math.exp(-step_count / _LONGEST_PASS_STEPS)
         self._sampled_at, self._overhead_seconds, self._step = now, overhead_seconds, step or self._step
         self._pass_count, self._pass_seconds = 0, 0.0
+
+    def _get_batch_seconds(self) -> float:
+        return self._forward_seconds + (self._backward_seconds or self._has_backward * self._forward_seconds)
+
+    def _compute_handicap(self) -> float:
+        ratio = self._get_batch_seconds() * self.usual_capacity
+        return ratio if ratio >= _HANDICAP_MIN and self._counts.total() > 2 * _SETTLED_PASSES else 1.0
 
     def _follow_verdict(self) -> None:
         if self._was_slow != self._detector.is_slow:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -59,6 +60,12 @@ class Followers:
 
     def list_others(self) -> list[Follower]:
         return [follower for follower in self.members if follower.report.member != self._context.member]
+
+    def compute_usual_capacity(self) -> float:
+        """Return the median capacity of the stage's own replicas that are not slow, or 0 without a comparison."""
+        reports = [item.report for item in self.members if item.report.capacity and not item.report.member.is_standby]
+        capacities = [report.capacity for report in reports if not report.is_slow]
+        return statistics.median_high(capacities) if capacities and len(reports) > 1 else 0.0
 
     def add_follower(self, follower: Follower) -> None:
         plan, slot, ranks = self._context.plan, follower.report.member.slot, {other.rank for other in self.members}

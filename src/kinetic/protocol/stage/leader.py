@@ -630,6 +630,7 @@ class Leader:
             routing=self._router.routing,
             is_lagging=self.is_lagging,
             may_shed=self._router.lacks_capacity or not self._stepper or self._is_paused(self._stepper),
+            usual_capacity=self.followers.compute_usual_capacity(),
             usual_contention=self._poller.usual_contention,
             downstream=[report.member.address for report in next_commit_record.replicas] if next_commit_record else [],
             downstream_standbys=[item.address for item in next_commit_record.standbys] if next_commit_record else [],
