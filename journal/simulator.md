@@ -66,6 +66,7 @@ for ever, and now restarts after 400 failure timeouts.
 | 44368 | After a restore of the store, each exit of a replica caused a replay to the one that exited next | A replica starts no pass once its leader's link has closed: 80 passes instead of 141 for 40 batches. Followers that exit before their leader still cost a replay each (583). Holding replays back while the store is silent would avoid that, but would stall a stage that loses a replica during an outage |
 | 128074, at 750eb5e | Under `delayed`, the first stage had applied batches past a new cut, so it discarded the cut. A late sum then waited for the next step, whose batches the cut held back | The hold's timeout starts once the stepper no longer awaits the cut |
 | 115393, at 750eb5e | For 4 s, a fault broke every link that carried one batch, five in each heartbeat, and each also carried another batch. The checker allowed a fixed six passes | Checker corrected: one pass, and one for each other incomplete batch on a broken link |
+| 5451, at 979f403 | Under `delayed`, a later stage lost a cut with its leader, closed the step with a quorum, and waited for the next step. The first stage released a held cut only after a failover of its own | It reads every stage's term once a cut is overdue |
 | 125106, at 750eb5e | Both stages had lost every copy of their pinned common cut, and waited 10 failure timeouts on slow clocks | The same as 27924 (570) |
 
 ## Routing tables, windows, provisional gradients and lending

@@ -11,7 +11,7 @@ part of v above 1 is multiplied by the *strength*: the square of the deviations'
 
 import math
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
@@ -32,12 +32,17 @@ STEP_NORM_RATIO_MIN = 1.3
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 
 
+@cache  # Each handover creates an optimizer.
+def _create_initial_basis(size: int, rank: int) -> Array:
+    return np.linalg.qr(np.random.default_rng(0).standard_normal((size, rank), np.float32)).Q
+
+
 def _create_axis_state(size: int, rank: int) -> Array:
     """Return the state of the identity transform, without its derived part."""
     state = np.zeros(whitening.count_state_values(size, rank)[0], np.float32)
     axis = whitening.view_axis(state, size)
     if rank:
-        axis.basis_NR[:] = np.linalg.qr(np.random.default_rng(0).standard_normal((size, rank), np.float32)).Q
+        axis.basis_NR[:] = _create_initial_basis(size, rank)
         axis.products_NR[:], axis.variances_R[:] = axis.basis_NR / size, 1 / size
     return state
 
