@@ -1,25 +1,40 @@
-"""Makes leaders hand over to a random follower as soon as they can."""
+"""Makes leaders hand over to a random follower as soon as they can, and cuts workers off from all others."""
 
 import os
 import random
 from pathlib import Path
 
 from kinetic.protocol.stage.handover import HandoverCoordinator
+from kinetic.runtime.network.links import SocketLink
 from tests.hooks import create_hook_environment
 
-_PATH_VARIABLE = "KINETIC_TEST_HANDOVER_PATH"
+_DIRECTORY_VARIABLE = "KINETIC_TEST_HANDOVER_DIRECTORY"
 
 
-def create_environment(path: Path) -> dict[str, str]:
-    """The handovers continue while `path` exists."""
-    return {_PATH_VARIABLE: str(path)} | create_hook_environment(f"{__name__}:install_handovers")
+def create_environment(directory: Path) -> dict[str, str]:
+    return {_DIRECTORY_VARIABLE: str(directory)} | create_hook_environment(f"{__name__}:install_handovers")
+
+
+def get_partition_path(directory: Path, pid: int) -> Path:
+    """While this file exists, the worker resets all of its links. It still reaches the store."""
+    return directory / f"partition-{pid}"
 
 
 def install_handovers() -> None:
-    path, find_successor = Path(os.environ[_PATH_VARIABLE]), HandoverCoordinator._find_successor
+    directory, find_successor = Path(os.environ[_DIRECTORY_VARIABLE]), HandoverCoordinator._find_successor
 
-    def find_random_successor(coordinator, *arguments):
+    def find_random_successor(coordinator):
         others = [item for item in coordinator._followers.list_others() if item.is_present and item.has_joined]
-        return random.choice(others) if others and path.exists() else find_successor(coordinator, *arguments)
+        return random.choice(others) if others else find_successor(coordinator)
+
+    def add_partition(method):
+        def call_method(link, *arguments, **options):
+            method(link, *arguments, **options)
+            if get_partition_path(directory, os.getpid()).exists():
+                link.abort("the test has cut this worker off")
+
+        return call_method
 
     HandoverCoordinator._find_successor = find_random_successor
+    SocketLink.connection_made = add_partition(SocketLink.connection_made)
+    SocketLink.check_liveness = add_partition(SocketLink.check_liveness)
