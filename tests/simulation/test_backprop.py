@@ -77,10 +77,12 @@ def test_new_leader_replays_no_batch_with_the_previous_terms_weights_before_its_
     run_seed(567)
 
 
-@pytest.mark.parametrize(("buffer_bytes", "count_max"), [(1 << 40, 20), (20 * 2000, 13), (1, 5)])
-def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer_bytes, count_max):
+@pytest.mark.parametrize(
+    ("buffer_bytes", "count_max", "seed"), [(1 << 40, 20, 0), (20 * 2000, 13, 0), *((1, 5, seed) for seed in range(4))]
+)
+def test_weights_are_kept_only_for_incomplete_steps_and_within_the_buffer(buffer_bytes, count_max, seed):
     """The bound is half of the buffer and at least 2 steps, 2 more up to the next cut, and the newest version."""
-    cluster = start_exact_run(buffer_bytes=buffer_bytes, microbatch_count=10**6)
+    cluster = start_exact_run(seed, buffer_bytes=buffer_bytes, microbatch_count=10**6)
     for _ in range(300):
         run_for(cluster, 0.1)
         assert max(len(host.node.replica.history) for host in cluster.get_hosts()) <= count_max

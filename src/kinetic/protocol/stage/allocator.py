@@ -129,6 +129,8 @@ class Allocator:
         """Once the previous cut is common or missed, place one each period, or when half of the history is full."""
         if self._get_newest_cut() > max(self._common_cut, self._missed_cut) or self._stepper.is_finished:
             return
+        if self._history_limit < self._common_cut:  # A stage still exceeds its limit, and each cut would add to that.
+            return
         is_half_full = 2 * self._issue_limit >= self._common_cut + self._history_limit
         if is_half_full or now - self._periodic_cut_at >= period_seconds:
             self._periodic_cut_at = now
