@@ -127,6 +127,8 @@ def run_with_handovers(cluster):
     gaps = scale * random.choice([0.3, 1.5]), step_seconds * random.choice([0.5, 3, 10])
     finish_job(cluster, faults := inject_faults_among_handovers(cluster, 10 * scale, names, *gaps))
     max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
+    if cluster.plan.rule == "backprop" and cluster.plan.buffer_bytes < UNLIMITED_BYTES:
+        max_ratio += cluster.plan.stage_count  # A successor may lack the history, once for each stage and common cut.
     cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count + cluster.reroutable_count)
     cluster.statistics.update(faults.counts)
 

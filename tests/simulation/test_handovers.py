@@ -203,3 +203,15 @@ def test_steps_do_not_wait_until_a_slow_predecessor_has_joined(stage):
     while cluster.commit_records[stage].term == 1:
         cluster.scheduler.run_for(0.005)
     assert measure_step_gap(cluster, stage, 0.9) < 0.1
+
+
+def test_leader_that_has_recomputed_weights_keeps_the_term_until_the_common_cut_advances():
+    """The followers' buffers hold no history, so each successor replays the steps since the common cut."""
+    timers = {"fsync_seconds": 0.03, "commit_seconds": 2, "failure_timeout_seconds": 1.0}
+    cluster = start_job(rule="backprop", buffer_bytes=53_000, replica_count=3, batches_per_step=6, **timers)
+    cluster.checkers.forward_counts.clear()
+    issued_count = cluster.checkers.issued_count
+    repeat_handovers(cluster, 0.01, lambda: False)
+    cluster.scheduler.run_for(10)
+    assert count_terms(cluster) > 15
+    assert max(cluster.checkers.forward_counts.values()) < 3 * (cluster.checkers.issued_count - issued_count)

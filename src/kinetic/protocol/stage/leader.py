@@ -130,6 +130,7 @@ class Leader:
             commit_record.leader.worker_id
         }
         self._recomputation: Recomputation | None = None  # while the leader steps from a version before the saved one
+        self._recomputed_cut = -1  # from which it has done so
         self._router.deposed_address = deposed.address if deposed else None
         if self._transfer:
             self.standbys.load_state(self._transfer.followers)
@@ -358,7 +359,8 @@ class Leader:
         """A new leader first makes a step, if it has work, so that handovers cannot keep the stage from stepping."""
         stepper, is_new = self._stepper, self._host.now - self._started_at < self._plan.heartbeat_seconds
         is_ready = stepper and not (stepper.is_finished or (is_new and stepper.step == self._base.step))
-        if is_ready and self._writer.confirmed.commit and not self._recomputation:
+        record = self._writer.confirmed  # A successor would repeat a recomputation until the common cut has advanced.
+        if is_ready and record.commit and (record.common_cut or 0) > self._recomputed_cut and not self._recomputation:
             self._handover.update_successor(self.publisher.weights_bytes, self._committer.copy_seconds)
 
     def _can_transfer(self, stepper: Stepper) -> bool:
@@ -415,6 +417,7 @@ class Leader:
                     context, lambda: self._writer.confirmed, self._snapshot, pin, self._start_optimizer
                 )
                 self._base, on_loaded, self._transfer = pin.state, self._recomputation.start, None
+                self._recomputed_cut = pin.state.pinned_cut
         commit = commit_record.commit
         self._loader = Loader(context, commit, commit_record.replicas, on_loaded, deposed=deposed) if commit else None
         if not commit_record.commit:
