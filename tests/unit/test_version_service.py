@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import gc
+import itertools
 import os
 import threading
 import time
@@ -107,6 +108,55 @@ def test_each_disk_gets_the_file_and_the_block_and_keeps_one_superseded_version(
         assert list(split_segment(segment)) == [b"block1", b"block2", b"block3", b"block4"]
         assert cluster.loopback.run(fetch_segment(cluster.networks[0], cluster.addresses[index], name)) == (None, b"")
         assert cluster.services[index].written_at > 0
+
+
+def copy_in_chain(cluster, monkeypatch, peer_seconds):
+    """Commit once, which measures a copy. Then start copies to two disks, and return their request and tasks."""
+    monkeypatch.setattr(versions, "FORWARDED_BYTES_MIN", LARGE_BYTES)
+    cluster.assert_copy_succeeds(1, cluster.publish_version(LARGE_BYTES))
+    durations = cluster.leader._chains[7]._direct_seconds
+    durations[0] = peer_seconds / 2
+    request = cluster.publish_version(LARGE_BYTES)
+
+    async def start_copies():
+        return [asyncio.create_task(cluster.leader.copy_version(item, request)) for item in cluster.addresses[1:]]
+
+    return request, lambda: cluster.loopback.run(start_copies())
+
+
+def test_large_commit_leaves_the_leader_once(cluster, monkeypatch):
+    request, start_copies = copy_in_chain(cluster, monkeypatch, 600)
+    sent_bytes, has_forwarded, write_counter = cluster.networks[0].bytes_sent, threading.Event(), itertools.count()
+    intercept_writes(monkeypatch, cluster.directory / "2", has_forwarded.set)
+    # The first disk's third write waits until the second disk has opened its file.
+    intercept_writes(monkeypatch, cluster.directory / "1", lambda: next(write_counter) == 2 and has_forwarded.wait(60))
+    tasks = start_copies()
+    cluster.loopback.wait_until(lambda: all(task.done() for task in tasks))
+    assert [task.result().error for task in tasks] == [None, None]
+    assert cluster.networks[0].bytes_sent - sent_bytes < 1.1 * LARGE_BYTES
+    for index in (1, 2):
+        np.testing.assert_array_equal(cluster.load_version(request, index)["tensor"], cluster.expected)
+
+
+@pytest.mark.parametrize("fault", ["hang", "error"])
+def test_disk_pulls_the_rest_from_the_leader_if_its_peer_fails(cluster, monkeypatch, fault):
+    request, start_copies = copy_in_chain(cluster, monkeypatch, 0.5 if fault == "hang" else 600)
+    write_counter, is_released = itertools.count(), threading.Event()
+
+    def fail_third_write():
+        if next(write_counter) == 2:
+            is_released.wait() if fault == "hang" else raise_disk_full()
+
+    intercept_writes(monkeypatch, cluster.directory / "1", fail_third_write)
+    first, second = start_copies()
+    try:
+        cluster.loopback.wait_until(second.done)
+    finally:
+        is_released.set()
+    cluster.loopback.wait_until(first.done)
+    assert not second.result().error and (fault == "hang" or "No space" in first.result().error)
+    np.testing.assert_array_equal(cluster.load_version(request, 2)["tensor"], cluster.expected)
+    cluster.wait_for_cleanup()
 
 
 def test_small_commit_is_one_request_and_one_reply_on_a_reused_link(cluster):

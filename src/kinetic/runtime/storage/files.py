@@ -95,8 +95,8 @@ class FileWriter:
     """
 
     def __init__(self, path: Path, mode: int = 0o644) -> None:
-        self._path, self._partial_path = path, create_partial_path(path)
-        self._file = FileIO(os.open(self._partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "w")
+        self._path, self.partial_path = path, create_partial_path(path)
+        self._file = FileIO(os.open(self.partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "w")
         self._lock = threading.Lock()
         self._byte_count = 0
         self._is_committed = False
@@ -126,7 +126,7 @@ class FileWriter:
         """Make the file durable under its name."""
         with self._lock:
             os.fsync(self._file.fileno())
-            self._partial_path.replace(self._path)
+            self.partial_path.replace(self._path)
             self._is_committed = True
         sync_directory(self._path.parent)
 
@@ -134,7 +134,7 @@ class FileWriter:
         """Delete the file unless it was committed."""
         with self._lock, self._file:
             if not self._is_committed:
-                self._partial_path.unlink(missing_ok=True)
+                self.partial_path.unlink(missing_ok=True)
 
 
 def create_partial_path(path: Path) -> Path:

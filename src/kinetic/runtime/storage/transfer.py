@@ -6,7 +6,7 @@ side has a timer for its peer: the link closes if the peer is silent, and a peer
 
 import asyncio
 import hashlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from typing import Any, Self, TypeVar
 
 from msgspec import Struct
@@ -37,6 +37,8 @@ class WriteVersion(_Message):
     request: CopyRequest
     byte_count: int
     data: bytes
+    peer: str = ""  # the address of a disk that is receiving the same file; see `forwarding`
+    peer_seconds: float = 0.0  # the time after which the receiver pulls the rest from the sender
 
 
 class VersionWritten(_Message):
@@ -74,6 +76,13 @@ class OpenVersion(_Message):
     stage: int
     id: CommitId
     is_newest: bool = False  # a leader will continue from it, so a disk that knows a later commit refuses
+
+
+class OpenIncoming(_Message):
+    """Precedes requests for the chunks of a file that the receiver is still writing. It has no reply."""
+
+    stage: int
+    id: CommitId
 
 
 class VersionOpened(_Message):
@@ -189,6 +198,7 @@ TransferMessage = (
     | WriteRoster
     | RosterWritten
     | OpenVersion
+    | OpenIncoming
     | VersionOpened
     | ReadChunk
     | ChunkRead
@@ -251,8 +261,8 @@ class Channel:
         self.send(OpenVersion(stage, commit_id, is_newest))
         return (await self.receive(VersionOpened)).byte_count
 
-    async def pull_chunks(self, byte_count: int) -> AsyncIterator[bytes]:
-        offsets = range(0, byte_count, CHUNK_BYTES)
+    async def pull_chunks(self, byte_count: int, start: int = 0) -> AsyncGenerator[bytes]:
+        offsets = range(start, byte_count, CHUNK_BYTES)
         for offset in offsets[:_WINDOW_CHUNKS]:
             self.send(ReadChunk(offset))
         for index, offset in enumerate(offsets):

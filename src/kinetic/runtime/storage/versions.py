@@ -4,9 +4,10 @@ import asyncio
 import hashlib
 import logging
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, aclosing, contextmanager, suppress
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -22,6 +23,7 @@ from kinetic.runtime.network.network import Network
 from kinetic.runtime.storage import transfer
 from kinetic.runtime.storage.disk import Disk
 from kinetic.runtime.storage.files import WRITE_BACK_BYTES, FileWriter, link_file, resolve_error_paths, write_back_range
+from kinetic.runtime.storage.forwarding import FORWARDED_BYTES_MIN, CopyChain, IncomingFile, pull_version_chunks
 from kinetic.runtime.storage.snapshot import Snapshot, SourceFile
 from kinetic.runtime.storage.transfer import CHUNK_BYTES, Channel, TransferError, open_channel, require_checksum
 
@@ -59,6 +61,8 @@ class VersionService:
         self._slow_until = float("-inf")
         self._cached_path: Path | None = None  # the version file that was the previous snapshot
         self._idle_channels: dict[str, Channel] = {}  # by address, so that a commit needs no handshake
+        self._chains = defaultdict[int, CopyChain](CopyChain)  # by stage
+        self._incoming: dict[tuple[int, CommitId], IncomingFile] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._checksums: dict[int, dict[CommitId, _Checksum | None]] = {}  # by stage, of its newest check
         for request_type in (
@@ -67,6 +71,7 @@ class VersionService:
             transfer.SurveyDisk,
             transfer.WriteRoster,
             transfer.OpenVersion,
+            transfer.OpenIncoming,
             transfer.ListBlocks,
             transfer.ReadIdentity,
         ):
@@ -183,12 +188,16 @@ class VersionService:
                 channel.link.close()
 
     async def _request_copy(self, address: str, request: CopyRequest, content: bytes | SourceFile) -> CopyResult:
-        with self._borrow_channel(address) as channel:
+        with self._borrow_channel(address) as channel, ExitStack() as stack:
             if isinstance(content, bytes):
                 channel.send(transfer.WriteVersion(request, len(content), content))
                 reply = await channel.receive_any()
             else:
-                channel.send(transfer.WriteVersion(request, content.byte_count, b""))
+                message = transfer.WriteVersion(request, content.byte_count, b"")
+                if content.byte_count >= FORWARDED_BYTES_MIN and address != self._network.address:
+                    copy = self._chains[request.stage].add_copy(request.id, address)
+                    message.peer, message.peer_seconds = stack.enter_context(copy)
+                channel.send(message)
                 reply = await self._serve_chunks(channel, content)
             if not isinstance(reply, transfer.VersionWritten):
                 raise TransferError(f"expected VersionWritten, got {type(reply).__name__}")
@@ -224,9 +233,11 @@ class VersionService:
         valid_ids = [item[0] for item in expected if item in actual]
         return CheckResult(self._disk.worker_id, self._disk.host, valid_ids, self.is_leaving)
 
-    async def _serve_chunks(self, channel: Channel, source: SourceFile) -> object:
+    async def _serve_chunks(self, channel: Channel, source: SourceFile, incoming: IncomingFile | None = None) -> object:
         """Answer requests for chunks, and return the first other message."""
         while isinstance(message := await channel.receive_any(), transfer.ReadChunk):
+            if incoming:
+                await incoming.wait_for_chunk(message.offset)
             try:
                 chunk = await self._call_thread(source.read_chunk, message.offset)
             except OSError:
@@ -291,7 +302,8 @@ class VersionService:
             elif message.request.sources:
                 await self._pull_from_sources(message.request)
             else:
-                await self._pull_version(channel, message.request, message.byte_count)
+                chunks = pull_version_chunks(self._network, channel, message)
+                await self._write_chunks(message.request, message.byte_count, chunks)
             channel.send(transfer.VersionWritten(self._disk.worker_id, self._disk.host))
         elif isinstance(message, transfer.CheckVersions):
             channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
@@ -309,6 +321,8 @@ class VersionService:
                 await self._serve_chunks(channel, source)
             finally:
                 self._threads.submit(source.close)
+        elif isinstance(message, transfer.OpenIncoming):
+            await self._forward_version(channel, self._incoming.get((message.stage, message.id)))
         elif isinstance(message, transfer.ListBlocks):
             channel.send(transfer.BlocksListed(*await self._call_disk(self._disk.list_blocks, message.after)))
         elif isinstance(message, transfer.ReadSegment):
@@ -317,6 +331,16 @@ class VersionService:
         elif isinstance(message, transfer.ReadIdentity):
             address = self._network.address
             channel.send(transfer.IdentityRead(self._disk.worker_id, address, self.is_leading(), self.is_leaving))
+
+    async def _forward_version(self, channel: Channel, incoming: IncomingFile | None) -> None:
+        if not incoming:
+            raise TransferError("this disk is not receiving that version")
+        source = await self._call_disk(SourceFile.open, await incoming.wait_for_chunk(0))
+        source.byte_count = incoming.byte_count
+        try:
+            await self._serve_chunks(channel, source, incoming)
+        finally:
+            self._threads.submit(source.close)
 
     def _write_small_version(self, request: CopyRequest, data: bytes) -> None:
         require_checksum(compute_checksum(data), request.sha256)
@@ -329,13 +353,14 @@ class VersionService:
         for address in request.sources:
             try:
                 with open_channel(self._network, address) as channel:
-                    await self._pull_version(channel, request, await channel.open_version(request.stage, source_id))
+                    byte_count = await channel.open_version(request.stage, source_id)
+                    await self._write_chunks(request, byte_count, channel.pull_chunks(byte_count))
                     return
             except TransferError as error:
                 reasons.append(f"{address}: {error}")
         raise TransferError("; ".join(reasons))
 
-    async def _pull_version(self, channel: Channel, request: CopyRequest, byte_count: int) -> None:
+    async def _write_chunks(self, request: CopyRequest, byte_count: int, chunks: AsyncGenerator[bytes]) -> None:
         def store_chunk(data: bytes) -> None:
             digest.update(data)
             writer.write(data)
@@ -344,14 +369,18 @@ class VersionService:
             require_checksum(digest.hexdigest(), request.sha256)
             self._disk.publish_version(request, writer.commit)
 
-        digest = hashlib.sha256()
-        writer = await self._write_disk(lambda: FileWriter(self._disk.prepare_version(request)))
-        try:
-            async for data in channel.pull_chunks(byte_count):
-                await self._write_disk(store_chunk, data)
+        digest, key = hashlib.sha256(), (request.stage, request.id)
+        self._incoming[key] = incoming = IncomingFile(byte_count)
+        with ExitStack() as stack:
+            stack.callback(self._incoming.pop, key, None)
+            stack.callback(incoming.close)
+            writer = await self._write_disk(lambda: FileWriter(self._disk.prepare_version(request)))
+            stack.callback(self._threads.submit, writer.close)
+            async with aclosing(chunks):
+                async for data in chunks:
+                    await self._write_disk(store_chunk, data)
+                    incoming.record_write(writer.partial_path, len(data))
             await self._write_disk(commit_file)
-        finally:
-            self._threads.submit(writer.close)
 
     async def _write_disk(self, function: Callable[..., T], *arguments: Any) -> T:
         self.written_at = time.monotonic()
