@@ -17,7 +17,7 @@ import psutil
 from benchmarks.quality.large_stage import LAYER_COUNT, WIDTH
 from kinetic.api import train_model
 
-IDLE_BYTES = 240 << 20  # a worker with --set model.arguments.width=8
+IDLE_BYTES = 215 << 20  # a worker of this job with --width 8
 
 
 def main() -> None:
