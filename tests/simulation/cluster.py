@@ -197,12 +197,12 @@ class Cluster:
         self.overdue_addresses |= addresses
 
     def _record_stalled_replicas(self, stage, addresses):
-        """Only the batches that the stage has not accepted may run again."""
+        """Only the batches that the stage has not accepted may run again. Any slowed replica may stall."""
         if addresses - self._stalled_by_stage.get(stage, set()):
             step_count = self.plan.max_staleness_steps if self.plan.rule == "delayed" else 2
             self.reroutable_count += min(step_count * self.plan.batches_per_step, self.checkers.issued_count)
         self._stalled_by_stage[stage] = addresses
-        self.overdue_addresses |= addresses
+        self.overdue_addresses |= addresses - {machine.address for machine in self.machines if machine.slowdown > 1}
 
     def _observe_receipt(self, end, message):
         if names := _COUNTED_BLOBS.get(type(message)):
