@@ -129,6 +129,7 @@ def list_valid_calls():
     tensor, workspace = (vector(), 2, *states), np.ones((whitening.WORKSPACE_ROW_COUNT, 6), np.float32)
     return {
         "extrapolate_weights": (vector(), vector(), 1.0),
+        "average_cosine": (vector(), 1, np.ones(7, np.float32), 0.5),
         "replace_nonzero": (vector(), vector(), 1.0),
         "replace_change": (vector(), vector(), vector(), 1.0),
         "subtract_mean": (vector(), vector(), vector(), 0.5),

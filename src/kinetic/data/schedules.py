@@ -10,6 +10,7 @@ from kinetic.data.shuffle import Indices, Permutation
 
 BUCKET_LENGTH_PERCENT = 110  # the longest clip of a bucket, relative to the shortest; so padding is at most 1/11
 _CACHED_EPOCHS = 4
+_BLOCK_EXAMPLES = 8192  # that are permuted at once, because NumPy's calls cost more than their work for fewer
 
 
 class Schedule(ABC):
@@ -44,12 +45,20 @@ class ShuffledSchedule(Schedule):
         self._get_permutation = lru_cache(_CACHED_EPOCHS)(
             lambda epoch: Permutation(example_count, "train", seed, epoch)
         )
+        self._get_block = lru_cache(_CACHED_EPOCHS)(self._permute_block)
         self.epoch_microbatches = -(-example_count // self._microbatch_examples)
         self.fingerprint_values = (self._microbatch_examples,)
 
     def _map_epoch_range(self, epoch: int, start: int, stop: int) -> Indices:
-        size = self._microbatch_examples
-        return self._get_permutation(epoch).map_range(start * size, min(stop * size, self._example_count))
+        first, last = start * self._microbatch_examples, min(stop * self._microbatch_examples, self._example_count)
+        block, offset = divmod(first, _BLOCK_EXAMPLES)
+        if offset + last - first > _BLOCK_EXAMPLES:
+            return self._get_permutation(epoch).map_range(first, last)
+        return self._get_block(epoch, block)[offset : offset + last - first].copy()
+
+    def _permute_block(self, epoch: int, block: int) -> Indices:
+        start = block * _BLOCK_EXAMPLES
+        return self._get_permutation(epoch).map_range(start, min(start + _BLOCK_EXAMPLES, self._example_count))
 
     def count_microbatches(self, total_frames: int) -> int:
         total_examples = -(-total_frames * self._example_count // self._frame_count)

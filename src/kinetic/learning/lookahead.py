@@ -5,8 +5,6 @@ stable curvature from 38 to 1 times the inverse learning rate, and the extrapola
 It also amplifies any faster oscillation. So it fades unless consecutive steps are alike, as they are with momentum.
 """
 
-import math
-
 import numpy as np
 
 from kinetic import native
@@ -31,7 +29,6 @@ class Lookahead:
         self._items, self._has_items = allocate_items(len(weights), wire_dtype), False  # unused, it costs no memory
         self._stride = len(weights) // _SAMPLE_SIZE_MAX + 1 | 1  # odd, so that it visits all columns of most matrices
         self._history = np.zeros(len(weights[:: self._stride]) + 1, np.float32)
-        self._last_sample, self._cosine = self._history[:-1], self._history[-1:]
 
     def observe_step(self, change: Array, step_count: float) -> None:
         """Overwrite `change`, unless `step_count` is 0."""
@@ -69,8 +66,5 @@ class Lookahead:
 
     def _measure_persistence(self, change: Array) -> float:
         """Return a factor from 0 to 1, from a sample of the elements of `change` and of the previous change."""
-        sample, last_sample = change[:: self._stride].copy(), self._last_sample
-        if norms := math.sqrt(native.sum_squares(sample) * native.sum_squares(last_sample)):
-            self._cosine += _COSINE_RATE * (native.sum_products(sample, last_sample) / norms - self._cosine.item())
-        last_sample[:] = sample
-        return min(1.0, max(0.0, self._cosine.item() / _FULL_COSINE))
+        cosine = native.average_cosine(change, self._stride, self._history, _COSINE_RATE)
+        return min(1.0, max(0.0, float(cosine) / _FULL_COSINE))

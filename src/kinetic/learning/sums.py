@@ -102,7 +102,10 @@ class HostGradientSum:
             else:
                 native.add_scaled(part, gradient, factor)
         flags = [gradient is not None for gradient in gradients]
-        self.flags[:] = flags if is_first or all(flags) else np.logical_or(flags, self.flags)
+        if all(flags):
+            self.flags.fill(1)
+        else:
+            self.flags[:] = flags if is_first else np.logical_or(flags, self.flags)
 
     def add_sums(self, sums: EncodedSum) -> None:
         if sums.statistics.has_vector and self.statistics.has_vector:

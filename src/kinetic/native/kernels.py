@@ -371,6 +371,23 @@ def extrapolate_weights(weights: Vector, change: MutableVector, distance: float)
         change[index] = weights[index] + distance * change[index]
 
 
+def average_cosine(values: Vector, stride: int, history: MutableVector, rate: float) -> Any:
+    """Update `history`: the previous `values[::stride]`, and then the moving cosine between those. Return that."""
+    if stride < 1 or len(history) != (len(values) + stride - 1) // stride + 1:
+        raise ValueError
+    product = square_sum = previous_square_sum = 0.0
+    for index in range(len(history) - 1):
+        value, previous = values[np.uintp(index * stride)], history[index]
+        history[index] = value
+        product += value * previous
+        square_sum += value * value
+        previous_square_sum += previous * previous
+    norms = math.sqrt(square_sum * previous_square_sum)
+    if norms > 0:
+        history[-1] += rate * (product / norms - history[-1])
+    return history[-1]
+
+
 def transpose_matrix(source: Matrix, out: MutableMatrix) -> None:
     row_count, column_count = source.shape
     if out.shape != (column_count, row_count):

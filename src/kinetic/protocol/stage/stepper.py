@@ -94,7 +94,7 @@ class Stepper:
     def staleness_limit(self) -> int:
         if self._is_outage and self._lead_limit.covers_outage:
             return self._plan.get_staleness_limit(self._open_step)
-        lag_limit, lead_steps = self._plan.get_lag_limit(self._open_step), self._lead_limit.steps
+        lag_limit, lead_steps = self._lag_limit, self._lead_limit.steps
         return lag_limit if lead_steps is None else min(lag_limit, lead_steps + 1)
 
     @property
@@ -282,6 +282,7 @@ class Stepper:
         closed_count = (len(self.applied) - plan.quorum) // plan.batches_per_step + 1
         cut_steps = (cut // plan.batches_per_step - 1 for cut in self.cuts)
         self._open_step = min(closed_count, plan.step_count - 1, *cut_steps)
+        self._lag_limit = plan.get_lag_limit(self._open_step)
 
     def _queue_publication(self, apply_update: Callable[[], None] | None) -> None:
         plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit

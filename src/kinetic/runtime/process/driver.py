@@ -263,7 +263,8 @@ class Driver(ServiceHost):
                 if self._passes or self._steps:
                     self._stall_meter.idle_until = 0.0
                     self._run_brief_jobs(group)
-                    self._stall_meter.measure_stall()
+                    if not self._is_turn_scheduled:  # The next turn measures it, unless a wait may precede that.
+                        self._stall_meter.measure_stall()
                 self.network.flush()
                 self._record_states()
                 if self.detector.is_probing and not self._meter.running_since:
@@ -288,6 +289,8 @@ class Driver(ServiceHost):
                 has_run_pass = True
                 if seconds > _LONG_PASS_SECONDS:
                     break
+            elif self._steps:
+                continue
             # The next pass is chosen after the poll, which may bring new weights.
             group.advance(can_start_pass=self.can_start_pass and not has_run_pass)
         self._activity.toggle_job(PASS_QUEUE)
