@@ -15,6 +15,7 @@ _TERM_DECODER = msgspec.msgpack.Decoder(msgspec.defstruct("Term", ["term"]))
 
 class NodeHost:
     overhead_seconds = 0.0  # handling an event takes no time
+    competing_seconds = 0.0  # every thread has a core
 
     def __init__(self, cluster, process, stage, member):
         self._cluster, self.process, self.stage, self.address = cluster, process, stage, member.address

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.host import NodeHost
 from tests.simulation.progress import run_for
 from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster
@@ -33,3 +34,13 @@ def test_replica_whose_device_is_slow_from_its_start_is_slow_beside_its_peers():
         other.slowdown = 5
     run_for(cluster, 10)
     assert list_slow_machines(cluster) == [machine]
+
+
+def test_passes_that_the_process_delays_with_its_own_threads_are_no_lag(monkeypatch):
+    monkeypatch.setattr(NodeHost, "competing_seconds", property(lambda host: 0.75 * host.process.now))
+    cluster = start_training(create_cluster(replica_count=1, pass_seconds=0.005, **ENDLESS))
+    run_for(cluster, 2)
+    cluster.machines[1].slowdown = 4
+    for _ in range(20):
+        cluster.scheduler.run_for(0.1)
+        assert not list_slow_machines(cluster)

@@ -114,6 +114,10 @@ class Host(StoreHost, Protocol):
         """Seconds that advance while a pass runs, except in the process's stalls."""
 
     @property
+    def competing_seconds(self) -> float:
+        """The processor time so far of the thread of `run_step`, if it can take a core or the lock from a pass."""
+
+    @property
     def overhead_seconds(self) -> float:
         """The time so far that the thread which runs passes has spent on other work."""
 

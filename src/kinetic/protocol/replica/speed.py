@@ -63,7 +63,7 @@ class SpeedMeter:
         self.longest_seconds = self.pass_share = self.overhead_share = 0.0
         self._longest_usual_seconds = self.usual_capacity = 0.0  # see `Sync` for the latter
         self._started_at: float | None = None
-        self._started_clock = 0.0
+        self._started_clock = self._competing_seconds = 0.0  # the host's at the start of the running pass
         self._sampled_at, self._overhead_seconds = self._host.now, self._host.overhead_seconds
         self._step = self._pass_count = 0
         self._pass_seconds = 0.0
@@ -95,6 +95,7 @@ class SpeedMeter:
 
     def start_pass(self) -> None:
         self._started_at, self._started_clock = self._host.now, self._host.pass_clock
+        self._competing_seconds = self._host.competing_seconds
 
     def finish_pass(self, kind: PassKind | None, byte_count: int) -> None:
         """`kind` is None for a pass that skipped a part of its work. `byte_count` is that of its input and output."""
@@ -112,7 +113,9 @@ class SpeedMeter:
         # Replays are rare, so most may have run under lag. They take no longer than a whole pass.
         whole = self._times.get(("forward", size_bin)) if kind == "replay" else None
         if references := [item.reference_seconds for item in (times, whole) if item and item.count]:
-            self._detector.record_pass(self._host.now, work_seconds, min(references) / self._compute_handicap())
+            usual_seconds = min(references) / self._compute_handicap()
+            own_seconds = max(min(work_seconds, usual_seconds), self._measure_own_seconds())
+            self._detector.record_pass(self._host.now, own_seconds, usual_seconds)
         times.add_pass(work_seconds)
         self._follow_verdict()
         self._actual_seconds += seconds
@@ -138,12 +141,17 @@ class SpeedMeter:
         self._expected_seconds *= retention
         self._detector.forget_noise(now)
         if self.is_running and self._counts["backward" if self._has_backward else "forward"] > 1:
-            slowdown = (self._host.pass_clock - self._started_clock) / self._longest_usual_seconds
+            slowdown = self._measure_own_seconds() / self._longest_usual_seconds
             if slowdown > _OVERDUE_PASS_COUNT and self.running_seconds > self._average_seconds:
                 self._detector.record_overdue_pass(now, slowdown)
         self.longest_seconds *= math.exp(-step_count / _LONGEST_PASS_STEPS)
         self._sampled_at, self._overhead_seconds, self._step = now, overhead_seconds, step or self._step
         self._pass_count, self._pass_seconds = 0, 0.0
+
+    def _measure_own_seconds(self) -> float:
+        """Return the duration of the newest pass, less the time that the process's optimizers may have taken."""
+        competing_seconds = self._host.competing_seconds - self._competing_seconds
+        return self._host.pass_clock - self._started_clock - competing_seconds
 
     def _get_batch_seconds(self) -> float:
         return self._forward_seconds + (self._backward_seconds or self._has_backward * self._forward_seconds)

@@ -72,6 +72,7 @@ class Driver(ServiceHost):
         self._passes: deque[job_thread.Job] = deque()
         self._steps: deque[job_thread.Job] = deque()
         self._submit_pass, self._submit_step = self._passes.append, self._steps.append
+        self._step_thread: JobThread | None = None
         self._is_turn_scheduled = self._is_brief = self._was_slow = False
 
     def start_background_task(self, steps: Coroutine[Any, Any, None]) -> None:
@@ -82,7 +83,7 @@ class Driver(ServiceHost):
             self._submit_pass = self._submit_watched_pass
             self._stall_meter.watch_thread(self.pass_thread.thread.native_id or 0)
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._deliver_event, self._handle_error)
-            self._submit_step = step_thread.submit_job
+            self._step_thread, self._submit_step = step_thread, step_thread.submit_job
         self.group, self._is_brief = group, is_brief
         self._store.on_recovery = lambda epoch: self._state_file.record_saved_steps(
             epoch, {node.context.stage: node.context.witness.progress.step for node in group.nodes}
@@ -102,6 +103,10 @@ class Driver(ServiceHost):
     @property
     def pass_clock(self) -> float:
         return self._meter.pass_thread_seconds if self._is_brief else time.monotonic() - self._stall_meter.stall_seconds
+
+    @property
+    def competing_seconds(self) -> float:
+        return self._step_thread.read_processor_seconds() if self._step_thread else 0.0
 
     @property
     def overhead_seconds(self) -> float:

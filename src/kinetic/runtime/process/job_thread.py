@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -45,6 +46,12 @@ class JobThread:
             target=self._run_calls, name="passes" if queue == PASS_QUEUE else "steps", daemon=True
         )
         self.thread.start()
+        self._clock_id, self._processor_seconds = time.pthread_getcpuclockid(self.thread.ident or 0), 0.0
+
+    def read_processor_seconds(self) -> float:
+        with suppress(OSError):  # The thread ends when a job raises.
+            self._processor_seconds = time.clock_gettime(self._clock_id)
+        return self._processor_seconds
 
     def submit_job(self, job: Job) -> None:
         self._calls.put(partial(self._run_job, *job))
