@@ -6,8 +6,11 @@ from kinetic.protocol.host import Link
 from kinetic.protocol.messages import Message
 from kinetic.protocol.node import Node
 from kinetic.protocol.standby.builder import StandbyBuilder
+from kinetic.protocol.standby.pool import OFFERED_SHARE_MIN
 
 _OWN_SHARE_MIN = 0.1
+# A process that keeps becoming slow while its standbys work may be overloaded by them, so it withholds its time.
+_OVERLOAD_HALF_LIFE_TIMEOUTS, _WITHHELD_TIMEOUTS_MAX = 16, 64
 _UTILIZATION_TIMEOUTS = 8  # the time constant with which the peak of the utilization is forgotten
 _UTILIZATION_STEP = 0.1  # each change of it costs a report of every standby
 
@@ -24,7 +27,8 @@ class NodeGroup:
         self._is_exiting = self._was_slow = False
         # Of the own stage's work. Until it is measured, the last stage counts as half as busy as the others.
         self._utilization = self._peak_utilization = 1.0 if self._plan.has_predictor(first_node.context.stage) else 0.5
-        self._measured_after = self._host.now
+        self._measured_after = self._overloaded_at = self._withheld_until = self._host.now
+        self._overload_count = 0.0  # decaying
         builder.on_built = self._start_standby
         self._add_node(first_node)
 
@@ -61,6 +65,8 @@ class NodeGroup:
         """The nodes take turns, one pass at a time, so that none measures another's passes as its own."""
         if self._was_slow != self._host.detector.is_slow:
             self._was_slow = not self._was_slow
+            if self._was_slow and self.has_standby_work:
+                self._record_overload()
             for node in self.nodes:
                 node.send_due_report()
         can_start_pass &= self._builder.building_since == math.inf
@@ -93,6 +99,16 @@ class NodeGroup:
             self._add_node(node)
             node.handle_tick()
 
+    def _record_overload(self) -> None:
+        """The first time costs nothing, since lag may have other causes. Each further one doubles the pause."""
+        now, timeout_seconds = self._host.now, self._plan.failure_timeout_seconds
+        count = self._overload_count * 0.5 ** (
+            (now - self._overloaded_at) / (_OVERLOAD_HALF_LIFE_TIMEOUTS * timeout_seconds)
+        )
+        self._withheld_until = now + timeout_seconds * min(2**count - 1, _WITHHELD_TIMEOUTS_MAX)
+        self._overload_count, self._overloaded_at = count + 1, now
+        self._update_time_shares()
+
     def _measure_utilization(self) -> None:
         """The peak counts, since lag elsewhere lowers the utilization just when a standby is needed."""
         plan, now = self._plan, self._host.now
@@ -110,7 +126,8 @@ class NodeGroup:
         offered_share = replica_count / (replica_count + self._utilization) if self.home else 1.0
         loads = [min(1.0, replica_count * node.batch_share) for node in standbys]  # in units of one replica's work
         total_load = sum(loads)
+        share_max = OFFERED_SHARE_MIN / 2 if self._host.now < self._withheld_until else 1.0
         for node, load in zip(standbys, loads, strict=True):
-            node.set_time_share(round(offered_share / (1 + total_load - load), 2))
+            node.set_time_share(round(min(share_max, offered_share / (1 + total_load - load)), 2))
         if self.home:
             self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - offered_share * total_load), 2))

@@ -14,6 +14,7 @@ from kinetic.protocol.records import Member
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT
 from kinetic.protocol.stage.followers import Follower, Followers
 
+OFFERED_SHARE_MIN = 0.2  # of its process's time, below which a standby would be as slow as the replica that it replaces
 _TOLERATED_DEFICIT_SHARE = 1 / 8  # of a stage's replicas; their work costs the others no more than it would a host
 _ACTIVE_PREFERENCE = 1.15  # an idle standby replaces an active one only if it offers this many times as much time
 # A stage that always takes this many times as long as its neighbours gets standbys, until it is below the second.
@@ -135,6 +136,8 @@ class StandbyPool:
         if not (deficit := len(impaired) + absent_count + self._excess):
             return []
         hosts, candidates = {item.report.member.host for item in impaired}, self._list_available()
+        if not absent_count and all(item.is_present and item.is_slow for item in impaired):
+            candidates = [item for item in candidates if item.report.time_share >= OFFERED_SHARE_MIN]
         if deficit <= _TOLERATED_DEFICIT_SHARE * plan.replica_count:
             candidates = [item for item in candidates if item.report.time_share == 1]
 
