@@ -64,5 +64,8 @@ repeated kills, or never grew. The backoff now applies to the deposed leader, wh
 | 2 x 2 on 4 busy cores, two faults | 0.07, 0.09 s | 0.94, 1.01 s |
 | 3 x 1 with standbys, likewise | 0.10, 0.16 s | 0.80, 0.85 s |
 
+With as many replicas as `durable_copies`, every copy was inside the stage, and a standby that was elected after the loss of the whole
+stage waited for ever. The last copy now goes to the next stage if one of its disks answers.
+
 With F = 1.5 s, a stopped leader costs 0.4 s of silence and a probe of 0.5 s. A shorter silence would need a store read and a probe from
 every follower whenever a stage waits for input.

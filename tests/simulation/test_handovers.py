@@ -215,3 +215,15 @@ def test_leader_that_has_recomputed_weights_keeps_the_term_until_the_common_cut_
     cluster.scheduler.run_for(10)
     assert count_terms(cluster) > 15
     assert max(cluster.checkers.forward_counts.values()) < 3 * (cluster.checkers.issued_count - issued_count)
+
+
+@pytest.mark.parametrize(("stage", "replica_count"), [(0, 3), (1, 5), (3, 3)])
+def test_standbys_continue_a_stage_whose_machines_all_lose_power(stage, replica_count):
+    shape = {"stage_count": 4, "replica_count": replica_count, "batches_per_step": replica_count}
+    cluster = start_job(durable_copies=3, has_standbys=True, pass_seconds=0.02, **shape)
+    run_for(cluster, 3)
+    for machine in cluster.get_machines(stage):
+        cluster.stop_process(machine, is_power_loss=True)
+    assert measure_step_gap(cluster, stage, 9) < 6
+    run_for(cluster, 4)
+    assert measure_longest_gap(cluster, stage, 2) < 1.5

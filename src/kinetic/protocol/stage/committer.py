@@ -33,6 +33,7 @@ from kinetic.protocol.version_format import encode_block
 
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
 _GAP_SECONDS_MAX = 60.0  # between commits, each of which takes minutes on a slow network
+_OUTSIDE_RETRY_TIMEOUTS = 16  # each try of an unreachable disk delays one commit
 _QUEUE_TIMEOUTS = 10  # bounds the time for all waiting commits but one, since an exit must complete them
 
 
@@ -128,11 +129,18 @@ class Committer:
     ) -> None:
         """Prefer this worker's disk, then its stage's, then those of other stages, and slow workers' last.
 
+        With standbys the last copy goes to another stage, so that they can continue a stage that is cut off as a whole.
         If `is_stopped`, workers that have left their stages follow, since they keep their disks available for the
         leaders that may need them.
         """
         loads = {self._context.member: self._host.load} if self._context.member.stores_copies else {}
-        loads |= {item.member: item.load for item in (*replicas, *borrowed) if not item.member.is_standby}
+        loads |= {item.member: item.load for item in replicas if not item.member.is_standby}
+        others = {item.member: item.load for item in borrowed if not item.member.is_standby}
+        if self._plan.has_standbys and others and len(loads) >= self._plan.durable_copies > 1:
+            disk, items = self._select_outside_disk(others), list(loads.items())
+            items.insert(self._plan.durable_copies - 1, (disk, others[disk]))
+            loads = dict(items)
+        loads |= others
         slowdowns = {disk: load.contention for disk, load in loads.items()}
         self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
         limit = SLOWDOWN_RATIO * min(slowdowns.values(), default=1.0)
@@ -206,6 +214,14 @@ class Committer:
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
         if len(hosts) < self._plan.durable_copies:
             self.stall.add_failure(now)
+
+    def _select_outside_disk(self, disks: Iterable[Member]) -> Member:
+        """Return the first that has not failed, or else the one whose failure is oldest."""
+        disk = min(disks, key=lambda disk: self._failed_at.get(disk, float("-inf")))
+        retry_seconds = _OUTSIDE_RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
+        if self._host.now - self._failed_at.get(disk, self._host.now) > retry_seconds:
+            del self._failed_at[disk]
+        return disk
 
     def _is_committing(self) -> bool:
         return self._replication is not None or self._writer.proposed.commit is not self._writer.confirmed.commit

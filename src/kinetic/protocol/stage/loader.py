@@ -26,9 +26,9 @@ class Loader:
     ) -> None:
         self._context, self._host, self.commit, self._on_loaded = context, context.host, commit, on_loaded
         self._retry_at: float | None = context.host.now  # None while a request is outstanding
-        self._slowdowns = {report.member.worker_id: report.slowdown for report in reports} | {
-            context.member.worker_id: 0.0
-        }
+        # A standby is elected only if the stage's own replicas have failed, so it asks their disks last.
+        self._slowdowns = {report.member.worker_id: report.slowdown + context.member.is_standby for report in reports}
+        self._slowdowns[context.member.worker_id] = 0.0
         self._slowdowns |= {deposed.worker_id: math.inf} if deposed else {}
         self.stall, self._is_pin = Stall(), is_pin
         self.problem: str | None = None
