@@ -42,6 +42,8 @@ with the transfer. At every 20 ms it kept 4% and 61%.
 | A livelock on a slow network (seed 415) | The transfer outlasted F, and the predecessor claimed the term back | The successor keeps early joins while its leader is silent |
 | Sums of rolled-back weights could be sent again (by reading) | A follower forgot its weights' term if a term gave it none, which was safe while every term started from a saved version | It keeps the term |
 | Four passes a batch under `backprop` with a small buffer (seed 11705) | Each successor lacked the history and recomputed it | It then keeps the term until the common cut advances: 1.9 passes, and 2.2 times the goodput |
+| A stall after a long transfer (seeds 13642 and 15046) | Reports on the link of an early join were dropped, with the batches that they returned | They wait for the claim |
+| A stall under tree reduction (seed 14482) | A standby became idle while its relay held a sum | A relay keeps it awake |
 | The audit took 11 s for 3,000 terms of 12 stages | It scanned all steps for each term | 0.3 s |
 
 Every object of a leader restarts with the term. Any timer of about F in one of them never expires under frequent handovers unless it is transferred.

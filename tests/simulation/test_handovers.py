@@ -175,10 +175,13 @@ def test_lost_copy_of_a_pin_is_repaired_although_terms_are_short():
 
 def test_transfer_may_take_longer_than_the_failure_timeout():
     cluster = start_job()
-    cluster.network.filters.append(lambda _, __, message: 3 * (type(message) is Handover))
+    cluster.network.filters.append(lambda _, __, message: 6 * (type(message) is Handover))
+    cluster.store.extra_latencies.append(0.2)
     successor = cluster.find_machine(1, is_leader=False)
     request_handover(cluster, 1)
-    cluster.scheduler.run_for(4)
+    cluster.scheduler.run_for(5.9)
+    assert not any(host.node.replica.is_stranded for host in cluster.get_hosts(1))
+    cluster.scheduler.run_for(2)
     assert cluster.get_leader(1) is successor and cluster.commit_records[1].term == 2
     assert successor.process.node.leader._first_term == 1
 
@@ -227,3 +230,22 @@ def test_standbys_continue_a_stage_whose_machines_all_lose_power(stage, replica_
     assert measure_step_gap(cluster, stage, 9) < 6
     run_for(cluster, 4)
     assert measure_longest_gap(cluster, stage, 2) < 1.5
+
+
+def test_reports_that_precede_the_claim_reach_the_new_leader():
+    cluster = start_job(stage_count=2, microbatch_count=3000)
+    node = cluster.get_leader(0).process.node
+    cluster.store.extra_latencies.append(0.2)
+    request_handover(cluster, 0)
+    while node.leader or not node.replica.inbox.attempts:
+        cluster.scheduler.run_for(0.001)
+    node.replica.inbox.return_attempt(next(iter(node.replica.inbox.attempts.values())))
+    node.send_due_report()
+    finish_job(cluster)
+
+
+def test_standby_that_relays_sums_is_not_idle():
+    node = next(host.node for host in start_job(has_standbys=True).get_hosts() if host.node.is_idle)
+    node._relay = object()
+    node._update_share()
+    assert not node.is_idle

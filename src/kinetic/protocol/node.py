@@ -29,6 +29,7 @@ from kinetic.protocol.records import CommitRecord, Control, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
+from kinetic.protocol.stage.early_joins import EarlyJoins
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
 from kinetic.protocol.stage.relay import Relay
@@ -80,7 +81,7 @@ class Node:
         self._handover_backoff = Backoff(_FAILED_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds)
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
-        self._early_joins: dict[Link, tuple[Join, float]] = {}  # with their deadlines; they wait for a claim
+        self._early_joins = EarlyJoins(context)
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
         self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
@@ -125,8 +126,7 @@ class Node:
             case Join() if leader:
                 leader.add_follower(link, message)
             case Join() if message.is_redirected or self._election.is_claiming:
-                self._early_joins[link] = message, self._host.now + self.context.plan.failure_timeout_seconds
-                link.on_close = partial(self._close_early_join, link)
+                self._early_joins.add_link(link, message)
             case Subscribe(is_relayed=False) if leader and leader.term == message.term:
                 leader.publisher.add_link(link)
             case Subscribe(is_relayed=True) if self._reducer and self._sync and self._sync.term == message.term:
@@ -144,9 +144,8 @@ class Node:
         if replica.is_stranded:
             self._update_share()
         is_silent = self.is_leader_silent
-        if not (sync and is_silent):  # Otherwise the leader's state may still be arriving.
-            for link in [link for link, (_, deadline) in self._early_joins.items() if now > deadline]:
-                self._close_early_join(link)
+        is_sync_overdue = now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
+        self._early_joins.handle_tick(may_await_transfer=sync is not None and is_sync_overdue)
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
@@ -159,10 +158,11 @@ class Node:
             self._relay = None
         elif self._relay:
             self._relay.handle_tick()
+        has_leader = sync or (self._election.successor and self._leader_link)  # A successor closes it if it fails.
         replica.handle_tick(
-            is_leader_silent=not (sync or self._election.successor)
-            or now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds,
-            is_leader_lost=not sync and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
+            is_leader_silent=not (sync or self._election.successor) or is_sync_overdue,
+            is_leader_lost=not has_leader
+            and now - self.synced_at > _LEADERLESS_TIMEOUTS * plan.failure_timeout_seconds,
             is_downstream_reachable=sync is not None and sync.is_downstream_reachable,
         )
         self.send_due_report()
@@ -204,7 +204,7 @@ class Node:
 
     def _update_share(self) -> None:
         address, sync = self.context.member.address, self._sync
-        self.is_idle = sync is not None and not self.leader and self.replica.is_idle
+        self.is_idle = sync is not None and not (self.leader or self._relay) and self.replica.is_idle
         batch_share = sync.routing.get_count(address) / sync.routing.ends[-1] if sync else 0.0
         if batch_share != self.batch_share and (not sync or sync.routing.version[0]):
             self.batch_share = batch_share
@@ -243,9 +243,7 @@ class Node:
         self._close_leader_link()
         self._follow_leader(commit_record.term, self.context.member.address)
         self._election.successor = self.context.member if offer else None
-        joins, self._early_joins = self._early_joins, {}
-        for link, (message, _) in joins.items():
-            self.accept_link(link, message)
+        self._early_joins.deliver_messages(self.accept_link)
         leader.handle_tick()
 
     def _end_term(self, reason: str) -> None:
@@ -261,10 +259,6 @@ class Node:
         if self.leader:
             self.leader.close()
             self.leader = None
-
-    def _close_early_join(self, link: Link) -> None:
-        del self._early_joins[link]
-        link.close()
 
     def _follow_leader(self, term: int, address: str, successor: Member | None = None) -> None:
         if self._election.successor and term == self._leader_term and address != self._leader_address:
