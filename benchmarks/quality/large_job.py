@@ -15,7 +15,7 @@ from contextlib import suppress
 import psutil
 
 from benchmarks.quality.large_stage import LAYER_COUNT, WIDTH
-from kinetic.api import train_model
+from kinetic.api import audit_run, evaluate_checkpoint, train_model
 
 IDLE_BYTES = 215 << 20  # a worker of this job with --width 8
 
@@ -39,11 +39,10 @@ def main() -> None:
         "cluster.move_workers=false",
         *arguments.set,
     ]
-    memory_bytes, sent_bytes, step_times, losses = defaultdict(list), {}, {}, []
+    memory_bytes, sent_bytes, step_times = defaultdict(list), {}, {}
 
     def record_status(status, _entries) -> None:
         step_times.setdefault(status.stages[-1].step, time.monotonic())
-        losses.append(status.loss)
         for stage in status.stages:
             for replica in stage.replicas:
                 key = stage.stage, "leader" if replica.is_leader else "follower", replica.worker_id
@@ -54,13 +53,15 @@ def main() -> None:
                         sent_bytes[key] = replica.bytes_sent / stage.step
 
     with tempfile.TemporaryDirectory() as directory:
-        train_model(None, directory, overrides=overrides, on_update=record_status)
+        loss = evaluate_checkpoint(train_model(None, directory, overrides=overrides, on_update=record_status))["loss"]
+        is_verified = audit_run(directory).is_verified
     copy_bytes = 4 * LAYER_COUNT * arguments.width * (arguments.width + 3)
     for key, values in sorted(memory_bytes.items()):
         memory = f"{statistics.median(values) / copy_bytes:.1f} copies, peak {max(values) / copy_bytes:.1f}"
         print(f"stage {key[0]} {key[1]}: {memory}; sends {2 * sent_bytes[key] / copy_bytes:.1f} copies a step")
     first, last = min(step for step in step_times if step >= arguments.steps // 4), max(step_times)
-    print(f"{(step_times[last] - step_times[first]) / (last - first):.3f} s a step; training loss {losses[-1]:.4f}")
+    step_seconds = (step_times[last] - step_times[first]) / (last - first)
+    print(f"{step_seconds:.3f} s a step; held-out loss {loss:.4f}; audit {'passed' if is_verified else 'FAILED'}")
 
 
 if __name__ == "__main__":
