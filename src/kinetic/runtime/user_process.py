@@ -33,6 +33,7 @@ T = TypeVar("T")
 
 # Sums round differently with more threads, and threads that wait for each other are very slow on a busy machine.
 THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+THREAD_DEFAULTS = {"OMP_WAIT_POLICY": "PASSIVE"}  # Threads that spin on shared cores make a pass 100 times slower.
 _COMMAND = f"from {__name__} import serve_calls; serve_calls()"  # `-m` would define its classes twice
 _LIMIT_NAME = "KINETIC_CALLER_THREADS"
 _POLL_SECONDS = 0.1
@@ -115,7 +116,7 @@ class UserProcess:
                 stdout=None if sys.__stdout__ else subprocess.DEVNULL,
                 stderr=None if sys.__stderr__ else subprocess.DEVNULL,
                 cwd=self._working_directory,
-                env={"OMP_WAIT_POLICY": "PASSIVE", **os.environ, **THREAD_LIMITS, _LIMIT_NAME: str(count_threads())},
+                env={**THREAD_DEFAULTS, **os.environ, **THREAD_LIMITS, _LIMIT_NAME: str(count_threads())},
                 pass_fds=[child_connection.fileno()],
                 start_new_session=True,  # Ctrl-C is for the parent.
             )

@@ -45,7 +45,7 @@ from kinetic.runtime.process.stop_wait import compute_stop_seconds
 from kinetic.runtime.process.watchdog import Activity, Watchdog
 from kinetic.runtime.process.worker import ExitCode, WorkerSpec, run_worker
 from kinetic.runtime.storage.disk import read_identity
-from kinetic.runtime.user_process import THREAD_LIMITS, get_user_process
+from kinetic.runtime.user_process import THREAD_DEFAULTS, THREAD_LIMITS, get_user_process
 from kinetic.streams import ignore_write_errors, print_without_blocking
 from kinetic.text import escape_text
 
@@ -104,7 +104,7 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
             # A file that a worker opens would take the descriptor of a closed stream.
             stdout=None if sys.__stdout__ else subprocess.DEVNULL,
             stderr=None if sys.__stderr__ else subprocess.DEVNULL,
-            env={**_ALLOCATOR_SETTINGS, **os.environ, **THREAD_LIMITS},
+            env={**_ALLOCATOR_SETTINGS, **THREAD_DEFAULTS, **os.environ, **THREAD_LIMITS},
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
