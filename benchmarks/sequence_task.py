@@ -1,7 +1,7 @@
-"""A task on clips that needs a deep Conformer, and that model with one block for each stage.
+"""A task on clips, and a Conformer with one block for each stage.
 
 Each frame's class comes from a random six-layer tanh network, whose layers mix it with its left and right neighbours
-in turn. So the model needs both context and depth.
+in turn.
 """
 
 import numpy as np
