@@ -41,6 +41,7 @@ CASES = [
         "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline, lag none: duration_s="
     ),
     create_case("data_checks", ["recordings", "--seconds=0.01", "--scale=0.01"], r"files, 150, augmented \| [\d.]+-"),
+    create_case("detection", ["--methods", "sleep", "--stages=2", "--episodes=1"], r"sleep \| [01] of 1 "),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
     create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
