@@ -57,3 +57,25 @@ Each whitened gradient now keeps its length, which had made SGD diverge before t
 
 SGD and Adam added their decay after the whitening, so a ridge regression ended 8% from PyTorch's weights, and 16% with a step hook. The decay is now added before the
 transform and subtracted after it, which leaves the optimizer's groups as they are. Both are within 3%. No attribute says whether another class couples its decay.
+
+## Fine-tuning a wide model (bug 650)
+
+30 steps of distilgpt2 at a rate of 0.0001 ended at 3.83 on workers, from 4.21, against plain PyTorch's 3.68. One process separated the causes:
+
+| | No whitening | Whitening |
+|---|---|---|
+| Backpropagation | 3.687 | 3.805 |
+| A delay of 2 | 3.720 | 3.822 |
+
+The rule had been tuned at widths of up to 192, and v can be as large as the width. The suite's fine-tuning at width 48 showed no loss at any rate or length (0.98 to 1.00).
+
+| Form | Excess of the mean training loss at step 14 | Regressions from random weights: AdamW, SGD, dense at 0.02 |
+|---|---|---|
+| As it was | 0.057 | 0.44, 0.57, 0.70 |
+| P only after the optimizer | 0.054 | |
+| P only before it | 0.017 | 0.74, 1.10, 1.18 |
+| v at most 32 | 0.038 | 0.44, 0.59, 0.64 |
+| v at most 8 | 0.013; held-out 3.712 | 0.53, 0.69, 0.84 |
+
+The limit of 8 costs models from random weights a fifth, so only pretrained ones have it. A better signal would be the autocorrelation of the gradient along each direction,
+which tells a persistent noisy gradient from an oscillation. It was not tried.

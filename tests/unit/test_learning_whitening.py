@@ -3,26 +3,33 @@
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import save_file
 from torch import nn
 
 from kinetic import native
+from kinetic.interfaces import Batch
 from kinetic.learning.layout import Layout
 from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
 from kinetic.native import blocked_whitening, matrices
 from kinetic.pytorch import Pipeline
+from tests.known_bugs.support import PromiseError, check_promise
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
 
 
-def create_whitener(*shapes):
+def create_whitener(*shapes, is_pretrained=False):
     layout = Layout({str(index): shape for index, shape in enumerate(shapes)})
     weights, values = np.zeros((2, layout.size), np.float32)
-    return Whitener(layout, weights, values, "whitening/"), weights, values
+    return Whitener(layout, weights, values, "whitening/", is_pretrained=is_pretrained), weights, values
 
 
+@pytest.mark.parametrize("is_pretrained", [False, True])
 @pytest.mark.parametrize("shape", [(12, 40), (300, 200), (1, 300, 4, 50)])
-def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
-    (whitener, weights, values), generator = create_whitener(shape), np.random.default_rng(0)
+def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape, is_pretrained):
+    (whitener, weights, values), generator = (
+        create_whitener(shape, is_pretrained=is_pretrained),
+        np.random.default_rng(0),
+    )
     row_count = max(shape[:2]) if shape[0] == 1 else shape[0]
     direction = generator.standard_normal(row_count)
     direction /= np.linalg.norm(direction)
@@ -38,7 +45,8 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
     np.testing.assert_allclose(weights, values, atol=1e-5)
     direction_factor = np.linalg.norm(direction @ result) / np.linalg.norm(direction @ change)
     total_factor = np.linalg.norm(result) / np.linalg.norm(change)
-    assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + row_count / 2)), 0.25)
+    variance = min(row_count / 2, 8 if is_pretrained else np.inf)
+    assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + variance)), 0.25)
     assert total_factor == pytest.approx(STEP_NORM_RATIO_MIN, 0.01)
 
 
@@ -190,3 +198,36 @@ def test_other_rules_are_whitened_on_request_and_then_reach_a_lower_loss(rule, d
 def test_short_job_at_a_low_rate_reaches_the_loss_of_backpropagation():
     reference_loss = measure_perceptron_loss(0, rule="backprop", learning_rate=0.0015)
     assert measure_perceptron_loss(3, learning_rate=0.0015) <= reference_loss
+
+
+class DominantFeatureRegression(SmoothRegression):
+    """The noisy targets follow one feature, which has most of the features' variance."""
+
+    feature_count = 256
+
+    def read_microbatches(self, ids):
+        generators = [np.random.default_rng(index) for index in ids]
+        values = np.concatenate([item.standard_normal((16, 265), np.float32) for item in generators])
+        return Batch(values[:, :256] + values[:, 256:257], 2 * values[:, 256:257] + 8 * values[:, 257:])
+
+
+def build_wide_linear_model():
+    return [nn.Linear(256, 8)]
+
+
+SLOW_PROGRESS = pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 650: whitening slows a noisy direction")
+
+
+@pytest.mark.parametrize("progress_ratio_min", [0.4, pytest.param(0.97, marks=SLOW_PROGRESS)])
+def test_short_fine_tuning_keeps_up_with_backpropagation_along_a_dominant_feature(tmp_path, progress_ratio_min):
+    save_file({"0.weight": np.full((8, 256), 1e-4, np.float32), "0.bias": np.zeros(8, np.float32)}, tmp_path / "start")
+    dataset = DominantFeatureRegression(1)
+    settings = {"factory": f"{__name__}:build_wide_linear_model", "initial_weights": str(tmp_path / "start")}
+    reference_weights, weights = (
+        train_chain(build_model(1, dataset, model=settings, rule=rule, learning_rate=1e-4), 60, 0).get_parameters()[
+            "0.weight"
+        ]
+        for rule in ("backprop", "synthetic")
+    )
+    ratio = weights.mean() / reference_weights.mean()
+    check_promise(ratio > progress_ratio_min, f"the mean weight is {ratio:.2f} times that of backpropagation")

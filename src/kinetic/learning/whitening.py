@@ -29,6 +29,9 @@ SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
 AVERAGE_SAMPLES, SHARE_SAMPLES, MEAN_SAMPLES = 16, 8, 4  # the lengths of the moving covariances, share and mean
 # A step that lies mostly in the attenuated directions would shrink, which a short job cannot make up for.
 STEP_NORM_RATIO_MIN = 1.3
+# A wide pretrained model learns mostly along a few directions, where v is in the hundreds, and at a low rate that
+# causes no oscillation (journal/stability-limiter.md).
+PRETRAINED_VARIANCE_MAX = 8.0
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 
 
@@ -37,10 +40,11 @@ def _create_initial_basis(size: int, rank: int) -> Array:
     return np.linalg.qr(np.random.default_rng(0).standard_normal((size, rank), np.float32)).Q
 
 
-def _create_axis_state(size: int, rank: int) -> Array:
+def _create_axis_state(size: int, rank: int, variance_max: float) -> Array:
     """Return the state of the identity transform, without its derived part."""
     state = np.zeros(whitening.count_state_values(size, rank)[0], np.float32)
     axis = whitening.view_axis(state, size)
+    axis.variance_max[0] = variance_max
     if rank:
         axis.basis_NR[:] = _create_initial_basis(size, rank)
         axis.products_NR[:], axis.variances_R[:] = axis.basis_NR / size, 1 / size
@@ -48,9 +52,9 @@ def _create_axis_state(size: int, rank: int) -> Array:
 
 
 class _WhitenedTensor:
-    def __init__(self, shape: tuple[int, ...], weights: Array, values: Array) -> None:
+    def __init__(self, shape: tuple[int, ...], weights: Array, values: Array, variance_max: float) -> None:
         sizes, ranks = _get_matrix_shape(shape), _select_ranks(shape)
-        states = [_create_axis_state(size, ranks.get(axis, 0)) for axis, size in enumerate(sizes)]
+        states = [_create_axis_state(size, ranks.get(axis, 0), variance_max) for axis, size in enumerate(sizes)]
         self.saved_axes = {
             axis: states[axis][: whitening.count_state_values(sizes[axis], rank)[1]] for axis, rank in ranks.items()
         }
@@ -65,9 +69,12 @@ class _WhitenedTensor:
 class Whitener:
     """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`."""
 
-    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str) -> None:
+    def __init__(
+        self, layout: Layout, weights: Array, values: Array, prefix: str, *, is_pretrained: bool = False
+    ) -> None:
         self._names, self._prefix = list(layout.shapes), prefix
-        self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *map(layout.list_vectors, (weights, values))))
+        create_tensor = partial(_WhitenedTensor, variance_max=PRETRAINED_VARIANCE_MAX if is_pretrained else math.inf)
+        self._tensors = list(map(create_tensor, layout.shapes.values(), *map(layout.list_vectors, (weights, values))))
         self._step_count = 0
         size = max((tensor.workspace_size for tensor in self._tensors if tensor.saved_axes), default=0)
         shape = whitening.WORKSPACE_ROW_COUNT, size

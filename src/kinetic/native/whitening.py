@@ -30,18 +30,19 @@ class Axis(NamedTuple):
     products_NR: Array  # of the covariance and the basis
     variances_R: Array
     strength: Array  # one value
+    variance_max: Array  # one value, which is a setting
     factor: Array
     scaled_RN: Array
 
 
 def count_state_values(size: int, rank: int) -> tuple[int, int]:
     """Return the length of an axis's state, and that of its start, from which `update_transforms` derives the rest."""
-    return (3 * size + 1) * rank + 2, (2 * size + 1) * rank + 1
+    return (3 * size + 1) * rank + 3, (2 * size + 1) * rank + 1
 
 
 def view_axis(state: Array, size: int) -> Axis:
-    rank = (len(state) - 2) // (3 * size + 1)
-    if len(state) != (3 * size + 1) * rank + 2 or not 0 <= rank <= size:
+    rank = (len(state) - 3) // (3 * size + 1)
+    if len(state) != (3 * size + 1) * rank + 3 or not 0 <= rank <= size:
         raise ValueError
     start = (2 * size + 1) * rank
     return Axis(
@@ -50,7 +51,8 @@ def view_axis(state: Array, size: int) -> Axis:
         state[start - rank : start],
         state[start : start + 1],
         state[start + 1 : start + 2],
-        view_matrix(state[start + 2 :], rank, size),
+        state[start + 2 : start + 3],
+        view_matrix(state[start + 3 :], rank, size),
     )
 
 
@@ -93,9 +95,9 @@ def _transform_matrix(matrix: Array, rows: Axis, columns: Axis, power: int, work
 
 def _update_transform(axis: Axis) -> None:
     native.transpose_matrix(axis.basis_NR, axis.scaled_RN)
-    axis.factor[0] = (
-        native.scale_basis(axis.scaled_RN, axis.variances_R, axis.strength[0]) if len(axis.scaled_RN) else 1
-    )
+    axis.factor[0] = 1
+    if len(axis.scaled_RN):
+        axis.factor[0] = native.scale_basis(axis.scaled_RN, axis.variances_R, axis.strength[0], axis.variance_max[0])
 
 
 def _observe_deviation(axis: Axis, deviation_NM: Array, rate: float, workspace: Array) -> None:

@@ -78,7 +78,7 @@ def orthonormalize_rows(products_RN: MutableMatrix, basis_RN: MutableMatrix, var
             products_RN[row, index] = value * variance
 
 
-def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float) -> Any:
+def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float, variance_max: float) -> Any:
     """Return the complement's factor, and multiply each row by its own factor over that, minus 1."""
     rank, size = basis_RN.shape
     if len(variances_R) != rank:
@@ -90,7 +90,7 @@ def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float) -
     for row in range(rank):
         variance = np.float32(size) * variances_R[row]
         variance -= (_ONE - strength) * max(variance - _ONE, _ZERO)
-        factor = np.sqrt(_TWO / (_ONE + variance)) / complement_factor - _ONE
+        factor = np.sqrt(_TWO / (_ONE + min(variance, variance_max))) / complement_factor - _ONE
         for index in range(size):
             basis_RN[row, index] *= factor
     return complement_factor

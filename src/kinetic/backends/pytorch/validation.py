@@ -107,7 +107,7 @@ class ModelValidator:
     def check_new_build(self) -> Pipeline:
         """Return a model with the initial weights."""
         builder, seed, other_samples = self._builder, self._training.seed, None
-        if self._training.rule == "synthetic" and builder.model.initial_weights is None:
+        if (self._training.rule == "synthetic" or self._training.whitening) and builder.model.initial_weights is None:
             other_samples = sample_matrices(get_unsplit_model(builder.build_pipeline(seed ^ 1)))
         model = get_unsplit_model(pipeline := builder.build_pipeline(seed))
         is_random = other_samples is not None and has_random_weights(model, other_samples)
