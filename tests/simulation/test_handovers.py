@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic.protocol.messages import Handover, Join
+from kinetic.protocol.records import get_commit_record_key
 from kinetic.protocol.stage.election import Election
 from kinetic.protocol.stage.leader import Leader
 from tests.simulation.faults import Faults
@@ -249,3 +250,12 @@ def test_standby_that_relays_sums_is_not_idle():
     node._relay = object()
     node._update_share()
     assert not node.is_idle
+
+
+def test_node_closes_its_earlier_term_when_it_claims_another():
+    """It may not yet have learned that the earlier term has ended."""
+    cluster = start_job()
+    node = cluster.get_leader(1).process.node
+    previous, (_, revision) = node.leader, cluster.store.records[get_commit_record_key(1)]
+    node._start_term(replace(cluster.commit_records[1], term=3), revision, None, None)
+    assert previous.is_fenced and node.leader is not previous
