@@ -64,7 +64,8 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(gt=0, le=256)] = 1
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
     # "tree" merges gradient sums and relays weights at some followers, which relieves the leader's link but adds a hop.
-    reduction: Literal["leader", "tree"] | None = None  # None: "tree" from 8 replicas (journal/reduction.md)
+    # None: a reduce-scatter for large stages, and otherwise "tree" from 8 replicas (journal/reduction.md).
+    reduction: Literal["leader", "tree"] | None = None
     move_workers: bool = True  # keep standbys of each stage in other stages' workers and in spares
     spares: Annotated[int, Meta(ge=0, le=256)] = 0  # of `kinetic train`; on a cluster, any further worker is a spare
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job

@@ -147,6 +147,18 @@ class SumReducer(Protocol):
     def merge_sums(self, sums: Sequence[bytes], *, is_feedback: bool) -> bytes:
         """Return the total of several sums of one kind that were taken with `is_remote`, in the same encoding."""
 
+    def split_sum(self, data: bytes, chunk_bytes: int) -> list[bytes]:
+        """Return as many chunks as for any other sum of its kind, or none if `data` is better sent whole."""
+
+    def merge_chunks(self, index: int, chunks: Sequence[bytes]) -> bytes:
+        """Return the chunk `index` of the total of several sums, from that chunk of each."""
+
+    def join_sum(self, chunks: Sequence[bytes]) -> bytes: ...
+
+    def split_weights(self, data: bytes, chunk_bytes: int) -> list[bytes]: ...
+
+    def join_weights(self, chunks: Sequence[bytes]) -> bytes: ...
+
 
 class Arrival(Struct, frozen=True):
     """What a stage's ledgers say about the batches of one sum of late gradients."""

@@ -236,6 +236,26 @@ class FakeReducer:
         self.statistics["sums"] += len(sums) > 1
         return Blob(tuple(gradient for blob in sums for gradient in blob.value), len(sums[0]))
 
+    def split_sum(self, data, chunk_bytes):
+        """Each chunk names its index and all that the whole contains."""
+        sizes = [min(chunk_bytes, len(data) - start) for start in range(0, len(data), chunk_bytes)]
+        return [Blob(((index, len(sizes)), data.value), size) for index, size in enumerate(sizes)]
+
+    def merge_chunks(self, index, chunks):
+        position = chunks[0].value[0]
+        if position[0] != index or any(chunk.value[0] != position for chunk in chunks):
+            raise Violation("P1", f"the total at index {index} has the chunks {[item.value[0] for item in chunks]}")
+        return Blob((position, tuple(gradient for chunk in chunks for gradient in chunk.value[1])), len(chunks[0]))
+
+    def join_sum(self, chunks):
+        value = chunks[0].value[1]
+        if [chunk.value for chunk in chunks] != [((index, len(chunks)), value) for index in range(len(chunks))]:
+            raise Violation("P1", "the joined chunks are not those of one sum or version")
+        self.statistics["joins"] += 1
+        return Blob(value, sum(map(len, chunks)))
+
+    split_weights, join_weights = split_sum, join_sum
+
 
 def select_lead_limit(scenario, state):
     """The limit of a stage without trust rises and falls, and only that of an odd stage covers an outage."""

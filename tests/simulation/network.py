@@ -15,6 +15,7 @@ _BLOB_FIELDS = {
     messages.Backward: "gradient",
     messages.Contribution: "data",
     messages.Weights: "data",
+    messages.Chunk: "data",
 }
 _ENCODER = msgspec.msgpack.Encoder(enc_hook=lambda blob: b"")
 _DECODER = msgspec.msgpack.Decoder(messages.Message)

@@ -154,4 +154,9 @@ def draw_scenario(random):
     batch_count = min(batch_count, max(3, round(step_count)) * batches_per_step - random.randrange(batches_per_step))
     count = scenario.plan.first_microbatch + batch_count * batch_microbatches - random.randrange(batch_microbatches)
     has_standbys = scenario.plan.has_predictor(0) and random.random() < 0.8
-    return change_scenario(scenario, microbatch_count=count, has_standbys=has_standbys)
+    # A generator of its own keeps the seeds of the other jobs.
+    is_scattered = replica_count >= 3 and Random(count * stage_count).random() < 0.3
+    scatter_bytes_min = scenario.weights_bytes if is_scattered else None
+    return change_scenario(
+        scenario, microbatch_count=count, has_standbys=has_standbys, scatter_bytes_min=scatter_bytes_min
+    )

@@ -30,6 +30,25 @@ def test_vectors_and_statistics_are_summed(wire_dtype, size, row_counts):
     assert list(statistics) == [sum(row_counts) * factor for factor in range(8, 0, -1)]
 
 
+@pytest.mark.parametrize("wire_dtype", ["bfloat16", "float32"])
+@pytest.mark.parametrize("size", [1, 32, 1001])
+def test_sums_that_are_merged_in_chunks_equal_those_merged_whole(wire_dtype, size):
+    reducer, side_sums = PytorchReducer(wire_dtype), SideSums()
+    side_sums.ids = [5]
+    vectors = np.random.default_rng(0).standard_normal((3, size))
+    sums = [encode_sums(vector, 3, wire_dtype, side_sums.encode_sums()) for vector in vectors]
+    terms = zip(*(reducer.split_sum(item, 64) for item in sums), strict=True)
+    chunks = [reducer.merge_chunks(index, list(map(bytes, items))) for index, items in enumerate(terms)]
+    assert bytes(reducer.join_sum(chunks)) == bytes(reduce_sums(reducer, sums))
+    assert bytes(reducer.join_weights(reducer.split_weights(sums[0], 64))) == bytes(sums[0])
+
+
+def test_sum_without_a_vector_or_of_another_dtype_is_not_split():
+    reducer = FlatReducer("bfloat16")
+    assert not reducer.split_sum(encode_sums([], 0, "bfloat16"), 64)
+    assert not reducer.split_sum(encode_sums(range(100), 1, "float32"), 64)
+
+
 def test_bfloat16_sum_is_rounded_once():
     sums = [encode_sums([value], 1, "bfloat16") for value in (256, 0.5, 0.5, 0.5, 0.5)]
     assert decode_sums(reduce_sums(FlatReducer("bfloat16"), sums))[0].tolist() == [258]

@@ -26,6 +26,7 @@ class Context:
     member: Member
     host: Host
     open_link: Callable[[str], Link]  # also to `member.address`
+    open_scatter_link: Callable[[str], Link]  # for a subscription; see `scatter`
     witness: Witness = field(default_factory=Witness)
 
 

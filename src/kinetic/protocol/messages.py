@@ -46,7 +46,7 @@ class Route(_Message):
 
 
 class Cancel(_Message):
-    tickets: list[Index]
+    tickets: list[int]
 
 
 class Backward(_Message):
@@ -104,6 +104,7 @@ class Sync(_Message):
     is_store_silent: bool  # the leader's heartbeats do not reach the store
     parent: str  # the address to which the receiver subscribes: the leader, or a relay
     children: list[Index]  # of that relay, as indices into `routing`
+    reducers: list[Index] | None = None  # the fast followers, if the stage uses the reduce-scatter; see `scatter`
 
 
 class Assign(_Message):
@@ -201,6 +202,58 @@ class Receipt(_Message):
     byte_count: int
 
 
+class Source(Struct, frozen=True, array_like=True, gc=False):
+    """Names the chunks of one sum or version."""
+
+    address: str
+    created_at: float  # tells apart the processes that have had this address
+    number: int
+
+
+class Offer(_Message):
+    """Stands for `header` with its data, which the receiver pulls in chunks."""
+
+    header: Contribution | Weights
+    source: Source
+    byte_count: int
+    chunk_count: Index
+    reducers: list[str]  # of weights; the leader chooses those of a sum later
+
+
+class Release(_Message):
+    """Ends an `Offer`."""
+
+    source: Source
+    needs_data: bool  # the offer's sender then sends the whole message
+
+
+# An exchange: from a replica to another of its stage, which sends it chunks. `Cancel` ends requests.
+
+
+class OpenExchange(_Message):
+    stage: Index
+
+
+class ChunkRequest(_Message):
+    """Asks for the total of the `sources`' chunks at each of the `indices`."""
+
+    ticket: int
+    sources: list[Source]
+    indices: list[Index]
+    is_sum: bool  # no other replica will ask for the same
+
+
+class Chunk(_Message):
+    ticket: int
+    index: Index
+    data: bytes
+
+
+class ChunkFailure(_Message):
+    ticket: int
+    address: str  # of the replica that is unreachable, or no longer has its chunks
+
+
 # From a follower to its leader, on a link for each request.
 
 
@@ -233,6 +286,12 @@ Message = (
     | Weights
     | Refusal
     | Receipt
+    | Offer
+    | Release
+    | OpenExchange
+    | ChunkRequest
+    | Chunk
+    | ChunkFailure
     | WeightsRequest
     | WeightsReply
 )

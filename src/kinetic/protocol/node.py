@@ -16,6 +16,7 @@ from kinetic.protocol.messages import (
     Handover,
     Join,
     Message,
+    OpenExchange,
     OpenHop,
     Redirect,
     Report,
@@ -29,6 +30,7 @@ from kinetic.protocol.records import CommitRecord, Control, Member
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.replica.inbox import HopInbox, SourceInbox
 from kinetic.protocol.replica.replica import Replica
+from kinetic.protocol.scatter.links import Scatter, ScatterLink
 from kinetic.protocol.stage.early_joins import EarlyJoins
 from kinetic.protocol.stage.election import MISSED_HEARTBEAT_COUNT, STORE_SILENCE_TIMEOUTS, Election
 from kinetic.protocol.stage.leader import CreateOptimizer, Leader, ReadInitialState
@@ -52,12 +54,11 @@ class Node:
         model: StageModel,
         create_optimizer: CreateOptimizer,
         read_initial_state: ReadInitialState,
-        reducer: SumReducer | None = None,
+        reducer: SumReducer,
         spill: Spill | None = None,
     ) -> None:
-        """Only tree reduction needs `reducer`."""
-        self.context = context = Context(plan, stage, member, host, self._open_link)
-        self._host, self._reducer = host, reducer
+        self.context = context = Context(plan, stage, member, host, self._open_link, self._open_scatter_link)
+        self._host, self._scatter = host, Scatter(context, reducer)
         self.replica = Replica(context, model, spill)
         self.replica.history.is_leading = lambda: self.leader is not None
         self._create_leader = partial(
@@ -117,6 +118,8 @@ class Node:
         match message:
             case OpenHop() if isinstance(replica.inbox, HopInbox) and not replica.is_stranded:
                 replica.inbox.add_link(link)
+            case OpenExchange():
+                self._scatter.exchange.add_link(link)
             case WeightsRequest():
                 replica.history.answer_request(link, message)
             # A sole replica updates the model's buffers in sequence, so it admits no second one.
@@ -129,10 +132,10 @@ class Node:
                 self._early_joins.add_link(link, message)
             case Subscribe(is_relayed=False) if leader and leader.term == message.term:
                 leader.publisher.add_link(link)
-            case Subscribe(is_relayed=True) if self._reducer and self._sync and self._sync.term == message.term:
+            case Subscribe(is_relayed=True) if self._sync and self._sync.term == message.term:
                 if not self._relay or self._relay.is_closed:
-                    self._relay = Relay(self.context, self._sync, self._leader_address, self._reducer)
-                self._relay.publisher.add_link(link)
+                    self._relay = Relay(self.context, self._sync, self._leader_address, self._scatter)
+                self._relay.publisher.add_link(ScatterLink(self._scatter, link) if leader else link)
             case _:
                 link.close()
 
@@ -159,6 +162,7 @@ class Node:
         elif self._relay:
             self._relay.handle_tick()
         has_leader = sync or (self._election.successor and self._leader_link)  # A successor closes it if it fails.
+        self._scatter.gatherer.handle_tick()
         replica.handle_tick(
             is_leader_silent=not (sync or self._election.successor) or is_sync_overdue,
             is_leader_lost=not has_leader
@@ -232,6 +236,9 @@ class Node:
         link.peer.on_message = partial(self.accept_link, link.peer)
         return link
 
+    def _open_scatter_link(self, address: str) -> Link:
+        return ScatterLink(self._scatter, self._open_link(address))
+
     def _start_term(
         self, commit_record: CommitRecord, revision: int, offer: Handover | None, deposed: Member | None
     ) -> None:
@@ -258,7 +265,7 @@ class Node:
     def _close_leader(self) -> None:
         if self.leader:
             self.leader.close()
-            self.leader = None
+            self.leader = self._scatter.offered_weights = None
 
     def _follow_leader(self, term: int, address: str, successor: Member | None = None) -> None:
         if self._election.successor and term == self._leader_term and address != self._leader_address:
@@ -305,6 +312,7 @@ class Node:
                     self._relay = None
                 elif self._relay:
                     self._relay.handle_sync(message)
+                self._scatter.gatherer.handle_sync(message)
                 self._election.successor = None
                 self._election.record_sync(message)
                 replica.handle_sync(message, self._leader_address)

@@ -12,6 +12,7 @@ from kinetic.protocol.routing import ROUND_PHASES
 
 LAG_LEAD_FRACTION = 1 / 128  # of the job's remaining steps; see `Plan.get_lag_limit`
 ADVANCE_CUT_STEPS_MIN = 32  # between the cuts inside a backlog
+_CHUNK_COUNT_MIN = 8
 
 
 class Plan(Struct, frozen=True, kw_only=True, dict=True):
@@ -31,6 +32,7 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     tick_seconds_max: float | None = None
     workers_per_core: float = 1.0  # of a run on one machine
     reduction: Literal["leader", "tree"] = "leader"
+    scatter_bytes_min: int | None = None  # the size of the weights from which a stage uses `scatter` instead
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     has_standbys: bool = False
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
@@ -96,6 +98,10 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def tick_seconds(self) -> float:
         return min(self.commit_seconds / 2, self.heartbeat_seconds / 2, self.tick_seconds_max or math.inf)
+
+    @property
+    def chunk_bytes(self) -> int:
+        return (self.scatter_bytes_min or 0) // _CHUNK_COUNT_MIN
 
     def get_staleness_limit(self, step: int) -> int:
         """Return K, or less if too few steps follow `step` to learn from that many outstanding true gradients."""

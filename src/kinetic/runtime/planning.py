@@ -13,6 +13,7 @@ _COMMIT_SECONDS_MAX = 30.0
 _WORKER_COUNT_MAX = 4096
 _STALENESS_STEPS, _UNSAVED_STEPS = 2000, 1000
 _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4
+_SCATTER_REPLICAS_MIN, _SCATTER_BYTES_MIN = 4, 4 << 20  # journal/large-stages.md
 _TREE_REPLICAS_MIN = 8
 _ADVANCE_PIN_COUNT_MAX = 24
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
@@ -145,6 +146,7 @@ def create_plan(
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         tick_seconds_max=0.05 * time_scale if is_local else None,
         workers_per_core=_count_workers_per_core(config),
+        scatter_bytes_min=None if cluster.reduction or cluster.replicas < _SCATTER_REPLICAS_MIN else _SCATTER_BYTES_MIN,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         has_standbys=cluster.move_workers
         and config.training.rule == "synthetic"

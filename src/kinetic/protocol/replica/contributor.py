@@ -59,6 +59,7 @@ class Contributor:
         self._retired: dict[Subscription, str] = {}  # with their former parents, until no sum is pending on them
         self._term = 0
         self._leader_address = self._parent_address = ""
+        self._is_scattered = False  # the parent is a relay in the leader's process
         self._closed_at = self.received_at = float("-inf")  # the latter, of a sync or weights
         self._failing_since: float | None = None  # when the parent last failed, if no weights have come since
         self.version: Version | None = None  # the newest of the current term
@@ -127,7 +128,9 @@ class Contributor:
         if not self._subscription:
             self._claimed = [self._list_held_batches(kind) for kind in Kind]
             self._on_loss()
-        if message.parent != self._parent_address:
+        is_scattered = message.reducers is not None and self._is_remote()
+        if message.parent != self._parent_address or is_scattered != self._is_scattered:
+            self._is_scattered = is_scattered
             self._retired |= {self._subscription: self._parent_address} if self._subscription else {}
             self._subscription = self._failing_since = None
             self._parent_address, self._closed_at = message.parent, float("-inf")
@@ -273,15 +276,18 @@ class Contributor:
             return
         has_failed = self._failing_since is not None and now - self._failing_since > plan.failure_timeout_seconds
         address = self._leader_address if has_failed else self._parent_address
+        is_scattered = self._is_scattered and not has_failed
         subscription: Subscription = Subscription(
-            self._context.open_link(address),
+            (self._context.open_scatter_link if is_scattered else self._context.open_link)(address),
             plan.window_bytes,
             on_message=lambda message: self._handle_message(subscription, message),
             on_credit=self._send_pending_sums,
             on_close=lambda: self._handle_close(subscription),
         )
         self._subscription = subscription
-        subscription.link.send(Subscribe(self._context.stage, self._term, address != self._leader_address))
+        subscription.link.send(
+            Subscribe(self._context.stage, self._term, is_scattered or address != self._leader_address)
+        )
 
     def _handle_message(self, subscription: Subscription, message: Weights | Refusal) -> None:
         if isinstance(message, Refusal):

@@ -26,6 +26,7 @@ class WeightsHistory:
         self.is_leading: Callable[[], bool] = lambda: False
         self.allows_inexact_replays = False  # the leader copies it from its commit record
         self.claimed_term = 0  # the newest that this node has led
+        self.newest_bytes = 0  # the size of the newest version, under any rule
         self._weights: dict[int, Weights] = {}  # by `open_step`
         self._resident_steps: set[int] = set()  # the keys of `_weights` whose data is in memory
         self._version_bytes = self._term = self._first_step = 0
@@ -54,6 +55,7 @@ class WeightsHistory:
         return all(step in self._weights for step in steps)
 
     def add_weights(self, weights: Weights) -> None:
+        self.newest_bytes = len(weights.data)
         if self._plan.rule == "backprop" and weights.open_step >= self._first_step:
             self._weights[weights.open_step], self._version_bytes = weights, len(weights.data)
             self._resident_steps.add(weights.open_step)

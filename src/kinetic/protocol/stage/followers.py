@@ -75,6 +75,12 @@ class Followers:
         # A standby takes over the interval of the replica before it, so that most senders keep their receivers.
         self.members.sort(key=lambda other: (other.rank % plan.replica_count, other.rank))
 
+    def list_reducers(self) -> tuple[list[int], list[int]]:
+        """Return the indices of the followers other than the leader, and of those that no step would wait for."""
+        others = {index: item for index, item in enumerate(self.members) if item.report.member != self.leader}
+        fast = [index for index, item in others.items() if item.is_present and not (item.is_slow or item.is_retired)]
+        return list(others), fast
+
     def list_groups(self) -> list[list[int]]:
         """Return the groups of tree reduction, as indices of about sqrt(R) consecutive ranks. The first one relays.
 

@@ -124,7 +124,7 @@ class Leader:
         self._sync: Sync | None = None  # the newest
         self._sync_due_at = math.inf
         self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
-        self._has_unsaved_completion = self._has_unsynced_follower = False
+        self._has_unsaved_completion = self._has_unsynced_follower = self._is_scattered = False
         # Until they have joined, or for a failure timeout, their batches and disks do not count as lost.
         self._awaited_ids = {member.worker_id for member in commit_record.get_members() if not member.is_standby} - {
             commit_record.leader.worker_id
@@ -643,8 +643,11 @@ class Leader:
             parent=self._context.member.address,
             children=[],
         )
+        self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)
+        if self._is_scattered:
+            sync.children, sync.reducers = self.followers.list_reducers()
         syncs = [sync] * len(reports)
-        for group in self.followers.list_groups():
+        for group in () if self._is_scattered else self.followers.list_groups():
             for index in group:
                 syncs[index] = replace(sync, parent=reports[group[0]].member.address, children=group)
         for follower, message in zip(self.followers.members, syncs, strict=True):

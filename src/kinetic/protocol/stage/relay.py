@@ -1,10 +1,8 @@
 """Tree reduction: a replica that merges its group's sums for the leader, and passes the weights on to the group."""
 
-from functools import partial
-
-from kinetic.interfaces import SumReducer
 from kinetic.protocol.context import Context
 from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
+from kinetic.protocol.scatter.links import Scatter, is_remote_sum
 from kinetic.protocol.share_timer import ShareTimer
 from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 
@@ -12,9 +10,9 @@ from kinetic.protocol.subscription import Publisher, Subscription, count_bytes
 class Relay:
     """If its link to the leader closes, it closes its group's links, whose sums then count as lost."""
 
-    def __init__(self, context: Context, sync: Sync, leader_address: str, reducer: SumReducer) -> None:
-        self._plan, self._host, self._reducer = context.plan, context.host, reducer
-        self._stage, self._timer = context.stage, ShareTimer(context)
+    def __init__(self, context: Context, sync: Sync, leader_address: str, scatter: Scatter) -> None:
+        self._plan, self._host, self._scatter = context.plan, context.host, scatter
+        self._timer = ShareTimer(context)
         self.handle_sync(sync)
         self.publisher = Publisher(context.plan.window_bytes, self._handle_contribution)
         self._parent = Subscription(
@@ -86,7 +84,8 @@ class Relay:
     def _merge_sums(self, kind: Kind) -> None:
         parts: list[tuple[Subscription, Contribution]] = []
         batches: list[int] = []
-        pending, self._pending[kind], self._is_summing = self._pending[kind], [], True
+        pending = [item for item in self._pending[kind] if self._scatter.admit_sum(item[1].data)]
+        self._pending[kind], self._is_summing = [], bool(pending)
         for child, message in pending:
             # The leader would refuse a sum that repeats a batch, so the second copy goes separately.
             can_join = set(batches).isdisjoint(message.batches)
@@ -94,11 +93,17 @@ class Relay:
                 can_join &= len(batches) + len(message.batches) <= self._plan.batches_per_step
             (parts if can_join else self._pending[kind]).append((child, message))
             batches += message.batches if can_join else ()
-        messages = [message for _, message in parts]
+        messages = sorted((message for _, message in parts), key=lambda message: not is_remote_sum(message.data))
+        batches = [batch for message in messages for batch in message.batches]
         self._is_due[kind] = bool(self._pending[kind])
 
-        def send_sum(data: bytes) -> None:
+        def send_sum(data: bytes | None) -> None:
             self._is_summing = False
+            if self.is_closed:
+                return
+            if data is None:
+                self._pending[kind], self._is_due[kind] = parts + self._pending[kind], True
+                return
             for child, message in parts:
                 child.return_credit(count_bytes(message))
             steps = [step for message in messages for step in message.steps]
@@ -107,6 +112,5 @@ class Relay:
             buffer_bytes = max(message.buffer_bytes for message in messages)
             self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
 
-        sums = [message.data for message in messages]
-        label = "merge sums", self._stage, min(batches, default=0)
-        self._host.run_step(partial(self._reducer.merge_sums, sums, is_feedback=kind != Kind.UPDATE), send_sum, label)
+        if sums := [message.data for message in messages]:
+            self._scatter.merge_sums(sums, min(batches), send_sum, is_feedback=kind != Kind.UPDATE)

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from kinetic.protocol.host import JobLabel
-from kinetic.protocol.messages import Backward, Contribution, Forward, Weights
+from kinetic.protocol.messages import Backward, Chunk, Contribution, Forward, Weights
 from kinetic.protocol.node import Node
 from kinetic.runtime.network.links import SocketLink
 from kinetic.runtime.network.network import Network
@@ -79,6 +79,8 @@ class Tracer:
                 name, index, data = "gradient", message.ticket, message.gradient
             case Contribution():
                 name, index, data = f"{message.kind.name.lower()} sum", min(message.batches, default=0), message.data
+            case Chunk():
+                name, index, data = "chunk", message.index, message.data
             case Weights():
                 name, index, data = "weights", message.step, message.data
             case _:
