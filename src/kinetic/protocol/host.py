@@ -115,7 +115,7 @@ class Host(StoreHost, Protocol):
 
     @property
     def competing_seconds(self) -> float:
-        """The processor time so far of the thread of `run_step`, if it can take a core or the lock from a pass."""
+        """The part of `pass_clock` that shows no slow device, such as the processor time of `run_step`'s thread."""
 
     @property
     def overhead_seconds(self) -> float:

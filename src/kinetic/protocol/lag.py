@@ -21,7 +21,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import LAG_SLOWDOWN
 
 _RECOVERY_SLOWDOWN = 1.5
-_STALL_SLOWDOWN = 0.9 * LAG_SLOWDOWN  # The start of a stall is not observed, so the measured share is too low.
+_STALL_DISCOUNT = 0.4  # from `LAG_SLOWDOWN`, since the start of a stall is not observed
 _CONTENTION_SLACK = 0.25  # which interrupts and a hypervisor cause on a quiet machine too
 _THRESHOLD_SECONDS_MIN = 0.008  # of delay beyond the tolerated share
 _WINDOW_SECONDS_MIN = 0.03
@@ -140,11 +140,12 @@ class LagDetector:
                 window = min(
                     max(window * self._backoff, test.longest_delay_seconds, age_seconds), self._timeout_seconds
                 )
-            test.test_recovery(now, seconds, stall_seconds, _RECOVERY_SLOWDOWN * contention, window)
+            slowdown = _RECOVERY_SLOWDOWN * contention - _STALL_DISCOUNT / 2
+            test.test_recovery(now, seconds, stall_seconds, slowdown, window)
         elif contention < math.inf:
             # The tolerated share already grows with the contention.
             threshold = max(self.noise_seconds / math.sqrt(contention), self._pass_seconds / 4)
-            test.test_onset(now, seconds, stall_seconds, _STALL_SLOWDOWN * contention, threshold)
+            test.test_onset(now, seconds, stall_seconds, LAG_SLOWDOWN * contention - _STALL_DISCOUNT, threshold)
         if self._passes.is_slow:  # Without passes, only a trial can show that a GPU has recovered.
             hold_seconds = max(self._timeout_seconds / 2, 4 * self._passes.slowdown * self._pass_seconds)
             if now - self._passes.failed_at > hold_seconds * self._backoff:

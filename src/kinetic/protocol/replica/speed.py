@@ -24,7 +24,7 @@ _LONGEST_PASS_STEPS = 100  # the time constant with which a long pass is forgott
 _OVERDUE_PASS_COUNT = 4
 _PRIOR_PASSES = 4  # usual ones that count with the recent passes, so that a single one does not set the capacity
 _HANDICAP_MIN = 3.0  # A leader's passes compete with its optimizer, and the replicas' batches differ.
-_EARLY_PASSES, _SETTLED_PASSES = 5, 16
+_REFERENCE_PASSES, _EARLY_PASSES, _SETTLED_PASSES = 3, 5, 16
 
 
 class _PassTimes:
@@ -35,6 +35,10 @@ class _PassTimes:
         self._histogram: Counter[int] = Counter()
         self._early_seconds = 0.0  # the longest of the first few
         self._counted = 0  # `count` when `usual_seconds` was computed
+
+    @property
+    def is_reference(self) -> bool:
+        return self.count >= _REFERENCE_PASSES
 
     @property
     def reference_seconds(self) -> float:
@@ -112,7 +116,7 @@ class SpeedMeter:
         times, work_seconds = self._times[kind, size_bin], self._host.pass_clock - self._started_clock
         # Replays are rare, so most may have run under lag. They take no longer than a whole pass.
         whole = self._times.get(("forward", size_bin)) if kind == "replay" else None
-        if references := [item.reference_seconds for item in (times, whole) if item and item.count]:
+        if references := [item.reference_seconds for item in (times, whole) if item and item.is_reference]:
             usual_seconds = min(references) / self._compute_handicap()
             own_seconds = max(min(work_seconds, usual_seconds), self._measure_own_seconds())
             self._detector.record_pass(self._host.now, own_seconds, usual_seconds)

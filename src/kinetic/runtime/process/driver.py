@@ -106,7 +106,8 @@ class Driver(ServiceHost):
 
     @property
     def competing_seconds(self) -> float:
-        return self._step_thread.read_processor_seconds() if self._step_thread else 0.0
+        """A brief pass uses no device, and its processor time varies with the caches. So none of it is evidence."""
+        return self._step_thread.read_processor_seconds() if self._step_thread else self.pass_clock
 
     @property
     def overhead_seconds(self) -> float:
