@@ -242,6 +242,7 @@ class Node:
     def _start_term(
         self, commit_record: CommitRecord, revision: int, offer: Handover | None, deposed: Member | None
     ) -> None:
+        self._end_term("this node has claimed a later one")
         self.leader = leader = self._create_leader(commit_record, revision, offer=offer, deposed=deposed)
         self.replica.history.claimed_term = commit_record.term
         if commit_record.term == self._transferred_term + 1:  # The successor has not claimed it.
