@@ -2,10 +2,11 @@
 
 import gc
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
-from kinetic.protocol.messages import Chunk, ChunkRequest, Contribution, Source, Weights
+from kinetic.protocol.messages import Chunk, ChunkRequest, Contribution, Source, Subscribe, Weights
 from kinetic.protocol.scatter.exchange import Exchange
 from tests.simulation.model import Blob, FakeReducer, Violation
 from tests.simulation.progress import run_until
@@ -150,3 +151,11 @@ def test_checkers_report_a_reducer_that_omits_a_source(monkeypatch):
     monkeypatch.setattr(Exchange, "_start_stripe", omit_source)
     with pytest.raises(Violation, match="joined chunks"):
         start_training()
+
+
+def test_replica_that_does_not_lead_refuses_a_subscription_with_offers():
+    """A leader that has just left its term still has that term's sync."""
+    cluster, _ = start_training()
+    node, link = cluster.find_machine(0, is_leader=False).process.hosts[0].node, Mock()
+    node.accept_link(link, Subscribe(0, 1, is_relayed=True, is_scattered=True))
+    link.close.assert_called_once()

@@ -166,6 +166,7 @@ class Subscribe(_Message):
     stage: Index
     term: int
     is_relayed: bool  # the receiver acts as a relay, not as the leader
+    is_scattered: bool = False  # that relay is in the leader's process, and both ends may send an `Offer`
 
 
 class Contribution(_Message):

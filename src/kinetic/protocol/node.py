@@ -132,10 +132,12 @@ class Node:
                 self._early_joins.add_link(link, message)
             case Subscribe(is_relayed=False) if leader and leader.term == message.term:
                 leader.publisher.add_link(link)
+            case Subscribe(is_scattered=True) if not (leader and leader.term == message.term):
+                link.close()
             case Subscribe(is_relayed=True) if self._sync and self._sync.term == message.term:
                 if not self._relay or self._relay.is_closed:
                     self._relay = Relay(self.context, self._sync, self._leader_address, self._scatter)
-                self._relay.publisher.add_link(ScatterLink(self._scatter, link) if leader else link)
+                self._relay.publisher.add_link(ScatterLink(self._scatter, link) if message.is_scattered else link)
             case _:
                 link.close()
 

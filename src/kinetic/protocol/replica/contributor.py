@@ -285,9 +285,8 @@ class Contributor:
             on_close=lambda: self._handle_close(subscription),
         )
         self._subscription = subscription
-        subscription.link.send(
-            Subscribe(self._context.stage, self._term, is_scattered or address != self._leader_address)
-        )
+        is_relayed = is_scattered or address != self._leader_address
+        subscription.link.send(Subscribe(self._context.stage, self._term, is_relayed, is_scattered))
 
     def _handle_message(self, subscription: Subscription, message: Weights | Refusal) -> None:
         if isinstance(message, Refusal):
