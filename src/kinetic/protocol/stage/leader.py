@@ -470,6 +470,7 @@ class Leader:
             self._host.log_event(f"recomputing the weights from step {state.step} to saved step {self.saved_step}")
         else:
             self._host.log_event(f"leading term {self.term} from step {state.step}")
+        self._update_routing()  # With the ledger, it can take batches from stalled followers.
         self._send_syncs()
         record = self._writer.confirmed
         is_commit_due = not record.commit or 2 * record.count_uncommitted_terms() > UNCOMMITTED_TERMS_MAX
