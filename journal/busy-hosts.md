@@ -44,6 +44,9 @@ weights for any optimizer, so it is the one rule under lag. Overlap remains a ga
 - A new relay has no step time yet. With an infinite default it held one sum for a failure timeout, since the rest of its group had gone through its predecessor.
 - A pass counted as stalled once it had lasted a usual batch. In a stage whose replicas were all slow, that moved batches between equally slow replicas.
   It is now compared with the fastest replica's present time.
+- Spreading a slow stage over more standbys lowered 12 x 2 from 90% to 66%. **Wrong guess:** `ShareTimer`. A link's credit follows each step's share, so with
+  shares of 2 and 1 it fell below the batches whose acknowledgement was deferred to a tick, and the sender waited for that tick. A batch now waits for credit only if
+  an acknowledgement has been requested, which gave 85%.
 
 ## The floor of 20 replicas
 

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from kinetic.protocol.stage.divider import Divider
 from tests.simulation.busy_hosts import CASES, start_cluster
 from tests.simulation.runs import await_checkpoint, check_audit
 
@@ -80,3 +81,17 @@ def test_others_run_the_batches_of_a_frozen_host_and_a_checkpoint_stays_exact(ca
     await_checkpoint(cluster)
     assert not cluster.statistics["missed cuts"]
     check_audit(cluster)
+
+
+@pytest.mark.parametrize("counts", [[10, 6], [6, 10], [13, 3], [11, 5]])
+def test_shares_that_vary_by_step_do_not_wait_for_a_tick(monkeypatch, counts):
+    """A link's credit follows the step's share, so it can fall below the batches whose acknowledgement is deferred."""
+    divide_cycle = Divider.divide_cycle
+
+    def divide_unevenly(divider, followers, active):
+        is_last = len(followers) == 2 and followers[0].report.member.address == "s1r0"
+        return counts if is_last else divide_cycle(divider, followers, active)
+
+    monkeypatch.setattr(Divider, "divide_cycle", divide_unevenly)
+    cluster = start_cluster(2, 2, **CASES["exact steps"])
+    assert find_longest_gap(record_step_times(cluster, 2)) < 0.03

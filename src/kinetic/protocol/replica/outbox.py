@@ -35,6 +35,7 @@ class _Receiver:
     route: Route | None = None  # None until it is ready
     attempts: dict[int, Attempt] = field(default_factory=dict)  # by ticket
     unaccepted: dict[int, int] = field(default_factory=dict)  # steps by ticket
+    credit_ticket: int = -1  # of the newest batch with `needs_credit`
     gradient_bytes: int = 0  # received since the last receipt
 
     @property
@@ -278,13 +279,16 @@ class Outbox:
                 receiver, share = self._select_substitute(routing), 1
             credit = window_steps * min(share, self._share_max)
             # A lost batch passes an inbox that is full of later steps, which cannot run before it.
-            if len(receiver.unaccepted) >= credit and attempt.step >= min(receiver.unaccepted.values()):
+            # The credit falls with the share, so a batch waits only if an acknowledgement is certain to follow.
+            is_full = len(receiver.unaccepted) >= credit and receiver.credit_ticket in receiver.unaccepted
+            if is_full and attempt.step >= min(receiver.unaccepted.values()):
                 break
             heapq.heappop(queue)
             attempt.receiver, receiver.attempts[attempt.ticket] = receiver, attempt
             receiver.unaccepted[attempt.ticket] = attempt.step
             needs_credit = 2 * len(receiver.unaccepted) > credit
             needs_credit |= 2 * (attempt.step - self._accepted_step) > window_steps
+            receiver.credit_ticket = attempt.ticket if needs_credit else receiver.credit_ticket
             receiver.link.send(
                 Forward(attempt.ticket, attempt.batch, attempt.cuts, share, needs_credit, attempt.output)
             )
