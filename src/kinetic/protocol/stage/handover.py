@@ -87,12 +87,14 @@ class HandoverCoordinator:
         return follower is self.successor
 
     def _select_successor(self) -> Follower | None:
+        """A slow replica prefers a standby, since the stage's other replicas often turn out to be slow too."""
+        prefers_standby = not (self._context.member.is_standby or self.is_exiting)
         return max(
             (item for item in self._followers.list_others() if item.report.member.can_lead and item.has_joined),
             key=lambda item: (
                 _is_fit(item),
                 item.is_present and not item.report.load.is_leaving,
-                not item.report.member.is_standby,
+                item.report.member.is_standby == prefers_standby,
                 item.report.time_share,
                 item.report.capacity,
             ),

@@ -9,6 +9,7 @@ from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.pool import OFFERED_SHARE_MIN
 
 _OWN_SHARE_MIN = 0.1
+_DISPLACED_SHARE = 0.5  # of a standby's work; the rest fills the time in which the own stage waits for weights
 # A process that keeps becoming slow while its standbys work may be overloaded by them, so it withholds its time.
 _OVERLOAD_HALF_LIFE_TIMEOUTS, _WITHHELD_TIMEOUTS_MAX = 16, 64
 _UTILIZATION_TIMEOUTS = 8  # the time constant with which the peak of the utilization is forgotten
@@ -130,4 +131,4 @@ class NodeGroup:
         for node, load in zip(standbys, loads, strict=True):
             node.set_time_share(round(min(share_max, offered_share / (1 + total_load - load)), 2))
         if self.home:
-            self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - offered_share * total_load), 2))
+            self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - _DISPLACED_SHARE * offered_share * total_load), 2))
