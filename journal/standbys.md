@@ -1,0 +1,58 @@
+# Standbys
+
+## Problem
+
+One stage that is 4x slow takes 3% of a 24-stage job's capacity, and made it 3.4 times as long. [Lending](lending.md) could not help
+with one replica. With more, a loan needed a broker's decision, a model build and new links, so it arrived seconds after the lag had
+begun. A machine that left a one-replica chain stalled it until a spare had taken its slot and built its model.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who decides | Each leader, from its standbys' offers. A process lowers its offers as it takes work. | The broker: one more hop, and a lookup in the store. Two leaders can now choose the same host at once; the lower offers then move one away. |
+| An idle standby | Outside the routing table and the commit record's replicas, with no subscription | The prototype listed it as a replica without batches. That doubles each sync and record at 20 replicas, and a late batch deadlocked an idle replica without weights. |
+| Placement | A function of the slot, and one read of the candidates' records for their failure domains | A coordinated assignment, which would have to follow every restart. A zone preference is one more key in `select_stages`. |
+| When to build | At the start, within a budget of time | On demand, which was lending's delay. |
+| A spare that gets a slot | Saves, hands over and restarts | Turning its standby into the slot's replica in place: a member's identity would change within a term, and the other standbys' memory would stay. |
+| Buffers that passes change, with one replica | No standbys | The only replica continues from its own passes, so a standby's first passes would start from older values. |
+
+## Measurements
+
+Seconds for a fixed number of frames of the depth task, 32 cores, 4x lag by signals, single runs. The host was shared, and equal runs
+differed by up to 10%. Every run passed the audit.
+
+The first version, 7cf4b03, with each change by itself:
+
+| Shape and lag | No lag | With lag | Change |
+|---|---|---|---|
+| 24 x 1, moving | 13.4 (12.2 without standbys) | 23.1 | The standby sheds: 21.4, with a loss of 0.372 instead of 0.368. A spare: 15.3. |
+| 24 x 1, one stage always slow; heavy-tailed | 13.4 | 25.4; 27.4 | |
+| 12 x 2, one stage always slow | 10.4 | 15.0 | Four hosts instead of two: 11.5. Shedding instead: 13.0, so it is used only with one replica. |
+| 6 x 4, one stage always slow | 8.1 | 9.8 | Eight hosts instead of four: 9.6 |
+
+On 7fb1569, whose step is faster, and whose detector still gave built-in stages about 50 false verdicts a run:
+
+| Shape and lag | No lag | With lag | Change |
+|---|---|---|---|
+| 24 x 1, moving | 9.7 (9.3 without standbys) | 17.7 | A spare: 11.1 |
+| 24 x 1, one stage always slow; heavy-tailed | 9.7 | 15.9; 21.3 | The loss was 0.39 instead of 0.36 while both stages of each shared process shed, so now only the standby does. |
+| 12 x 2, moving | 10.0 | 14.7 | A slow leader prefers a standby: 14.4. Its host's stage also gives up only half as much: 13.3. |
+| 6 x 4, moving | 11.3, an outlier with a gap of 0.36 s | 13.5 | The same two changes: 12.3 and 10.9 |
+| 12 x 2; 6 x 4, one stage always slow | | 13.6; 9.4 | |
+
+The last stage's 23 idle standbys raised its processor use from 51% to 59%, including their builds.
+
+## Wrong guesses and failures
+
+- Two hosts for two replicas looked sufficient, since workers are about 60% busy. Each host's own stage then moved all its batches to its other replica, and became the bottleneck.
+- Activating no more standbys than a step has batches cut a simulated stage with overlap from 75 to 25 steps a second, because its replicas take turns.
+- The first version dropped lending's help for a stage that is always slower than the others. The new comparison with "the following stages" then took the stage before the last for a bottleneck, since with four replicas a leader polls only the last.
+- A leader that had just handed over refused the term's return for two failure timeouts, which stopped its stage for 2.7 s.
+- With three PyTorch stages on loaded cores, each host became slow under the stages that it took, and they moved on together: 173 handovers in 69 s. Withholding a host's time after repeated overloads left 52 in 43 s, with lag that moved every 2 s.
+- Many cluster tests stop a stage and wait for a limit to bind. Standbys took the stage over, so those tests now turn them off.
+
+## Not done
+
+With one batch a step, a stage cannot be spread: its passes and its optimizer form one sequence. So without a spare the chain runs at the
+rate of a process that serves two stages. Rotating the stage among hosts that catch up in turn would need open windows, and was not tried.
