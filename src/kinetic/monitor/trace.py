@@ -129,8 +129,11 @@ def _collect_events(run: Run, seconds: float) -> tuple[list[_Worker], float]:
 
 
 def _convert_events(workers: list[_Worker], started_at: float) -> Iterator[dict[str, Any]]:
+    # A worker may start recording early, because uvloop's timers count whole milliseconds.
+    started_at = min([started_at, *(event.started_at for worker in workers for event in worker.events)])
+
     def to_microseconds(seconds: float) -> float:
-        return round(1e6 * max(0.0, seconds - started_at), 1)
+        return round(1e6 * (seconds - started_at), 1)
 
     names = {worker.record.member.address: worker.name for worker in workers}
     sent: dict[tuple[object, ...], deque[TraceEvent]] = defaultdict(deque)
