@@ -47,6 +47,10 @@ weights for any optimizer, so it is the one rule under lag. Overlap remains a ga
 - Spreading a slow stage over more standbys lowered 12 x 2 from 90% to 66%. **Wrong guess:** `ShareTimer`. A link's credit follows each step's share, so with
   shares of 2 and 1 it fell below the batches whose acknowledgement was deferred to a tick, and the sender waited for that tick. A batch now waits for credit only if
   an acknowledgement has been requested, which gave 85%.
+- With the leader's control links delayed, every follower counted as frozen in turn, and restarts rose by half. No verdict now names more than a third of a stage at once.
+
+With the credit fix, `--leaders --standbys --seconds 6` gives, for overlap, exact steps and `backprop`: 92%, 91% and 92% at 6 x 20 with five busy hosts; 89%, 89% and 95% at 6 x 4
+with one; 80%, 85% and 98% at 12 x 2 with one. These shares of the lag-free rate have not been confirmed on workers with a core each.
 
 ## The floor of 20 replicas
 

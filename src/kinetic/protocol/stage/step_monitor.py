@@ -14,6 +14,7 @@ from kinetic.protocol.stage.followers import Follower
 
 _TIMED_STEP_COUNT = 9
 _LATE_STEP_RATIO = 2
+_UNRESPONSIVE_SHARE_MAX = 1 / 3  # of the stage's replicas, at one time
 _NOISE_RATIO, _PASS_RATIO = 4, 2  # a pass may hold the interpreter lock
 
 
@@ -35,9 +36,7 @@ class StepMonitor:
             # If this process has stalled, the answers may be waiting in its sockets.
             is_delayed = now - self._verdict_at > self._host.detector.noise_seconds
             self._verdict_at = now + self._host.detector.noise_seconds if is_delayed else math.inf
-            for follower in () if is_delayed else followers:
-                has_changed |= follower.is_asked and not follower.is_unresponsive
-                follower.is_unresponsive = follower.is_asked
+            has_changed = not is_delayed and _mark_unresponsive(followers)
         elif now >= self._request_at and self._verdict_at == math.inf:
             self._request_reports(followers)
         self._alarm.wake_by(self._request_at if self._verdict_at == math.inf else self._verdict_at)
@@ -56,3 +55,13 @@ class StepMonitor:
                 follower.is_asked = True
                 follower.link.send(ReportRequest())
         self._verdict_at = now + seconds
+
+
+def _mark_unresponsive(followers: list[Follower]) -> bool:
+    """Return whether any is new. If many have not answered, the leader's own links are the likelier cause."""
+    late = [item for item in followers if item.is_asked and not item.is_unresponsive]
+    if len(late) > max(1, _UNRESPONSIVE_SHARE_MAX * len(followers)):
+        return False
+    for follower in late:
+        follower.is_unresponsive = True
+    return bool(late)
