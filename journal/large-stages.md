@@ -1,0 +1,123 @@
+# Stages of real size
+
+**Problem.** A stage of 21 million parameters has 44 MB of weights (W). With 20 replicas its leader moved 9 or more copies
+a step, and a commit added 40 W. Unless a section says otherwise, figures are from a 32-core AMD EPYC (Zen 5) virtual machine at a
+load of 60 to 75, so processor times and byte counts are usable, and wall times are not.
+
+## The reduce-scatter
+
+The sharded reduction of 0.2.0 ([reduction.md](reduction.md)) had its own ledger decisions, rounds and timeouts. This one has no
+ledger logic: all followers form one group, whose ordinary relay runs in the leader's process, and only the relay's
+`merge_sums` is distributed. One request serves both directions: "send me the total of these sources' chunks at these
+indices". For sums the sources are the senders. For weights the only source is the leader, and the reducer is a cache.
+
+| Choice | Reason |
+|---|---|
+| Pull, not push | A reducer needs no state of the round, and gets no chunk that it has not asked for. It costs a round trip. |
+| Offers stay with their senders until the total has arrived | A failed round changes nothing, and is tried again without the suspects. |
+| A source's name includes its process's start time | A counter alone would let a restarted process serve another sum under an old name. |
+| The leader's syncs name the fast followers | The stall verdicts already exist. The fixed timeout, which broke the 0.2.0 design on congested links, is only the last resort. |
+
+Simulator, 2 stages, one batch a replica and step, passes of 12 ms, no commits. Each cell is the seconds of a step, and the copies that the
+first stage's leader sends and receives in it. One run each.
+
+| Replicas | W (MB) | Link (MB/s), round trip (ms) | Leader | Tree | Reduce-scatter |
+|---|---|---|---|---|---|
+| 3 | 44 | 1,250, 0.4 | 0.075; 2, 2 | 0.074; 2, 2 | 0.065; 1, 1.3 |
+| 4 | 44 | 1,250, 0.4 | 0.123; 3, 3 | 0.100; 2, 2.3 | 0.085; 1, 1.5 |
+| 9 | 44 | 1,250, 0.4 | 0.302; 8, 8 | 0.237; 3.1, 6.4 | 0.089; 1, 1.5 |
+| 20 | 11 | 310, 0.4 | 0.669; 19, 19 | 0.334; 3.9, 7.8 | 0.134; 1, 1.5 |
+| 4 | 4.4 | 1,250, 0.4 | 0.024; 3, 4.5 | 0.024; 2, 3.2 | 0.024; 1, 1.3 |
+| 9 | 4.4 | 1,250, 0.4 | 0.036; 8, 9.5 | 0.027; 3, 4.7 | 0.024; 1, 1.1 |
+| 9, `backprop` | 4.4 | 1,250, 0.4 | 0.091; 8, 7.8 | 0.071; 3, 3.1 | 0.057; 1, 1 |
+| 9, passes of 50 ms | 4.4 | 125, 30 | 0.315; 8, 8 | 0.235; 3, 5.4 | 0.189; 1, 1 |
+| 9 | 4.4 | 1,250, 30 | **0.044**; 8, 8.8 | 0.057; 3.1, 4.7 | 0.099; 1, 1 |
+
+It starts at 4 replicas, since 3 gain 13% at best and the simulator does not charge for handling a message. The last row is its cost: where a round
+trip is far longer than one transfer, it loses. The choice ignores the round trip so far.
+
+With two of nine replicas 10 times slower, and another two every 3 s, two seeds made 3.1 and 3.4 steps a second against the tree's 2.9 and 2.8.
+Without lag they made 8.5 against 4.0 and 4.3, so lag removes most of the gain.
+
+What remains:
+- After a change of the routing table, a step's updates often form two rounds. A 2 x 12 job with passes of 50 ms sent 1 copy and received 2.07.
+- A commit shares the leader's link with one connection for each reducer. On saturated links, 8 replicas made 28 steps in 4 s without a commit,
+  while the tree's commits kept up.
+
+Random seeds found two faults of the first version. A merged sum listed its batches in another order than that of the additions (6 of the first
+100 seeds or so), and a round that failed after its term returned its sums to the closed relay, which kept them (2 of 350). Of the next 1,000 seeds
+with a reduce-scatter, two failed for other causes: a checker counted a slowed replica's stall as false, and a node kept its earlier term when it claimed another.
+
+A third fault appeared in other seeds: a leader that had just left its term accepted a subscription as a tree's relay, and crashed on its first offer.
+The subscription now says which kind it is. One of 1,000 further seeds then failed (701285: a window stayed closed too long in front of a slowed stage). It
+passes on a later commit, and its cause was not found.
+
+**No step time was measured in real processes.** On 32 quiet cores, `large_job --width 512 --replicas 9 --steps 60 --frames 128` exceeded its limit of 45 s,
+with start-up and evaluations, in three runs each with the tree and with the reduce-scatter.
+
+## Commits in a chain
+
+| Option | Result |
+|---|---|
+| The second disk starts when the first has finished | Not built: it doubles the commit's duration. |
+| The first disk stops forwarding if its own writes are slow | Not built: it cannot see that its own link is slow. |
+| Race each late chunk against the leader | Not built: it needs a window of requests that can be discarded. |
+| One deadline, twice a direct copy's usual time, and then the rest from the leader | Chosen. It covers every kind of slow peer, at about the time at which the committer asks another disk. |
+
+With two remote disks the leader sends 1.0 files instead of 2 (`test_large_commit_leaves_the_leader_once`). A process's first commit has no
+usual time, so it goes to each disk directly. The time gained on a limited link was not measured.
+
+## Links
+
+`python -m benchmarks.link_throughput` on 32 quiet cores, three alternating runs, in GB/s:
+
+| Transport | Plain | TLS | TLS, processor s/GB at the sender and the receiver |
+|---|---|---|---|
+| uvloop | 2.24, 2.26, 2.01 | 0.95, 0.93, 0.85 | 0.92, 1.06 |
+| aiofastnet 1.2.0 | 2.29, 1.90, 1.88 | 1.12, 1.11, 1.02 | 0.84, 0.86 |
+
+The target of 1.5 was missed, and aiofastnet was not adopted for its 19%. It holds the interpreter lock while it encrypts, messages up to 131 kB were no
+cheaper, it refuses an empty `server_hostname`, and one link test failed with an error that it reported to the event loop.
+
+Each end already uses a whole core, so more connections on one event loop cannot help. OpenSSL 3.0 encrypts 3.8 GB/s here, which with the plain link's cost
+bounds one core at about 1.5 GB/s. Links on threads of their own are the remaining option, and were not built.
+
+## Threads
+
+OpenMP's threads spin by default. On three contended cores, a pass of 40 small layers took 1.3 ms with one thread and 501 ms with two, or 3.5 ms with
+`OMP_WAIT_POLICY=PASSIVE`, which workers now have. On quiet cores, a bare forward and backward pass of the 21-million stage on 512 frames took
+0.84, 0.44, 0.35 and 0.25 s with 1, 2, 4 and 8 threads (medians of three runs; the worst were 0.86, 0.62, 0.49 and 0.25).
+
+## Whitening
+
+The low-rank transforms of the two axes took seven sweeps over a matrix, with products of rank 16 that BLAS packs at a loss: `X V` took 16 ms for 21 million
+values, and 5 ms with the compiled kernel. As one update of rank 32, in blocks of rows, they take two sweeps. Processor ms a step, mean of 12, one run each:
+
+| Matrices | Before | After |
+|---|---|---|
+| 20 of 1,024 x 1,024 | 168 | 129 |
+| 10 of 4,096 x 512 | 210 | 139 |
+| 10 of 512 x 4,096 | 175 | 131 |
+| One of 32,000 x 640 | 360 | 136 |
+
+The mathematics is unchanged, and a test compares the paths to 1e-5. The norm of the result also follows from the small factors, which would save a sweep. That was
+not used, because it cancels in float32 just when a step lies in the attenuated directions. The covariance samples of every fourth step still use BLAS.
+
+## Memory
+
+`python -m benchmarks.quality.large_job`, 3 x 2, one run each. Median (peak) copies of a stage in float32 above an idle worker:
+
+| Stage | Leader before | Leader after | Follower before | Follower after |
+|---|---|---|---|---|
+| First | 18.5 (20.0) | 18.4 (22.1) | 9.3 (9.3) | 8.3 (10.9) |
+| Middle | 17.3 (18.3) | 17.2 (19.8) | 8.1 (8.6) | 7.2 (8.7) |
+| Last | 12.7 (13.1) | 12.6 to 13.1 (15.0) | 7.1 (7.1) | 6.2 to 7.6 (8.1) |
+
+The only change is that a follower releases its initial weights. The second run had a change of leader in the last stage, and its higher peaks were not explained.
+
+The targets of 9 and 4 were missed. A leader's saved state alone is 7.9 copies, or 9.9 with interim gradients: the weights, two moments, the whitening's mean, the
+waiting gradients, two vectors for each filter, and half a copy of look-ahead. Fewer needs another rule or 16-bit state, whose effect on the loss is unmeasured. A follower
+has the module, two sums, autograd's gradients, and half a copy for each version and pending sum.
+
+- Keeping autograd's tensors as a sum's first term would save a copy. It was not built: a custom backward function that reuses its buffer would corrupt the sum.
+- Freeing a sum once it is taken does not lower the peak, because a pass needs it together with autograd's gradients.
