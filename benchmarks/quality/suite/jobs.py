@@ -39,6 +39,7 @@ def create_config(options: Options, directory: Path) -> api.JobConfig:
         "data.microbatch_frames": task.step_frames // task.replicas,
         "data.class_count": 128 if task.model == "transformer" else None,
         "cluster.replicas": task.replicas,
+        "cluster.move_workers": "false" if "outage" in options.get("lag", "") else None,  # or standbys would end it
         "training.microbatches_per_step": task.replicas,
         "training.total_frames": task.step_frames * round(task.step_count * float(options.get("length", 1))),
         "training.learning_rate": task.learning_rate,
