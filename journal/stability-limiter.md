@@ -75,7 +75,7 @@ The rule had been tuned at widths of up to 192, and v can be as large as the wid
 | P only after the optimizer | 0.054 | |
 | P only before it | 0.017 | 0.74, 1.10, 1.18 |
 | v at most 32 | 0.038 | 0.44, 0.59, 0.64 |
-| v at most 8 | 0.013; held-out 3.712 | 0.53, 0.69, 0.84 |
+| v at most 8 | 0.013; held-out 3.712, and 3.734 with a delay of 2 | 0.53, 0.69, 0.84 |
 
 The limit of 8 costs models from random weights a fifth, so only pretrained ones have it. A better signal would be the autocorrelation of the gradient along each direction,
 which tells a persistent noisy gradient from an oscillation. It was not tried.
