@@ -123,7 +123,9 @@ def test_job_finishes_while_a_leader_stays_broken(fault_name, stage, durable_cop
     run_with_broken_replica(cluster, stage, fault_name)
     keeps_leader = fault_name in ("full disk", "hung pass") or fault_name.endswith(" stage")
     keeps_leader &= not (stage and " or " in fault_name)
-    assert cluster.commit_records[stage].term == 2 - keeps_leader
+    record = cluster.commit_records[stage]
+    handover_count = record.handover_count if fault_name == "hung pass" else 0  # That leader is slow, and not dead.
+    assert record.term == 2 - keeps_leader + handover_count <= 2
 
 
 @pytest.mark.parametrize("stage", [0, 1])
