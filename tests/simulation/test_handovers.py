@@ -97,6 +97,29 @@ def test_successor_saves_the_transferred_steps_although_it_is_exiting():
     assert cluster.commit_records[1].commit.state.step >= step
 
 
+@pytest.mark.parametrize("exiting_roles", [["leader", "successor"], ["leader"], ["successor"], []], ids=str)
+def test_leader_saves_its_steps_if_an_exit_or_a_long_step_delays_their_transfer(exiting_roles):
+    cluster = start_job(commit_seconds=30)
+    machines = {"leader": cluster.get_leader(1), "successor": cluster.find_machine(1, is_leader=False)}
+    process = machines["leader"].process
+    leader = process.node.leader
+    process.steps.start_hang()
+    cluster.scheduler.run_for(0.05)
+    request_handover(cluster, 1)
+    cluster.scheduler.run_for(0.01)
+    step = leader._stepper.step
+    assert leader._handover.is_transferring and leader.saved_step < step
+    for role in exiting_roles:
+        machines[role].process.is_leaving = True
+        machines[role].process.prepare_exit()
+    cluster.scheduler.run_for(0.1 if exiting_roles else 1)
+    if "successor" in exiting_roles:
+        cluster.stop_process(machines["successor"], is_power_loss=False)
+    process.steps.end_hang()
+    cluster.scheduler.run_for(0.5)
+    assert leader.saved_step >= step
+
+
 def test_checkers_notice_a_transfer_of_steps_that_an_earlier_term_has_not_saved(monkeypatch):
     monkeypatch.setattr(Leader, "_is_base_saved", lambda leader: True)
     with pytest.raises(Violation, match=r"P1|P2|audit"):

@@ -7,6 +7,7 @@ chain. If the successor fails first, an election rolls the stage back to its sav
 
 A leader transfers only its own term's unsaved steps, and no unsaved pin. So steps are saved however often terms change.
 Large stages, those under `backprop` and exiting leaders save their steps first, and the successor loads them.
+So does a leader whose transfer has waited behind a long step, since either process may have begun to exit meanwhile.
 """
 
 import math
@@ -54,14 +55,23 @@ class HandoverCoordinator:
         must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX
         self.is_leaving = self.successor is not None and must_save
 
-    def transfer_term(self, transfer: Transfer, state: StageState, dump_state: Callable[[], Tensors]) -> None:
-        """End the term once the queued steps have run. If `is_leaving`, they are already saved."""
+    def transfer_term(
+        self, transfer: Transfer, state: StageState, dump_state: Callable[[], Tensors], save_state: Callable[[], None]
+    ) -> None:
+        """End the term once the queued steps have run, or call `save_state`. If `is_leaving`, they are saved."""
         host, successor, is_saved = self._context.host, self.successor, self.is_leaving
         assert successor
         self.is_leaving = self.is_transferring = True
+        deadline = host.now + self._context.plan.heartbeat_seconds
 
         def send_transfer(data: bytes) -> None:
             if self.is_closed:
+                return
+            has_successor = self.successor is successor and not successor.report.load.is_leaving
+            if not is_saved and (self.is_exiting or not has_successor or host.now > deadline):
+                self.successor, self.is_transferring = successor if has_successor else None, False
+                self.is_leaving = self.is_exiting or has_successor
+                save_state()
                 return
             host.log_event(f"handing over to {successor.report.member.address} at step {state.step}")
             for follower in self._standbys.list_followers():

@@ -381,7 +381,8 @@ class Leader:
             self._allocator.dump_state(self._host.now) if self._allocator else None,
             self._repairer.get_due_seconds(),
         )
-        self._handover.transfer_term(transfer, state, stepper.optimizer.dump_state)
+        save_state = partial(self._start_commit, stepper, state, records)
+        self._handover.transfer_term(transfer, state, stepper.optimizer.dump_state, save_state)
 
     def _get_last_stall_end(self) -> float:
         is_stall = self._host.now - self._ticked_at > _STALL_TIMEOUTS * self._plan.failure_timeout_seconds

@@ -65,6 +65,7 @@ from kinetic.runtime.storage.spill import SpillFiles
 from kinetic.runtime.storage.transfer import fetch_worker_id
 from kinetic.text import escape_text
 
+_EXIT_TICK_COUNT = 3
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
 
 T = TypeVar("T")
@@ -444,7 +445,9 @@ class Worker:
         stepped_at, previous_job = time.monotonic(), None
         deadline = stepped_at + compute_stop_seconds(self._job)
         busy_deadline = stepped_at + BUSY_TIMEOUTS_MAX * self._plan.failure_timeout_seconds
-        while driver.group and not driver.group.prepare_exit():
+        ready_count = 0  # of consecutive ticks, since a leader's transfer may be on its way
+        while driver.group and ready_count < _EXIT_TICK_COUNT:
+            ready_count = ready_count + 1 if driver.group.prepare_exit() else 0
             is_saving = any(node.leader and node.leader.is_saving for node in driver.group.nodes)
             if is_saving and time.monotonic() < busy_deadline:
                 stepped_at = time.monotonic()
@@ -456,11 +459,10 @@ class Worker:
                     deadline += time.monotonic() - stepped_at
                     self._activity.extend_exit()
                 stepped_at, previous_job = time.monotonic(), running_job
-            if time.monotonic() >= min(deadline, stepped_at + timeout_seconds):
+            if not ready_count and time.monotonic() >= min(deadline, stepped_at + timeout_seconds):
                 logger.warning("this leader exits with unsaved steps, which will be repeated")
                 break
             await asyncio.sleep(self._plan.tick_seconds)
-        await asyncio.sleep(2 * self._plan.tick_seconds)
         driver.group = None
 
     async def _wait_for_late_workers(self, driver: Driver, disk: Disk) -> None:
