@@ -155,6 +155,7 @@ class FlatOptimizer:
             release_factor=float(not (stage.is_held and self._rule)),
             allows_normalization=float(not stage.has_trained_weights),
         )
+        self._schedule_factor: float | None = None  # of this leader's last step
         self._detector = None
         if stage.is_last:
             self._detector = DivergenceDetector(
@@ -241,6 +242,7 @@ class FlatOptimizer:
         else:
             has_gradient = [False] * parameter_count
         step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
+        self._schedule_factor = step_rate.schedule_factor
         _step_updater(self._updater, self._whitener, scale, has_gradient, step_rate)
         lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
         self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps)
@@ -279,6 +281,8 @@ class FlatOptimizer:
     def get_metrics(self) -> dict[str, float]:
         averages = self._averages
         metrics = {"loss": averages.loss, "gradient_norm": averages.gradient_norm}
+        if self._schedule_factor is not None and (rate := self._get_learning_rate(self._schedule_factor)) is not None:
+            metrics["learning_rate"] = rate
         if self._limiter.factor < 1:
             metrics["gradient_factor"] = self._limiter.factor
         if rule := self._rule:
@@ -291,6 +295,9 @@ class FlatOptimizer:
 
     def get_notice(self) -> str | None:
         return None
+
+    def _get_learning_rate(self, schedule_factor: float) -> float | None:
+        return self._training.learning_rate * schedule_factor
 
     def _write_weights(self, items: Array) -> None:
         size = len(self._weights)

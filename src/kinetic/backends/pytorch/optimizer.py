@@ -124,6 +124,11 @@ class PytorchOptimizer(FlatOptimizer):
     def get_notice(self) -> str | None:
         return self._skipped.describe_clips()
 
+    def _get_learning_rate(self, schedule_factor: float) -> float | None:
+        if isinstance(self._updater, TorchUpdater):
+            return self._updater.get_learning_rate(schedule_factor)
+        return super()._get_learning_rate(schedule_factor)
+
     def _is_frozen(self) -> bool:
         """A stage under `no_grad` has nothing to learn from a true gradient."""
         return (self._frozen_step_count or 0) >= _FROZEN_STEPS_MIN

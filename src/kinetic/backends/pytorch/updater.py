@@ -89,6 +89,12 @@ class TorchUpdater:
             for owner in self._owners:
                 owner.advance_schedulers(step)
 
+    def get_learning_rate(self, schedule_factor: float) -> float | None:
+        """Return that of the first parameter group, or None if its optimizer has no `lr`."""
+        owner = self._owners[0]
+        rate = owner.optimizer.param_groups[0].get("lr")
+        return None if rate is None else float(rate) * (schedule_factor if owner.rate_source == "training" else 1.0)
+
     def apply_gradient(
         self, scale: float, has_gradient: Sequence[bool], rate: StepRate, transform: GradientTransform | None = None
     ) -> None:

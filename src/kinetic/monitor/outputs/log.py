@@ -4,6 +4,7 @@ A full log becomes `monitor.jsonl.1`. The file that it replaces is merged into `
 earlier time with evenly spaced entries, so the files are bounded and the loss curve keeps its start.
 """
 
+import math
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -48,8 +49,15 @@ def create_entry(
 
 
 def create_training_entry(status: RunStatus) -> Entry:
+    rates, norms, trusts = (
+        [stage.metrics[name] for stage in status.stages if name in stage.metrics]
+        for name in ("learning_rate", "gradient_norm", "trust")
+    )
     metrics = {
         "loss": status.loss,
+        "learning_rate": rates[-1] if rates else None,
+        "gradient_norm": math.hypot(*norms) or None,
+        "trust": sum(trusts) / len(trusts) if trusts else None,
         "microbatches_per_second": status.microbatches_per_second,
         "staleness_steps": status.gradient_delay_steps,
         "buffer_bytes": max(stage.buffer_bytes for stage in status.stages),
