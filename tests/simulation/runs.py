@@ -159,12 +159,12 @@ def run_without_failures(cluster, *, has_slow_replica=False):
     if has_slow_replica:
         slow_machine.slowdown, slow_machine.is_contended = 10, random.random() < 0.5
     alignment.is_failure_free = True
-    may_hand_over = has_slow_replica and plan.has_handover
     alignment.is_exact = plan.quorum == plan.batches_per_step and not (slow_machine.is_contended or has_overlap(plan))
     alignment.is_exact &= get_max_forward_ratio(cluster) == 1
     if plan.rule == "delayed":  # sums of later steps join the open one if they overtake it, or while it is paused
         alignment.is_exact &= plan.replica_count == 1 and plan.max_unsaved_steps >= 1000
-    if not (slow_machine.is_contended or may_hand_over):  # else its stage lags during a handover
+    may_lag = slow_machine.is_contended or (has_slow_replica and plan.has_standbys)  # during a handover
+    if not may_lag:
         cluster.checkers.window.end_lag()
     if random.random() < 0.5:
         cluster.scheduler.run_for(2 * random.random())
@@ -176,7 +176,7 @@ def run_without_failures(cluster, *, has_slow_replica=False):
             "election", f"stages {sorted(cluster.standby_pass_counts)} used standbys without a slow replica"
         )
     for stage, commit_record in cluster.commit_records.items():
-        if commit_record.term > 1 + (may_hand_over and stage == slow_machine.stage):
+        if commit_record.term > 1 + (slow_machine.is_contended and stage == slow_machine.stage):
             raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
     handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     scenario, slowdown = cluster.scenario, slow_machine.slowdown

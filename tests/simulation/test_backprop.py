@@ -1,6 +1,8 @@
 """Under `backprop`, a replayed batch uses the weights of its own step at every stage. All times are simulated."""
 
 from functools import partial
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,8 +13,8 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
 from tests.simulation.progress import await_recovery, run_for, run_until
 from tests.simulation.recovery import Operator
-from tests.simulation.runs import await_checkpoint, check_audit, finish_job, run_seed, start_training
-from tests.simulation.scenario import create_cluster
+from tests.simulation.runs import await_checkpoint, check_audit, finish_job, start_run, start_training
+from tests.simulation.scenario import create_cluster, draw_scenario
 from tests.simulation.test_store_recovery import read_risks
 
 
@@ -70,11 +72,21 @@ def test_backprop_is_exact_if_a_sole_replica_saves_and_exits_during_an_earlier_b
 
 
 def test_backprop_is_exact_with_an_overdue_replica_and_no_fault():
-    run_seed(6149)
+    random = Random(6149)
+    cluster, _ = start_run(draw_scenario(random), random, is_tracing=False)
+    assert cluster.plan.rule == "backprop" and cluster.checkers.alignment.is_failure_free and cluster.overdue_addresses
+    check_audit(cluster)
 
 
 def test_new_leader_replays_no_batch_with_the_previous_terms_weights_before_its_own_sync():
-    run_seed(567)
+    cluster = start_exact_run()
+    run_until(cluster, lambda: all(record.common_cut for record in cluster.commit_records.values()))
+    run_for(cluster, 1)  # The history no longer has the weights of step 0.
+    history = cluster.get_leader(1).process.node.replica.history
+    newest, history.allows_inexact_replays = SimpleNamespace(open_step=10**6), True
+    assert history.find_weights(0, newest) is newest
+    history.claimed_term += 1
+    assert history.find_weights(0, newest) is None
 
 
 @pytest.mark.parametrize(

@@ -40,8 +40,9 @@ def test_window_binds_before_a_stage_that_is_less_than_twice_as_slow():
 
 @pytest.mark.parametrize("is_slow_from_start", [True, False])
 @pytest.mark.parametrize("seed", range(3))
-def test_explicit_limits_keep_the_window_open_before_a_stage_that_uses_standbys(seed, is_slow_from_start):
+def test_window_stays_open_before_a_slow_stage_that_uses_standbys(seed, is_slow_from_start):
     settings = {"replica_count": 4, "microbatch_count": 1800, "has_standbys": True}
+    settings["outruns_slower_stages"] = is_slow_from_start
     baseline, cluster = (create_cluster(seed, **settings) for _ in range(2))
     run_with_slow_stage(baseline, cluster, 1, is_slow_from_start=is_slow_from_start)
     assert cluster.standby_pass_counts[1]

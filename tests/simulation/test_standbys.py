@@ -52,6 +52,16 @@ def test_standbys_replace_a_slow_stage_and_return_it_without_a_repeated_pass(sta
     assert count_restarts(cluster) == restart_count and not cluster.statistics["missed cuts"]
 
 
+def test_backlog_waits_for_the_links_to_new_standbys():
+    cluster = start_cluster(3, 8, pass_seconds=0.02, batches_per_step=24)
+    replicas, inbox_counts = [host.node.replica for host in cluster.get_hosts(1)], []
+    scale_slowdown(cluster, 1, 4)
+    for _ in range(50):
+        cluster.scheduler.run_for(0.1)
+        inbox_counts.append(max(len(replica.inbox.list_queued()) for replica in replicas))
+    assert list_active_standbys(cluster) and max(inbox_counts[30:]) <= 1.25 * max(inbox_counts[:30])
+
+
 def test_idle_standby_gets_no_weights_and_is_not_a_replica_in_the_commit_record():
     cluster = start_chain()
     standbys = [host for host in cluster.get_hosts() if host.node.context.member.is_standby]

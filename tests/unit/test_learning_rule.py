@@ -212,12 +212,12 @@ def test_every_estimate_is_subtracted_once_under_irregular_feedback():
     assert np.abs(state["predictor/first_filter/corrections"]).max() < 0.02 * 3000
 
 
-def measure_plateau(get_delay, seed, **training):
-    """Return the mean held-out losses around the steps 2,250 and 4,250 of a job with a constant learning rate."""
-    dataset, losses = open_task("generator", None, 0, 128, 4500), []
+def measure_plateau(get_delay, seed, step_count=4500, **training):
+    """Return the mean held-out losses of the 500 steps after step 2,000 and of the last 500, at a constant rate."""
+    dataset, losses = open_task("generator", None, 0, 128, step_count), []
     model = build_model(4, dataset, learning_rate=0.01, decay_fraction=0, seed=seed, **training)
-    chain = Chain(model, 4500, get_delay)
-    while chain.step < 4500:
+    chain = Chain(model, step_count, get_delay)
+    while chain.step < step_count:
         chain.run_step()
         if chain.step > 2000 and chain.step % 25 == 0:
             losses.append(chain.model.evaluate(chain.get_parameters(), dataset.iterate_validation(1024))["loss"])
@@ -231,7 +231,7 @@ def measure_plateau(get_delay, seed, **training):
     ids=["late", "absent"],
 )
 def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(get_delay, weight_decay, seed):
-    earlier_loss, loss = measure_plateau(get_delay, seed, weight_decay=weight_decay)
+    earlier_loss, loss = measure_plateau(get_delay, seed, 3500, weight_decay=weight_decay)
     assert earlier_loss - loss > 0.015
 
 

@@ -93,6 +93,7 @@ def test_every_optimizer_leads_from_the_first_step_and_follows_its_head_after_th
         limits.append(chain.optimizers[0].get_lead_limit())
         chain.run_step()
     assert all(limit.steps >= 1 for limit in limits[:20])
+    assert [limit.covers_outage for limit in limits[:20]] == [False] * 2 + [True] * 18  # from the first true gradient
     assert LeadLimit() in limits[20:]
 
 
