@@ -23,7 +23,7 @@ from kinetic.protocol.messages import Backward, Message
 from kinetic.runtime.network.credentials import create_credentials, load_tls_contexts
 from kinetic.runtime.network.network import LinkHandler, Network
 
-PAYLOAD_BYTES, MESSAGE_COUNT, ROUND_COUNT = 44_000_000, 24, 5
+MESSAGE_COUNT, ROUND_COUNT = 24, 5
 
 
 def create_network(credentials: Path | None, on_link: LinkHandler) -> Network:
@@ -45,8 +45,8 @@ def run_receiver(credentials: Path | None, pipe: Connection) -> None:
     uvloop.run(serve_links())
 
 
-async def measure_rates(credentials: Path | None, address: str, link_count: int) -> list[float]:
-    network, message = create_network(credentials, ignore_event), Backward(0, b"\1" * PAYLOAD_BYTES, None)
+async def measure_rates(credentials: Path | None, address: str, link_count: int, payload_bytes: int) -> list[float]:
+    network, message = create_network(credentials, ignore_event), Backward(0, b"\1" * payload_bytes, None)
     links = [network.open_link(address) for _ in range(link_count)]
 
     async def send_messages(link: Link) -> None:
@@ -63,20 +63,20 @@ async def measure_rates(credentials: Path | None, address: str, link_count: int)
     for _ in range(ROUND_COUNT):
         start = time.perf_counter()
         await asyncio.gather(*map(send_messages, links))
-        rates.append(MESSAGE_COUNT * PAYLOAD_BYTES / (time.perf_counter() - start) / 1e9)
+        rates.append(MESSAGE_COUNT * payload_bytes / (time.perf_counter() - start) / 1e9)
     await network.close()
     return rates
 
 
-def measure_links(credentials: Path | None, link_count: int) -> str:
+def measure_links(credentials: Path | None, link_count: int, payload_bytes: int) -> str:
     pipe, receiver_pipe = multiprocessing.Pipe()
     receiver = multiprocessing.get_context("spawn").Process(target=run_receiver, args=(credentials, receiver_pipe))
     receiver.start()
     try:
         address, processes = pipe.recv(), (psutil.Process(), psutil.Process(receiver.pid))
         starts = [sum(process.cpu_times()[:2]) for process in processes]
-        rates = uvloop.run(measure_rates(credentials, address, link_count))
-        gigabytes = ROUND_COUNT * MESSAGE_COUNT * PAYLOAD_BYTES / 1e9
+        rates = uvloop.run(measure_rates(credentials, address, link_count, payload_bytes))
+        gigabytes = ROUND_COUNT * MESSAGE_COUNT * payload_bytes / 1e9
         costs = [(sum(item.cpu_times()[:2]) - start) / gigabytes for item, start in zip(processes, starts, strict=True)]
     finally:
         receiver.terminate()
@@ -89,11 +89,12 @@ def measure_links(credentials: Path | None, link_count: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--links", type=int, default=1, choices=(1, 2, 3, 4))
-    link_count = parser.parse_args().links
+    parser.add_argument("--payload-bytes", type=int, default=44_000_000)
+    arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         create_credentials(Path(directory))
         for name, credentials in (("plain", None), ("tls", Path(directory))):
-            print(f"{name}: {measure_links(credentials, link_count)}")
+            print(f"{name}: {measure_links(credentials, arguments.links, arguments.payload_bytes)}")
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ in bfloat16 copies a step, and includes commits.
 """
 
 import argparse
+import math
 import statistics
 import tempfile
 import time
@@ -60,7 +61,7 @@ def main() -> None:
         memory = f"{statistics.median(values) / copy_bytes:.1f} copies, peak {max(values) / copy_bytes:.1f}"
         print(f"stage {key[0]} {key[1]}: {memory}; sends {2 * sent_bytes[key] / copy_bytes:.1f} copies a step")
     first, last = min(step for step in step_times if step >= arguments.steps // 4), max(step_times)
-    step_seconds = (step_times[last] - step_times[first]) / (last - first)
+    step_seconds = (step_times[last] - step_times[first]) / (last - first) if last > first else math.nan
     print(f"{step_seconds:.3f} s a step; held-out loss {loss:.4f}; audit {'passed' if is_verified else 'FAILED'}")
 
 

@@ -43,8 +43,10 @@ CASES = [
     create_case("data_checks", ["recordings", "--seconds=0.01", "--scale=0.01"], r"files, 150, augmented \| [\d.]+-"),
     create_case("detection", ["--methods", "sleep", "--stages=2", "--episodes=1"], r"sleep \| [01] of 1 "),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
+    create_case("link_throughput", ["--payload-bytes=100000"], r"tls: [\d.]+ GB/s"),
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
     create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
+    create_case("quality.large_job", ["--width=16", "--steps=8"], r"held-out loss [\d.]+; audit passed"),
     create_case("quality.large_stage", ["--width=16"], r"saved state [\d.]+ copies"),
     create_case(
         "quality.suite", ["task=dense_regression length=0.02 lag=3,none"], r"dense_regression \| lag=none .*\| [\d.]+ "
