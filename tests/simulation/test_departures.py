@@ -1,11 +1,14 @@
 """Machines that get SIGTERM move their copies before they exit."""
 
+from functools import partial
+
 import pytest
 
 from kinetic.protocol.evacuation import Evacuation
-from tests.simulation.copies import await_copies
-from tests.simulation.departures import Departure, list_holders, remove_machines, start_replacements
+from tests.simulation.copies import await_copies, destroy_disks
+from tests.simulation.departures import Departure, check_last_copies, list_holders, remove_machines, start_replacements
 from tests.simulation.model import Violation
+from tests.simulation.progress import run_until
 from tests.simulation.runs import check_audit, finish_job, start_training
 from tests.simulation.scenario import create_cluster
 from tests.simulation.test_copies import count_all_copies, create_finished_cluster
@@ -43,6 +46,34 @@ def test_one_distant_disk_that_stays_gets_every_version():
     expected = dict.fromkeys(count_all_copies(cluster), 1)
     remove_machines(cluster, cluster.machines[1:])
     assert count_all_copies(cluster) == expected
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_distant_disk_that_stays_gets_a_commit_whose_swap_follows_the_first_evacuation(seed, monkeypatch):
+    cluster = start_training(create_cluster(seed, replica_count=3, durable_copies=3, microbatch_count=600))
+    leader, staying_machine, delayed_results = cluster.get_leader(0), cluster.get_machines(2)[0], []
+    committer = leader.process.node.leader._committer
+    monkeypatch.setattr(committer, "_handle_copy", lambda *arguments: delayed_results.append(arguments))
+    run_until(cluster, lambda: len(delayed_results) == 3)
+    saved_id = cluster.commit_records[0].commit.id
+
+    def deliver_results():
+        monkeypatch.undo()
+        while delayed_results:
+            leader.process.queue_event(committer._handle_copy, *delayed_results.pop(0))
+
+    def start_exit(machine):
+        if machine is leader:
+            deliver_results()
+        cluster.scheduler.call_later(0.1, destroy_disks, cluster, [machine])
+
+    for machine in (item for item in cluster.machines if item is not staying_machine):
+        Departure(cluster, machine, partial(start_exit, machine))
+    cluster.scheduler.call_later(3.5 * cluster.plan.failure_timeout_seconds, deliver_results)
+    cluster.scheduler.run_for(15 * cluster.plan.failure_timeout_seconds)
+    assert [machine for machine in cluster.machines if machine.process] == [staying_machine]
+    assert cluster.commit_records[0].commit.id > saved_id
+    check_last_copies(cluster)
 
 
 def test_copies_move_within_a_failure_domain_and_bypass_full_and_blocked_disks():

@@ -319,12 +319,17 @@ class _StageEvacuation:
         if has_progress:
             self._on_progress()
 
+    def _may_omit_holders(self, commit: Commit) -> bool:
+        """Return whether the next commit may list no staying disk, since a leaving leader need not know one."""
+        leader = self._record.leader
+        is_leaving = any(report.member == leader and report.load.is_leaving for report in self._record.replicas)
+        return bool(self._list_holders(commit)) and (is_leaving or leader.worker_id in self._excluded_ids)
+
     def _settle(self) -> None:
         commit = self._record.commit
         is_pending = self._newest_id.term == self._record.term and (not commit or self._newest_id > commit.id)
-        if (
-            commit and self._member.worker_id in commit.locations
-        ):  # Too few disks stay, so the following commits go to each of them as well.
+        if commit and self._member.worker_id in commit.locations and not self._may_omit_holders(commit):
+            # Too few disks stay, so the following commits go to each of them as well.
             self._settled_at, self._settled_id = self._started_at, None
         elif (
             is_pending
