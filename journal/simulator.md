@@ -69,6 +69,21 @@ for ever, and now restarts after 400 failure timeouts.
 | 5451, at 979f403 | Under `delayed`, a later stage lost a cut with its leader, closed the step with a quorum, and waited for the next step. The first stage released a held cut only after a failover of its own | It reads every stage's term once a cut is overdue |
 | 125106, at 750eb5e | Both stages had lost every copy of their pinned common cut, and waited 10 failure timeouts on slow clocks | The same as 27924 (570) |
 
+### Seeds with standbys and direct handovers
+
+Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at 0dd0721 four did. The first two rows are older seeds that still fail.
+
+| Seed, and commit | Cause | Result |
+|---|---|---|
+| 202771, at 776584d | Two replicas that cannot reach each other depose each other, and each term starts with a recomputation. With the stall limit raised, the job finishes at 241 s | Open (660) |
+| 633122, at 776584d | A stage is slow from its start. The checker's time for detection counts from the processes' start, and ends under 0.2 s after the chain's first pass | Open (580 to 582) |
+| 803038, at 0dd0721 | The same, 0.2 s after the first pass | Open (580 to 582) |
+| 804689, at 0dd0721 | **A saved version was lost.** 14 of 15 machines left. A leaving leader, which knew no staying disk, committed once more to three leaving ones. Each was listed in the previous commit, so it assumed that the next would also go to the staying disk, and exited | Fixed (695): that assumption needs a leader that stays. A scripted case lost the version in 20 of 30 seeds before, and in none after |
+| 802860, at 0dd0721 | Near the job's end, an idle standby's offer rose to 0.79 against the leading standby's 0.67, so the stage had a second handover. The checker allows one | Open (696) |
+| 804936, at 0dd0721 | A leader with passes 10 times as long, but without contention, handed over, as designed. Since eeae06f the checker allows that only under contention | Open, in the checker |
+
+Seeds 30195, 41801, 125106, 690190 and 701285, which had failed earlier, pass at 776584d. That may only reflect a reshuffle.
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
