@@ -71,7 +71,8 @@ for ever, and now restarts after 400 failure timeouts.
 
 ### Seeds with standbys and direct handovers
 
-Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at 0dd0721 four did. The first two rows are older seeds that still fail.
+Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at 0dd0721 four did. Of 805,000 to 805,999, with the fix of 695, two did.
+The first two rows are older seeds that still fail.
 
 | Seed, and commit | Cause | Result |
 |---|---|---|
@@ -81,6 +82,8 @@ Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at
 | 804689, at 0dd0721 | **A saved version was lost.** 14 of 15 machines left. A leaving leader, which knew no staying disk, committed once more to three leaving ones. Each was listed in the previous commit, so it assumed that the next would also go to the staying disk, and exited | Fixed (695): that assumption needs a leader that stays. A scripted case lost the version in 20 of 30 seeds before, and in none after |
 | 802860, at 0dd0721 | Near the job's end, an idle standby's offer rose to 0.79 against the leading standby's 0.67, so the stage had a second handover. The checker allows one | Open (696) |
 | 804936, at 0dd0721 | A leader with passes 10 times as long, but without contention, handed over, as designed. Since eeae06f the checker allows that only under contention | Open, in the checker |
+| 805207, with the fix of 695 | With noisy passes and clock rates 30% off, a healthy stage measured 0.41 s a step against the previous stage's 0.15 s, and counted as lagging | Open (697) |
+| 805332, with the fix of 695 | With noisy passes, the first stage measured over 2.5 times the last stage's time, and got standbys as a bottleneck | Open (697) |
 
 Seeds 30195, 41801, 125106, 690190 and 701285, which had failed earlier, pass at 776584d. That may only reflect a reshuffle.
 
