@@ -71,7 +71,8 @@ for ever, and now restarts after 400 failure timeouts.
 
 ### Seeds with standbys and direct handovers
 
-Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at 0dd0721 four did. Of 805,000 to 805,999, with the fix of 695, two did.
+Of seeds 800,000 to 801,999 at 776584d none failed, and of 802,000 to 804,999 at 0dd0721 four did. Of 805,000 to 806,999 at 517cea0 four did,
+and none of the 1,156 seeds from 810,000 to 829,999 in which machines leave.
 The first two rows are older seeds that still fail.
 
 | Seed, and commit | Cause | Result |
@@ -82,8 +83,10 @@ The first two rows are older seeds that still fail.
 | 804689, at 0dd0721 | **A saved version was lost.** 14 of 15 machines left. A leaving leader, which knew no staying disk, committed once more to three leaving ones. Each was listed in the previous commit, so it assumed that the next would also go to the staying disk, and exited | Fixed (695): that assumption needs a leader that stays. A scripted case lost the version in 20 of 30 seeds before, and in none after |
 | 802860, at 0dd0721 | Near the job's end, an idle standby's offer rose to 0.79 against the leading standby's 0.67, so the stage had a second handover. The checker allows one | Open (696) |
 | 804936, at 0dd0721 | A leader with passes 10 times as long, but without contention, handed over, as designed. Since eeae06f the checker allows that only under contention | Open, in the checker |
-| 805207, with the fix of 695 | With noisy passes and clock rates 30% off, a healthy stage measured 0.41 s a step against the previous stage's 0.15 s, and counted as lagging | Open (697) |
-| 805332, with the fix of 695 | With noisy passes, the first stage measured over 2.5 times the last stage's time, and got standbys as a bottleneck | Open (697) |
+| 805207, at 517cea0 | With noisy passes and clock rates 30% off, a healthy stage measured 0.41 s a step against the previous stage's 0.15 s, and counted as lagging | Open (697) |
+| 805332, at 517cea0 | With noisy passes, the first stage measured over 2.5 times the last stage's time, and got standbys as a bottleneck | Open (697) |
+| 806559, at 517cea0 | After a slow leader's handover to a standby, its batches ran again: 77 passes for 65 batches. Why that exceeds the allowance for rerouted batches is not known | Open (698) |
+| 806854, at 517cea0 | A standby took a slow leader's term, and passed it to the stage's healthy replica 0.2 s later, probably because others offered 0.8 against its 0.67 | Open (696) |
 
 Seeds 30195, 41801, 125106, 690190 and 701285, which had failed earlier, pass at 776584d. That may only reflect a reshuffle.
 
