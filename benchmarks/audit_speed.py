@@ -19,7 +19,11 @@ import uvloop
 
 from benchmarks.audit_records import create_forward_steps, write_segments
 from kinetic.config import ClusterSettings, JobConfig
+from kinetic.job.access import STORE_NAME, Access
+from kinetic.job.record import Job
+from kinetic.job.run import Run
 from kinetic.monitor.audit.auditor import audit_run
+from kinetic.network.credentials import compute_authority_digest, create_credentials
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     JOB_KEY,
@@ -30,13 +34,9 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
-from kinetic.runtime.access import STORE_NAME, Access
-from kinetic.runtime.job import Job
-from kinetic.runtime.network.credentials import compute_authority_digest, create_credentials
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage.disk import Disk
-from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.versions import VersionService
+from kinetic.storage.disk import Disk
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.versions import VersionService
 
 _STAGE_COUNT, _REPLICA_COUNT, _COPY_COUNT = 48, 20, 3
 _SERVER_COUNT = 4

@@ -20,8 +20,8 @@ import torch
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.interfaces import Dataset
-from kinetic.runtime.job import open_job_dataset, verify_worker_data
-from kinetic.runtime.registration import resolve_job
+from kinetic.job.record import open_job_dataset, verify_worker_data
+from kinetic.job.registration import resolve_job
 
 EXAMPLE_COUNTS = {"memory": (2_000, 100_000), "files": (300, 15_000)}
 MICROBATCH_FRAMES = {"memory": 64, "files": 700}

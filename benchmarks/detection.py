@@ -18,7 +18,7 @@ from benchmarks.kinetic_trial import get_pids, wait_for_start
 from benchmarks.lag import inject_contention, inject_lag
 from benchmarks.schedules import LagInterval, Slot
 from kinetic.config import load_config
-from kinetic.runtime.process.launcher import launch_local_run
+from kinetic.worker.launcher import launch_local_run
 from tests.hooks import create_hook_environment
 
 _SETTINGS = ["model.width=32", "training.microbatches_per_step=4", "training.total_frames=2000000000"]

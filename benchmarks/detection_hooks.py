@@ -10,9 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks import worker_hooks
+from kinetic.network.links import SocketLink
 from kinetic.protocol.lag import LagDetector
-from kinetic.runtime.network.links import SocketLink
-from kinetic.runtime.process.driver import Driver
+from kinetic.worker.driver import Driver
 
 DIRECTORY_VARIABLE = "KINETIC_DETECTION_DIRECTORY"
 FAULT = struct.Struct("<Idd")  # a process id, the factor of its passes, and the delay of its messages

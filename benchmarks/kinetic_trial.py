@@ -32,11 +32,11 @@ from benchmarks.trial import (
 )
 from kinetic import api
 from kinetic.errors import KineticError
+from kinetic.job.record import open_job_dataset
+from kinetic.job.run import Run
 from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.protocol.records import CommitRecord, WorkerRecord
-from kinetic.runtime.job import open_job_dataset
-from kinetic.runtime.process.launcher import launch_local_run
-from kinetic.runtime.run import Run
+from kinetic.worker.launcher import launch_local_run
 
 POLL_INTERVAL_S = 0.02
 

@@ -17,11 +17,11 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from kinetic.network.credentials import create_credentials, load_tls_contexts
+from kinetic.network.network import LinkHandler, Network
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import Link
 from kinetic.protocol.messages import Backward, Message
-from kinetic.runtime.network.credentials import create_credentials, load_tls_contexts
-from kinetic.runtime.network.network import LinkHandler, Network
 
 MESSAGE_COUNT, ROUND_COUNT = 24, 5
 

@@ -22,7 +22,9 @@ from benchmarks.trial import Trial, open_job, parse_grid
 from kinetic.interfaces import Arrival
 
 MEASUREMENT_S = 1.5
-STASH_DEPTH = 32  # batches between a forward pass and its backward pass, so that the stash leaves the cache
+SAVED_CONTEXT_DEPTH = (
+    32  # batches between a forward pass and its backward pass, so that the saved context leaves the cache
+)
 DEFAULT_GRIDS = (
     "system=synthetic stages=12 width=64 step_frames=64 total_frames=300000",
     "system=synthetic stages=12 width=64 step_frames=512",
@@ -55,19 +57,21 @@ def measure_numerics_seconds(trial: Trial) -> float:
     for stage, optimizer in zip(stages, optimizers, strict=True):
         weights = stage.load_weights(optimizer.dump_weights())
         payloads.append(stage.forward(weights, ids, payloads[-1], accumulate=False, is_backlogged=False)[0])
-    stage, optimizer, stashes = stages[1], optimizers[1], deque()
+    stage, optimizer, saved_contexts = stages[1], optimizers[1], deque()
 
     def train_batch() -> None:
         weights = stage.load_weights(optimizer.dump_weights())
-        stashes.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=False)[1])
-        if len(stashes) > STASH_DEPTH:
-            stage.backward(stashes.popleft(), payloads[3], accumulate=True)
-            optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, STASH_DEPTH, STASH_DEPTH))
+        saved_contexts.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=False)[1])
+        if len(saved_contexts) > SAVED_CONTEXT_DEPTH:
+            stage.backward(saved_contexts.popleft(), payloads[3], accumulate=True)
+            optimizer.add_feedback(
+                stage.take_feedback(is_remote=False), Arrival(1, SAVED_CONTEXT_DEPTH, SAVED_CONTEXT_DEPTH)
+            )
         optimizer.add_update(stage.take_update(is_remote=False))
         optimizer.apply_update(0, 0.9999)  # a learning rate near zero keeps the repeated batch from being overfitted
 
     with threadpool_limits(1):
-        for _ in range(STASH_DEPTH):
+        for _ in range(SAVED_CONTEXT_DEPTH):
             train_batch()
         return measure_cpu_seconds(train_batch)
 

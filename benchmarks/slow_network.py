@@ -27,9 +27,9 @@ from pathlib import Path
 from benchmarks.multi_machine.timeline import open_run
 from benchmarks.wide_model import LAYER_COUNT
 from kinetic.errors import StoreUnavailableError
+from kinetic.job.run import Run
+from kinetic.network.credentials import create_credentials
 from kinetic.protocol.records import CommitRecord
-from kinetic.runtime.network.credentials import create_credentials
-from kinetic.runtime.run import Run
 
 _CLONE_NEWNET, _TUNSETIFF, _IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
 _STEP_COUNT = 10_000  # more than a run can make

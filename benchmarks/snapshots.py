@@ -6,9 +6,9 @@ from collections.abc import Mapping
 
 from benchmarks.trial import Snapshot
 from kinetic.interfaces import Tensors
+from kinetic.job.run import Run, select_parameters
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import CommitRecord
-from kinetic.runtime.run import Run, select_parameters
 
 
 class SnapshotRecorder:

@@ -18,9 +18,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from kinetic.network.links import SocketLink
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.stepper import Stepper
-from kinetic.runtime.network.links import SocketLink
 from tests.hooks import create_hook_environment
 
 _DIRECTORY_VARIABLE, _START_NAME = "KINETIC_BENCHMARK_DIRECTORY", "start.json"

@@ -24,7 +24,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from kinetic.runtime.storage.etcd_store import EtcdStore
+from kinetic.storage.etcd_store import EtcdStore
 
 HOST = "127.0.0.1"
 STARTUP_TIMEOUT_SECONDS = 60

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.config import JobConfig
+from kinetic.job.access import STORE_NAME
+from kinetic.job.record import Job
 from kinetic.monitor.audit.auditor import audit_records
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.protocol.ledger import encode_ids
@@ -30,10 +32,8 @@ from kinetic.protocol.records import (
     get_commit_record_key,
 )
 from kinetic.protocol.version_format import encode_block
-from kinetic.runtime.access import STORE_NAME
-from kinetic.runtime.job import Job
-from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.files import lock_directory
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.files import lock_directory
 
 BUFFER_BYTES = 1 << 20
 FOOTPRINT = Footprint(batch_bytes=1000, weights_bytes=500)

@@ -4,9 +4,9 @@ import asyncio
 
 import uvloop
 
+from kinetic.network.network import Network
 from kinetic.protocol.messages import Message
-from kinetic.runtime.network.network import Network
-from kinetic.runtime.storage.transfer import TransferMessage
+from kinetic.storage.transfer import TransferMessage
 
 HOST = "127.0.0.1"
 DEFAULT_OPTIONS = {

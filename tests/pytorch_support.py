@@ -86,17 +86,17 @@ class Chain:
         ]
 
     def run_forward(self, index, *, accumulate=True, is_backlogged=False):
-        payload, stashes = b"", []
+        payload, saved_contexts = b"", []
         for stage, weights in zip(self.stages, self.weights, strict=True):
-            payload, stash = stage.forward(
+            payload, saved_context = stage.forward(
                 weights, range(index, index + 1), payload, accumulate=accumulate, is_backlogged=is_backlogged
             )
-            stashes.append(stash)
-        return payload, stashes
+            saved_contexts.append(saved_context)
+        return payload, saved_contexts
 
-    def run_backward(self, gradient, stashes, *, accumulate=True):
-        for stage, stash in reversed(list(zip(self.stages[:-1], stashes, strict=False))):
-            gradient = stage.backward(stash, gradient, accumulate=accumulate)
+    def run_backward(self, gradient, saved_contexts, *, accumulate=True):
+        for stage, saved_context in reversed(list(zip(self.stages[:-1], saved_contexts, strict=False))):
+            gradient = stage.backward(saved_context, gradient, accumulate=accumulate)
 
     def apply_update(self, step):
         for stage, leader in zip(self.stages, self.leaders, strict=True):

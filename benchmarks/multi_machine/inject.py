@@ -18,7 +18,7 @@ import psutil
 from benchmarks.lag import LagMethod, inject_contention, inject_lag
 from benchmarks.schedules import SCHEDULE_NAMES, LagInterval, build_schedule
 from kinetic.config import load_config
-from kinetic.runtime.process.logs import LOG_NAME
+from kinetic.worker.logs import LOG_NAME
 
 DURATION_S = 7200.0
 

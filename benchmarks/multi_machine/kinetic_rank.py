@@ -23,7 +23,7 @@ from benchmarks.kinetic_trial import (
 from benchmarks.multi_machine.timeline import open_run
 from benchmarks.trial import Placement, Result, Trial, build_job, run_injector, run_trial_process
 from kinetic import api
-from kinetic.runtime.run import Run
+from kinetic.job.run import Run
 
 READY_KEY = "benchmark/ready"
 START_TIME_KEY = "benchmark/start_time"

@@ -13,9 +13,9 @@ from pyroaring import BitMap
 
 from benchmarks.snapshots import SnapshotRecorder
 from kinetic.errors import ConfigError, KineticError, StoreUnavailableError
+from kinetic.job.evaluation import create_evaluator
+from kinetic.job.run import Run
 from kinetic.protocol.ledger import count_microbatches, decode_ids
-from kinetic.runtime.evaluation import create_evaluator
-from kinetic.runtime.run import Run
 
 
 def open_run(job_file: Path) -> Run:

@@ -52,8 +52,8 @@ def measure_step(frame_count: int, batch_count: int) -> dict[str, float]:
         for _ in range(batch_count):
             run_timed("bare", run_bare_passes)
             options = {"accumulate": True, "is_backlogged": False}
-            stash = run_timed("forward", stage.forward, weights, range(1), payloads[1], **options)[1]
-            run_timed("backward", stage.backward, stash, payloads[3], accumulate=True)
+            saved_context = run_timed("forward", stage.forward, weights, range(1), payloads[1], **options)[1]
+            run_timed("backward", stage.backward, saved_context, payloads[3], accumulate=True)
         run_timed(
             "optimizer",
             optimizer.add_feedback,

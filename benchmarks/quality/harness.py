@@ -89,7 +89,7 @@ class Chain:
         self.microbatch_count, self._stale_count, self._is_shedding = microbatch_count, stale_count, is_shedding
         self.stages = [model.create_stage(stage) for stage in range(model.stage_count)]
         self.optimizers = [model.create_optimizer(stage, None) for stage in range(model.stage_count)]
-        self._stashes: list[dict[int, Any]] = [{} for _ in self.stages]
+        self._saved_contexts: list[dict[int, Any]] = [{} for _ in self.stages]
         self._true_messages: list[deque[_Message]] = [deque() for _ in self.stages]
         self._interim_messages: list[deque[_Message]] = [deque() for _ in self.stages]
         self._awaiting: list[set[int]] = [set() for _ in self.stages]  # have an interim gradient and no true one
@@ -138,12 +138,12 @@ class Chain:
                 "needs_interim": index == self._interim_stage,
                 "is_shedding": self._is_shedding(index, microbatch),
             }
-            payload, stash = stage.forward(
+            payload, saved_context = stage.forward(
                 weights[index], ids, payload, accumulate=True, is_backlogged=False, **options
             )
             if stage is not self.stages[-1]:
-                self._stashes[index][microbatch] = stash
-            if options["needs_interim"] and (gradient := stash.take_interim()):
+                self._saved_contexts[index][microbatch] = saved_context
+            if options["needs_interim"] and (gradient := saved_context.take_interim()):
                 self._interim_messages[index - 1].append(_Message(microbatch, gradient))
         if len(self.stages) > 1:
             self._true_messages[-2].append(_Message(microbatch, payload))
@@ -151,11 +151,13 @@ class Chain:
     def _run_backward(self, index: int, delay_steps: int, *, is_interim: bool) -> Arrival | None:
         """Run the passes that are due, and return their `Arrival` if there were any."""
         queues = self._interim_messages if is_interim else self._true_messages
-        queue, stashes, awaiting, delays = queues[index], self._stashes[index], self._awaiting[index], {}
+        queue, saved_contexts, awaiting, delays = queues[index], self._saved_contexts[index], self._awaiting[index], {}
         while queue and (delay := self.step - queue[0].microbatch // self.microbatch_count) >= delay_steps:
             message = queue.popleft()
-            stash = stashes[message.microbatch] if is_interim else stashes.pop(message.microbatch)
-            gradient = self.stages[index].backward(stash, message.gradient, accumulate=True, is_interim=is_interim)
+            saved_context = saved_contexts[message.microbatch] if is_interim else saved_contexts.pop(message.microbatch)
+            gradient = self.stages[index].backward(
+                saved_context, message.gradient, accumulate=True, is_interim=is_interim
+            )
             if index:
                 queues[index - 1].append(_Message(message.microbatch, gradient))
             delays[message.microbatch] = delay

@@ -49,15 +49,15 @@ def measure_cycle(width: int, row_count: int, *, is_backlogged: bool = False, **
         weights = stage.load_weights(model.create_optimizer(index, None).dump_weights())
         payloads.append(stage.forward(weights, ids, payloads[-1], accumulate=False, is_backlogged=False)[0])
     stage, optimizer = model.create_stage(1), model.create_optimizer(1, None)
-    stashes: deque[Any] = deque()
+    saved_contexts: deque[Any] = deque()
     samples = []
     for step in range(DELAY_STEPS + REPEAT_COUNT):
         times = [time.thread_time()]
         weights = stage.load_weights(optimizer.dump_weights())
-        stashes.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=is_backlogged)[1])
+        saved_contexts.append(stage.forward(weights, ids, payloads[1], accumulate=True, is_backlogged=is_backlogged)[1])
         times.append(time.thread_time())
         if step >= DELAY_STEPS:
-            stage.backward(stashes.popleft(), payloads[3], accumulate=True)
+            stage.backward(saved_contexts.popleft(), payloads[3], accumulate=True)
         times.append(time.thread_time())
         optimizer.add_feedback(stage.take_feedback(is_remote=False), Arrival(1, DELAY_STEPS, DELAY_STEPS))
         optimizer.add_update(stage.take_update(is_remote=False))

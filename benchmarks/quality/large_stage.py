@@ -20,7 +20,7 @@ from torch import nn
 
 from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
-from kinetic.backends.pytorch.boundary import decode_gradients, encode_gradients
+from kinetic.backends.pytorch.passes.boundary import decode_gradients, encode_gradients
 from kinetic.interfaces import Arrival, Model, ModelProfile
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
@@ -76,12 +76,12 @@ def main() -> None:
 
     for step in range(STEP_COUNT):
         weights = stage.load_weights(run_timed("step: dump_weights", optimizer.dump_weights))
-        _, stash = run_timed(
+        _, saved_context = run_timed(
             "pass: forward", stage.forward, weights, range(1), payload, accumulate=True, is_backlogged=False
         )
         if has_interim:
-            run_timed("pass: interim", stage.backward, stash, interim, accumulate=True, is_interim=True)
-        run_timed("pass: backward", stage.backward, stash, gradient, accumulate=True)
+            run_timed("pass: interim", stage.backward, saved_context, interim, accumulate=True, is_interim=True)
+        run_timed("pass: backward", stage.backward, saved_context, gradient, accumulate=True)
         for kind in ("update", *(["interim"] if has_interim else []), "feedback"):
             sums = run_timed(f"pass: take_{kind}", getattr(stage, f"take_{kind}"), is_remote=True)
             for _ in range(CONTRIBUTION_COUNT):
@@ -97,7 +97,7 @@ def main() -> None:
     print(f"step: {1000 * sum(value for name, value in medians.items() if name.startswith('step')):.0f} ms in all")
     state_bytes = sum(array.nbytes for array in state.values())
     print(f"{copy_bytes // 4:,} parameters; peak memory {peak_bytes / copy_bytes:.1f} copies")
-    print(f"saved state {state_bytes / copy_bytes:.1f} copies; stash {stash.nbytes:,} bytes")
+    print(f"saved state {state_bytes / copy_bytes:.1f} copies; saved context {saved_context.nbytes:,} bytes")
 
 
 if __name__ == "__main__":

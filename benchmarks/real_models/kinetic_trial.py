@@ -22,8 +22,8 @@ from benchmarks.multi_machine.timeline import open_run
 from benchmarks.real_models.placement import Placement
 from benchmarks.real_models.plain import PlainModel
 from kinetic import api
-from kinetic.runtime.process.launcher import launch_local_run
-from kinetic.runtime.run import Run
+from kinetic.job.run import Run
+from kinetic.worker.launcher import launch_local_run
 
 POLL_SECONDS = 0.2
 

@@ -11,12 +11,12 @@ from torch import Tensor, nn
 
 from benchmarks.real_models.tasks import HELD_OUT_COUNTS
 from kinetic.api import JobConfig
-from kinetic.backends.pytorch.factory import call_factory
+from kinetic.backends.pytorch.building.factory import call_factory
 from kinetic.backends.pytorch.pipeline import get_unsplit_model
 from kinetic.interfaces import Batch
+from kinetic.job.record import open_job_dataset
 from kinetic.learning.settings import TrainingSettings
 from kinetic.pytorch import compute_ctc_loss, split_sequential
-from kinetic.runtime.job import open_job_dataset
 
 
 def create_optimizer(

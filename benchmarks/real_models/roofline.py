@@ -16,8 +16,8 @@ from torch.utils.flop_counter import FlopCounterMode
 
 from benchmarks.real_models.plain import PlainModel
 from benchmarks.real_models.tasks import add_job_arguments, prepare_job
-from kinetic.backends.pytorch.boundary import decode_payload
 from kinetic.backends.pytorch.model import PytorchModel
+from kinetic.backends.pytorch.passes.boundary import decode_payload
 
 REPEAT_COUNT = 50
 GEMM_SIZE = 1024

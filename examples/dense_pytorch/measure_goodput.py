@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 from kinetic import api
+from kinetic.job.run import Run
 from kinetic.protocol.ledger import decode_ids
-from kinetic.runtime.run import Run
 
 JOB_FILE = Path(__file__).with_name("job.toml")
 WARMUP_FRACTION = 0.1

@@ -13,6 +13,25 @@ from upath import UPath
 
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, DataError
+from kinetic.job import checkpoints
+from kinetic.job.access import update_control
+from kinetic.job.code_allowlist import (
+    FunctionReference,
+    allow_functions,
+    list_factories,
+    list_functions,
+    list_inherited_functions,
+    require_same_factories,
+    resolve_import_paths,
+)
+from kinetic.job.model_sources import require_same_sources
+from kinetic.job.record import list_import_paths, read_job
+from kinetic.job.recovery import operator
+from kinetic.job.recovery.operator import RecoveryReport, read_stored_job
+from kinetic.job.registration import require_finished_job, resolve_job, resume_job, verify_signatures
+from kinetic.job.run import Run, wait_for_run
+from kinetic.job.user_modules import restore_working_directory
+from kinetic.job.user_process import call_user_code, use_user_process
 from kinetic.monitor import trace
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import AuditReport
@@ -22,35 +41,16 @@ from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateH
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.trace import TraceReport
+from kinetic.network import credentials
 from kinetic.paths import PathOrUrl, guard_paths, parse_location
-from kinetic.runtime import checkpoints
-from kinetic.runtime.access import update_control
-from kinetic.runtime.code_allowlist import (
-    FunctionReference,
-    allow_functions,
-    list_factories,
-    list_functions,
-    list_inherited_functions,
-    require_same_factories,
-    resolve_import_paths,
-)
-from kinetic.runtime.job import list_import_paths, read_job
-from kinetic.runtime.model_sources import require_same_sources
-from kinetic.runtime.network import credentials
-from kinetic.runtime.process.launcher import Machine, launch_local_run
-from kinetic.runtime.recovery import operator
-from kinetic.runtime.recovery.operator import RecoveryReport, read_stored_job
-from kinetic.runtime.registration import require_finished_job, resolve_job, resume_job, verify_signatures
-from kinetic.runtime.run import Run, wait_for_run
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.files import create_directory, lock_directory
-from kinetic.runtime.user_modules import restore_working_directory
-from kinetic.runtime.user_process import call_user_code, use_user_process
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.files import create_directory, lock_directory
 from kinetic.training.edited_model import score_checkpoint
 from kinetic.training.final_checkpoint import reject_foreign_checkpoint
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
 from kinetic.training.service import MonitorService
 from kinetic.training.uploads import open_upload_prefix, upload_checkpoints
+from kinetic.worker.launcher import Machine, launch_local_run
 
 __all__ = [
     "AuditReport",

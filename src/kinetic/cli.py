@@ -10,9 +10,9 @@ import typer
 
 from kinetic.commands import cluster, monitoring, prepare, training
 from kinetic.errors import KineticError
-from kinetic.runtime.process.forks import isolate_forks
 from kinetic.streams import ignore_write_errors
 from kinetic.text import escape_text
+from kinetic.worker.forks import isolate_forks
 
 _INTERRUPTED_EXIT_CODE = 130
 

@@ -67,7 +67,7 @@ class Dataset(Protocol):
         """Yield the held-out set, or a fixed sample of about `frame_limit` frames of it."""
 
 
-class Stash(Protocol):
+class SavedContext(Protocol):
     """What a forward pass keeps for its late backward pass."""
 
     @property
@@ -116,21 +116,21 @@ class StageModel(Protocol):
         is_backlogged: bool,
         needs_interim: bool = False,
         is_shedding: bool = False,
-    ) -> tuple[bytes, Stash]:
-        """Return the next stage's payload (activations and labels) and the stash.
+    ) -> tuple[bytes, SavedContext]:
+        """Return the next stage's payload (activations and labels) and the saved context.
 
         The first stage gets an empty `payload` and reads `ids` from the data set. The last stage returns the true
-        gradient of its *input*, and gets no `backward` call. `is_backlogged` asks for the smallest stash.
-        `needs_interim` asks for `Stash.take_interim`, with or without `accumulate`. `is_shedding` skips the head and
-        the synthetic backward pass: the rows still count in the update sums, but the stage learns them from their late
-        gradients alone, and there is no interim gradient. It has no effect at a stage without a head.
+        gradient of its *input*, and gets no `backward` call. `is_backlogged` asks for the smallest saved context.
+        `needs_interim` asks for `SavedContext.take_interim`, with or without `accumulate`. `is_shedding` skips the head
+        and the synthetic backward pass: the rows still count in the update sums, but the stage learns them from their
+        late gradients alone, and there is no interim gradient. It has no effect at a stage without a head.
         """
 
-    def backward(self, stash: Any, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
+    def backward(self, saved_context: Any, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
         """Return the gradient of the input (empty at the first stage), through the forward pass's weights.
 
-        A stash gets at most one interim gradient and then the true one. It records the interim gradient as the batch's
-        counted estimate even without `accumulate`, so that the true gradient corrects that estimate.
+        A saved context gets at most one interim gradient and then the true one. It records the interim gradient as the
+        batch's counted estimate even without `accumulate`, so that the true gradient corrects that estimate.
         """
 
     def take_update(self, *, is_remote: bool) -> bytes:

@@ -10,7 +10,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from kinetic import api
-from kinetic.runtime.storage.disk import DiskReader
+from kinetic.storage.disk import DiskReader
 from tests.cluster.support import TIMEOUT_SECONDS, wait_until
 
 MODEL_SOURCE = """

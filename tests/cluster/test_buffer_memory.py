@@ -3,8 +3,8 @@
 import psutil
 
 from kinetic import api
-from kinetic.runtime import planning
-from kinetic.runtime.job import read_job
+from kinetic.job import planning
+from kinetic.job.record import read_job
 from tests.cluster.support import THROTTLED, stop_processes, wait_until
 
 MIB = 1 << 20

@@ -14,11 +14,11 @@ import pytest
 from pyroaring import BitMap
 
 from kinetic import api
+from kinetic.job.checkpoints import export_checkpoint
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.version_format import decode_block
-from kinetic.runtime.checkpoints import export_checkpoint
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.disk import split_segment
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.disk import split_segment
 from tests.cluster.support import (
     MICROBATCH_FRAMES,
     THROTTLED,

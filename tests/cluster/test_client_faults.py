@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from kinetic import api
 from kinetic.config import list_differences
 from kinetic.errors import ConfigError, StoreUnavailableError
-from kinetic.runtime.access import update_control
-from kinetic.runtime.fenced_store import FencedStore
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.job.access import update_control
+from kinetic.job.fenced_store import FencedStore
+from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.training.scores import ScoreTable, read_metrics
 from tests.cluster.support import TIMEOUT_SECONDS, read_manifest, run_command, wait_until
 

@@ -50,7 +50,7 @@ def test_finished_job_exports_the_same_model_after_every_copy_is_lost_in_turn(cr
 
 def test_copy_warning_lasts_until_the_step_records_have_followed_the_version(create_job, cluster_settings):
     job = create_job(cluster_settings | {"model.stages": 1, "cluster.durable_copies": 2}, microbatch_count=8)
-    transfer = Breakpoint(job.directory, "kinetic.runtime.storage.record_index:RecordIndex.read_blocks")
+    transfer = Breakpoint(job.directory, "kinetic.storage.record_index:RecordIndex.read_blocks")
     job.environment |= transfer.create_environment()
     machines = {name: job.start_worker(name) for name in "ab"}
     leader_name = job.wait_for_commit_records(job.run.is_complete)[0].leader.host

@@ -11,7 +11,7 @@ from tests.cluster.support import TIMEOUT_SECONDS, read_manifest, wait_until
 from tests.etcd import EtcdCluster
 from tests.hooks.breakpoints import Breakpoint
 
-PACKAGE = "kinetic.runtime.process"
+PACKAGE = "kinetic.worker"
 
 
 class SoleHolder:

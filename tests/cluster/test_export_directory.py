@@ -6,7 +6,7 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import ConfigError
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.storage.checkpoint_format import Checkpoint
 
 
 def test_export_replaces_only_what_a_killed_export_has_left(create_job, tmp_path, monkeypatch):

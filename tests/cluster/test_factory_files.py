@@ -11,8 +11,8 @@ from torch import nn
 
 from kinetic import api
 from kinetic.errors import ConfigError
-from kinetic.runtime.evaluation import Evaluator
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.job.evaluation import Evaluator
+from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.training.scores import read_metrics
 from kinetic.training.training_losses import measure_step_losses
 from tests.cluster.support import THROTTLED, assert_refusal, run_command, wait_until

@@ -11,11 +11,11 @@ from safetensors.numpy import load_file, save_file
 
 from kinetic.config import load_config
 from kinetic.errors import ConfigError
-from kinetic.runtime.evaluation import create_initial_parameters
-from kinetic.runtime.job import create_job
-from kinetic.runtime.registration import join_job, resolve_job
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.job.evaluation import create_initial_parameters
+from kinetic.job.record import create_job
+from kinetic.job.registration import join_job, resolve_job
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.embedded_store import open_embedded_store
 from tests.cluster.support import THROTTLED, assert_refusal, read_manifest, run_command, wait_until
 
 FACTORY = """

@@ -11,7 +11,7 @@ import urllib3
 
 from kinetic import api
 from kinetic.protocol.version_format import decode_block, encode_block
-from kinetic.runtime.storage.disk import split_segment
+from kinetic.storage.disk import split_segment
 from tests.cluster.support import assert_refusal, run_command, wait_until
 from tests.etcd import EtcdCluster
 from tests.monitor_support import encode_segment

@@ -5,8 +5,8 @@ import re
 import numpy as np
 import pytest
 
+from kinetic.job.record import open_job_dataset
 from kinetic.protocol.ledger import decode_ids
-from kinetic.runtime.job import open_job_dataset
 from tests.cluster.support import MICROBATCH_FRAMES, write_shards
 
 MICROBATCH_COUNT = 64

@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
+from kinetic.job.record import open_job_dataset
 from kinetic.learning.layout import Layout
 from kinetic.learning.wire import decode_floats
 from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.records import TAG
-from kinetic.runtime.job import open_job_dataset
 from tests.replay.comparison import list_feedback_passes, read_lineages
 from tests.replay.replayer import Replayer
 from tests.replay.tracer import compute_digest

@@ -7,8 +7,8 @@ import pytest
 from upath import UPath
 
 from kinetic.errors import FileAccessError
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME, TENSOR_FILE_NAMES
-from kinetic.runtime.storage.object_storage import upload_files
+from kinetic.storage.checkpoint_format import MANIFEST_NAME, TENSOR_FILE_NAMES
+from kinetic.storage.object_storage import upload_files
 from tests.cluster.support import MICROBATCH_FRAMES, assert_refusal, read_manifest, run_command, wait_until
 from tests.etcd import HOST, reserve_port
 from tests.object_storage import BUCKET, ObjectStorage

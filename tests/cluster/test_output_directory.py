@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import KineticError
+from kinetic.job.access import update_control
 from kinetic.monitor.outputs.log import LOG_NAME, LogReader
-from kinetic.runtime.access import update_control
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.training import retention
 from tests.cluster.support import MICROBATCH_FRAMES, assert_refusal, run_command, wait_until, write_shards
 from tests.cluster.test_compatibility import FIXTURE_DIRECTORY

@@ -13,8 +13,8 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic import api
-from kinetic.runtime.access import update_control
-from kinetic.runtime.storage.files import is_directory_locked
+from kinetic.job.access import update_control
+from kinetic.storage.files import is_directory_locked
 from tests.cluster.support import MICROBATCH_FRAMES, TIMEOUT_SECONDS, is_running, read_manifest, wait_until
 from tests.etcd import EtcdCluster
 

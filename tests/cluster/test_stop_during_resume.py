@@ -4,7 +4,7 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import KineticError
-from kinetic.runtime import registration
+from kinetic.job import registration
 from tests.cluster.support import THROTTLED
 from tests.etcd import EtcdCluster
 

@@ -8,9 +8,9 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import KineticError
+from kinetic.job.fenced_store import get_trust_prefix
 from kinetic.protocol.records import get_commit_record_key
 from kinetic.protocol.roster import ROSTER_KEY
-from kinetic.runtime.fenced_store import get_trust_prefix
 from tests.cluster.support import THROTTLED, run_command, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 

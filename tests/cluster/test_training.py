@@ -8,8 +8,8 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import ConfigError
+from kinetic.job.record import open_job_dataset
 from kinetic.protocol.ledger import decode_ids
-from kinetic.runtime.job import open_job_dataset
 from tests.cluster.support import assert_refusal, hash_files, read_manifest, run_command, write_shards
 
 

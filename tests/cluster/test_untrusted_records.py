@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import ConfigError, DataError
+from kinetic.job.access import Access
+from kinetic.job.record import create_job
 from kinetic.protocol.records import JOB_KEY
-from kinetic.runtime.access import Access
-from kinetic.runtime.job import create_job
 from tests.cluster.support import assert_refusal, read_manifest, run_command
 from tests.etcd import EtcdCluster
 

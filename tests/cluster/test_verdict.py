@@ -7,7 +7,7 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import TrainingError
-from kinetic.runtime.storage.checkpoint_format import MODEL_NAME, Checkpoint
+from kinetic.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.training.scores import read_metrics
 from kinetic.training.training_losses import read_loss_history
 from tests.cluster.support import MICROBATCH_FRAMES, run_command, write_shards

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from kinetic import api
-from kinetic.runtime.storage.disk import IDENTITY_NAME
+from kinetic.storage.disk import IDENTITY_NAME
 from tests.cluster.support import THROTTLED, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import ConfigError
-from kinetic.runtime.network.credentials import compute_authority_digest
+from kinetic.network.credentials import compute_authority_digest
 from tests.cluster.support import (
     MICROBATCH_FRAMES,
     THROTTLED,

@@ -4,8 +4,8 @@ import os
 import random
 from pathlib import Path
 
+from kinetic.network.links import SocketLink
 from kinetic.protocol.stage.handover import HandoverCoordinator
-from kinetic.runtime.network.links import SocketLink
 from tests.hooks import create_hook_environment
 
 _DIRECTORY_VARIABLE = "KINETIC_TEST_HANDOVER_DIRECTORY"

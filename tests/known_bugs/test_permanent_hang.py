@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from kinetic.runtime.process.supervisor import _CRASH_COUNT_MAX
-from kinetic.runtime.process.watchdog import PASS_QUEUE, Activity, Watchdog
+from kinetic.worker.supervisor import _CRASH_COUNT_MAX
+from kinetic.worker.watchdog import PASS_QUEUE, Activity, Watchdog
 
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
 

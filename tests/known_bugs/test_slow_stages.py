@@ -3,7 +3,7 @@
 import pytest
 
 from kinetic.config import load_config
-from kinetic.runtime.planning import create_plan
+from kinetic.job.planning import create_plan
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.progress import run_for
 from tests.simulation.scenario import create_cluster

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from kinetic.runtime.run import Run
+from kinetic.job.run import Run
 
 
 @contextmanager

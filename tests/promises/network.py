@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.slow_network import enter_new_host
-from kinetic.runtime.network.credentials import create_credentials
+from kinetic.network.credentials import create_credentials
 
 STORE_HOSTS = (0, 1, 2)
 CLIENT_HOST = 3

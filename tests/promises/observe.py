@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Self
 
 from kinetic.errors import KineticError
-from kinetic.runtime.run import Run
+from kinetic.job.run import Run
 from tests.promises import check, events, samplers
 
 Sampler = Callable[[Run], Iterator[events.Event]]

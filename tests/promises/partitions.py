@@ -22,8 +22,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from kinetic.errors import StoreUnavailableError
+from kinetic.job.run import Run
 from kinetic.protocol.records import CommitRecord
-from kinetic.runtime.run import Run
 from tests.promises import scenarios
 from tests.promises.jobs import interrupt_workers
 from tests.promises.network import STORE_HOSTS, Network, launch_cluster

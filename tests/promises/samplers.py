@@ -15,14 +15,14 @@ import safetensors.numpy
 
 from kinetic.errors import KineticError
 from kinetic.interfaces import Model, Tensors
+from kinetic.job.evaluation import create_evaluator
+from kinetic.job.record import create_job_model, open_job_dataset
+from kinetic.job.run import Run, select_parameters
 from kinetic.protocol.records import CommitRecord
 from kinetic.protocol.recovery.state import STATE_KEY, decode_state
 from kinetic.protocol.replica.buffer import count_attempt_bytes
-from kinetic.runtime.evaluation import create_evaluator
-from kinetic.runtime.job import create_job_model, open_job_dataset
-from kinetic.runtime.run import Run, select_parameters
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.disk import read_identity, split_segment
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.disk import read_identity, split_segment
 from tests.promises import events
 
 STAGE_SAMPLE_SECONDS = 1.0
@@ -63,8 +63,8 @@ def measure_admission_bytes(run: Run) -> list[int] | None:
         stage_model = model.create_stage(stage)
         weights = model.create_optimizer(stage, None).dump_weights()
         handle, ids = stage_model.load_weights(weights), run.plan.get_microbatch_ids(0)
-        output, stash = stage_model.forward(handle, ids, payload, accumulate=True, is_backlogged=False)
-        byte_counts.append(count_attempt_bytes(payload, output, stash.nbytes) + len(weights))
+        output, saved_context = stage_model.forward(handle, ids, payload, accumulate=True, is_backlogged=False)
+        byte_counts.append(count_attempt_bytes(payload, output, saved_context.nbytes) + len(weights))
         payload = output
     return byte_counts
 

@@ -33,9 +33,9 @@ import psutil
 from benchmarks.lag import inject_lag
 from benchmarks.schedules import LagInterval
 from kinetic import api
+from kinetic.job.run import Run
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.records import WorkerRecord
-from kinetic.runtime.run import Run
 from tests.promises import check
 from tests.promises.jobs import inject_random_fault, interrupt_workers, launch_job, list_overrides, list_pids
 from tests.promises.observe import DEFAULT_PERIODS_S, Observer

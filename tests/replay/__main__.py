@@ -16,7 +16,7 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
-from kinetic.runtime.run import Run
+from kinetic.job.run import Run
 from tests.promises import partitions
 from tests.promises.jobs import inject_random_fault, launch_job, list_overrides
 from tests.promises.network import STORE_HOSTS, launch_cluster

@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from kinetic.interfaces import Tensors
+from kinetic.job.run import Run
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import TAG, CommitId
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage.disk import split_segment
+from kinetic.storage.disk import split_segment
 from tests.promises.lineage import Lineage, build_lineages
 from tests.replay import trace
 from tests.replay.replayer import History, Replayer

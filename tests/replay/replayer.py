@@ -13,10 +13,10 @@ from typing import Any
 from threadpoolctl import threadpool_limits
 
 from kinetic.interfaces import StageOptimizer, Tensors
+from kinetic.job.record import create_job_model, create_job_reducer, open_job_dataset
+from kinetic.job.run import Run
 from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId
-from kinetic.runtime.job import create_job_model, create_job_reducer, open_job_dataset
-from kinetic.runtime.run import Run
 from tests.replay import trace
 
 
@@ -54,10 +54,10 @@ class Replayer:
         )
         self._reducer = create_job_reducer(run.config)
         self._stages = [self._model.create_stage(stage) for stage in range(plan.stage_count)]
-        self._forwards: dict[str, trace.Forward] = {}  # by stash id
-        self._backwards: dict[tuple[str, bool], trace.Backward] = {}  # by stash id and `is_interim`
+        self._forwards: dict[str, trace.Forward] = {}  # by saved context id
+        self._backwards: dict[tuple[str, bool], trace.Backward] = {}  # by saved context id and `is_interim`
         self._origins: dict[str, list[Any]] = defaultdict(list)  # the calls that returned each digest
-        self._outputs: dict[tuple[type, str], bytes] = {}  # by the type of the call and its stash id
+        self._outputs: dict[tuple[type, str], bytes] = {}  # by the type of the call and its saved context id
         self._weights: dict[str, bytes] = {}
         self._states: dict[str, tuple[Tensors, History, Term]] = {}
         self.terms: dict[str, Term] = {}  # by optimizer id
@@ -77,7 +77,7 @@ class Replayer:
         return self._weights[digest]
 
     def get_backward(self, forward: trace.Forward, *, is_interim: bool) -> trace.Backward:
-        return self._backwards[forward.stash_id, is_interim]
+        return self._backwards[forward.saved_context_id, is_interim]
 
     def find_term_number(self, term: Term, step: int) -> int | None:
         """Return the number of the term that made `step`: `term`, or one of its ancestors."""
@@ -90,7 +90,9 @@ class Replayer:
         if forward.stage == self._plan.stage_count - 1:
             return [[forward]]
         origins = self._origins[self.get_backward(forward, is_interim=False).gradient]
-        successors = [self._forwards[origin.stash_id] for origin in origins if not getattr(origin, "is_interim", False)]
+        successors = [
+            self._forwards[origin.saved_context_id] for origin in origins if not getattr(origin, "is_interim", False)
+        ]
         return [
             [forward, *path]
             for successor in successors
@@ -99,16 +101,16 @@ class Replayer:
         ]
 
     def compute_gradient(self, forward: trace.Forward, *, is_interim: bool) -> bytes:
-        """Return the gradient that the stash of `forward` got from the next stage."""
+        """Return the gradient that the saved context of `forward` got from the next stage."""
         digest = self.get_backward(forward, is_interim=is_interim).gradient
         return self._compute_output(self._origins[digest][0], forward.first_id)
 
     def _index_call(self, call: Any) -> None:
         self._origins[call.output].append(call)
         if isinstance(call, trace.Forward):
-            self._forwards[call.stash_id] = call
+            self._forwards[call.saved_context_id] = call
         elif isinstance(call, trace.Backward):
-            self._backwards[call.stash_id, call.is_interim] = call
+            self._backwards[call.saved_context_id, call.is_interim] = call
 
     def _replay_optimizer_call(self, call: trace.OptimizerCall) -> None:
         if isinstance(call, trace.CreateOptimizer):
@@ -145,7 +147,7 @@ class Replayer:
             for part in call.parts:
                 yield from self._list_passes(part)
         else:
-            yield from (self._forwards[stash_id] for stash_id in call.stash_ids)
+            yield from (self._forwards[saved_context_id] for saved_context_id in call.saved_context_ids)
 
     def _compute_sums(self, digest: str, history: History) -> bytes:
         call = self._origins[digest][0]
@@ -159,14 +161,14 @@ class Replayer:
         return (model.take_update, model.take_interim, model.take_feedback)[call.kind](is_remote=call.is_remote)
 
     def _compute_output(self, call: trace.Forward | trace.TakeInterim | trace.Backward, first_id: int) -> bytes:
-        forward = self._forwards[call.stash_id]
+        forward = self._forwards[call.saved_context_id]
         if forward.first_id != first_id:
             raise ValueError(f"a pass of microbatch {first_id} was given the result of microbatch {forward.first_id}")
         if isinstance(call, trace.Backward):
             return self._run_passes(forward, Kind.INTERIM if call.is_interim else Kind.FEEDBACK, accumulate=False)
-        if (key := (type(call), call.stash_id)) not in self._outputs:
-            output, stash = self._run_forward(forward, accumulate=False)
-            self._outputs[key] = bytes(stash.take_interim() if isinstance(call, trace.TakeInterim) else output)
+        if (key := (type(call), call.saved_context_id)) not in self._outputs:
+            output, saved_context = self._run_forward(forward, accumulate=False)
+            self._outputs[key] = bytes(saved_context.take_interim() if isinstance(call, trace.TakeInterim) else output)
         return self._outputs[key]
 
     def _run_forward(self, call: trace.Forward, *, accumulate: bool) -> tuple[bytes, Any]:
@@ -178,21 +180,23 @@ class Replayer:
         )
 
     def _run_passes(self, forward: trace.Forward, kind: Kind, *, accumulate: bool) -> bytes:
-        """Run the passes of one stash up to the one that yields sums of `kind`, and return that pass's result."""
+        """Run the passes of one saved context until one yields sums of `kind`, and return that pass's result."""
         model, has_predictor = self._stages[forward.stage], self._plan.has_predictor(forward.stage)
         if kind == Kind.UPDATE and (has_predictor or forward.stage == self._plan.stage_count - 1):
             return self._run_forward(forward, accumulate=accumulate)[0]
-        # A stash remembers its synthetic gradient only if its forward pass accumulated, and corrections use it.
+        # A saved context remembers its synthetic gradient only if its forward pass accumulated, and corrections use it.
         is_counted = accumulate and forward.is_accumulated
-        stash = self._run_forward(forward, accumulate=is_counted)[1]
+        saved_context = self._run_forward(forward, accumulate=is_counted)[1]
         if is_counted:
             model.take_update(is_remote=False)
-        if (forward.stash_id, True) in self._backwards:
+        if (forward.saved_context_id, True) in self._backwards:
             gradient, is_last_pass = self.compute_gradient(forward, is_interim=True), kind == Kind.INTERIM
-            result = model.backward(stash, gradient, accumulate=accumulate and is_last_pass, is_interim=True)
+            result = model.backward(saved_context, gradient, accumulate=accumulate and is_last_pass, is_interim=True)
             if is_last_pass:
                 return bytes(result)
-        return bytes(model.backward(stash, self.compute_gradient(forward, is_interim=False), accumulate=accumulate))
+        return bytes(
+            model.backward(saved_context, self.compute_gradient(forward, is_interim=False), accumulate=accumulate)
+        )
 
 
 def _copy_tensors(tensors: Mapping[str, Any]) -> Tensors:

@@ -25,7 +25,7 @@ class Call(Struct, tag=True, kw_only=True):
 
 class Forward(Call):
     stage: int
-    stash_id: str
+    saved_context_id: str
     first_id: int
     weights: str
     payload: str
@@ -37,12 +37,12 @@ class Forward(Call):
 
 
 class TakeInterim(Call):
-    stash_id: str
+    saved_context_id: str
     output: str
 
 
 class Backward(Call):
-    stash_id: str
+    saved_context_id: str
     gradient: str
     is_interim: bool
     output: str
@@ -50,7 +50,7 @@ class Backward(Call):
 
 class TakeSums(Call):
     kind: Kind
-    stash_ids: list[str]  # of the passes that accumulated these sums, in order
+    saved_context_ids: list[str]  # of the passes that accumulated these sums, in order
     is_remote: bool
     output: str
 

@@ -17,8 +17,8 @@ from kinetic.protocol.messages import Kind
 from kinetic.protocol.records import CommitId, StageState
 from kinetic.protocol.stage.leader import Leader
 from kinetic.protocol.stage.stepper import Stepper
-from kinetic.runtime.process import stage_builder, worker
-from kinetic.runtime.process.driver import Driver
+from kinetic.worker import stage_builder, worker
+from kinetic.worker.driver import Driver
 from tests.replay import trace
 
 _NONCE_BYTES = 8
@@ -61,23 +61,23 @@ class _Proxy:
 
 
 @dataclass(slots=True)
-class _TracedStash:
+class _TracedSavedContext:
     id: str
-    stash: Any
+    saved_context: Any
 
     @property
     def nbytes(self) -> int:
-        return self.stash.nbytes
+        return self.saved_context.nbytes
 
     @property
     def is_head_unused(self) -> bool:
-        return self.stash.is_head_unused
+        return self.saved_context.is_head_unused
 
     def spill_values(self, spill_bytes: Any) -> None:
-        self.stash.spill_values(spill_bytes)
+        self.saved_context.spill_values(spill_bytes)
 
     def take_interim(self) -> bytes:
-        output = self.stash.take_interim()
+        output = self.saved_context.take_interim()
         _write_call(trace.TakeInterim(self.id, compute_digest(output)))
         return output
 
@@ -86,7 +86,7 @@ class _TracedStage:
     def __init__(self, model: StageModel, stage: int, *, updates_on_forward: bool) -> None:
         self._model, self._stage = model, stage
         self._true_kind = Kind.FEEDBACK if updates_on_forward else Kind.UPDATE
-        self._stash_ids = map(f"{secrets.token_hex(4)}-{{}}".format, itertools.count())
+        self._saved_context_ids = map(f"{secrets.token_hex(4)}-{{}}".format, itertools.count())
         self._accumulated: list[list[str]] = [[] for _ in Kind]
 
     def load_weights(self, data: bytes) -> tuple[str, Any]:
@@ -102,8 +102,8 @@ class _TracedStage:
         is_backlogged: bool,
         needs_interim: bool = False,
         is_shedding: bool = False,
-    ) -> tuple[bytes, _TracedStash]:
-        output, stash = self._model.forward(
+    ) -> tuple[bytes, _TracedSavedContext]:
+        output, saved_context = self._model.forward(
             weights[1],
             ids,
             payload,
@@ -112,16 +112,20 @@ class _TracedStage:
             needs_interim=needs_interim,
             is_shedding=is_shedding,
         )
-        stash_id = next(self._stash_ids)
-        self._accumulated[Kind.UPDATE] += [stash_id] * accumulate
+        saved_context_id = next(self._saved_context_ids)
+        self._accumulated[Kind.UPDATE] += [saved_context_id] * accumulate
         inputs = ids.start, weights[0], compute_digest(payload), accumulate, is_backlogged, needs_interim, is_shedding
-        _write_call(trace.Forward(self._stage, stash_id, *inputs, compute_digest(output)))
-        return output, _TracedStash(stash_id, stash)
+        _write_call(trace.Forward(self._stage, saved_context_id, *inputs, compute_digest(output)))
+        return output, _TracedSavedContext(saved_context_id, saved_context)
 
-    def backward(self, stash: _TracedStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
-        output = self._model.backward(stash.stash, gradient, accumulate=accumulate, is_interim=is_interim)
-        self._accumulated[Kind.INTERIM if is_interim else self._true_kind] += [stash.id] * accumulate
-        _write_call(trace.Backward(stash.id, compute_digest(gradient), is_interim, compute_digest(output)))
+    def backward(
+        self, saved_context: _TracedSavedContext, gradient: bytes, *, accumulate: bool, is_interim: bool = False
+    ) -> bytes:
+        output = self._model.backward(
+            saved_context.saved_context, gradient, accumulate=accumulate, is_interim=is_interim
+        )
+        self._accumulated[Kind.INTERIM if is_interim else self._true_kind] += [saved_context.id] * accumulate
+        _write_call(trace.Backward(saved_context.id, compute_digest(gradient), is_interim, compute_digest(output)))
         return output
 
     def take_update(self, *, is_remote: bool) -> bytes:
@@ -134,9 +138,9 @@ class _TracedStage:
         return self._trace_sums(Kind.FEEDBACK, is_remote, self._model.take_feedback(is_remote=is_remote))
 
     def _trace_sums(self, kind: Kind, is_remote: bool, sums: bytes) -> bytes:
-        stash_ids, self._accumulated[kind] = self._accumulated[kind], []
+        saved_context_ids, self._accumulated[kind] = self._accumulated[kind], []
         sums = _append_nonce(sums)
-        _write_call(trace.TakeSums(kind, stash_ids, is_remote, compute_digest(sums)))
+        _write_call(trace.TakeSums(kind, saved_context_ids, is_remote, compute_digest(sums)))
         return sums
 
 

@@ -10,7 +10,7 @@ from functools import partial
 from random import Random
 from unittest import mock
 
-from kinetic.runtime.planning import _TREE_REPLICAS_MIN
+from kinetic.job.planning import _TREE_REPLICAS_MIN
 from tests.simulation.process import Process
 from tests.simulation.progress import run_until
 from tests.simulation.scenario import create_cluster

@@ -15,7 +15,7 @@ from kinetic.protocol.ledger import decode_ids
 from kinetic.protocol.messages import Backward, Contribution, Forward, Weights
 from kinetic.protocol.records import TAG, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_block, decode_version
-from tests.simulation.model import STASH_BYTES, Violation, create_mask, list_batches, select_lead_limit
+from tests.simulation.model import SAVED_CONTEXT_BYTES, Violation, create_mask, list_batches, select_lead_limit
 from tests.simulation.window import WindowChecker
 
 _LINK_BATCHES_MIN = 32  # replays of earlier steps may exceed a link's credit
@@ -377,12 +377,14 @@ class PushbackChecker:
 
     def check_replica(self, host):
         scenario, usage, version_count = self._scenario, host.model.usage, len(host.model.stashed_versions)
-        payload_count = usage["stashes"] if host.stage else 0
+        payload_count = usage["saved_contexts"] if host.stage else 0
         byte_count = (payload_count + usage["outputs"] + usage["gradients"]) * scenario.activation_bytes
-        byte_count += usage["stash bytes"] + version_count * scenario.weights_bytes
-        if scenario.has_uneven_batches and host.node.replica.is_busy:  # the size of a stash is known after its pass
-            byte_count -= STASH_BYTES
-        if byte_count > (limit := self._plan.buffer_bytes) and max(usage["stashes"], usage["outputs"]) > 1:
+        byte_count += usage["saved_context bytes"] + version_count * scenario.weights_bytes
+        if (
+            scenario.has_uneven_batches and host.node.replica.is_busy
+        ):  # the size of a saved context is known after its pass
+            byte_count -= SAVED_CONTEXT_BYTES
+        if byte_count > (limit := self._plan.buffer_bytes) and max(usage["saved_contexts"], usage["outputs"]) > 1:
             raise Violation("P4", f"{host.address} holds {byte_count} bytes in {dict(usage)}, above {limit}")
         if usage["versions"] > version_count + 2:  # the newest, and that of a running pass
             raise Violation("P4", f"{host.address} holds {usage['versions']} versions for {version_count} in use")
@@ -463,15 +465,15 @@ class PushbackChecker:
         return plan.lead_fraction_max is not None and open_step == plan.step_count - 1 and bool(held)
 
     def _get_batch_bytes(self, stage):
-        return STASH_BYTES + (bool(stage) + 1) * self._scenario.activation_bytes
+        return SAVED_CONTEXT_BYTES + (bool(stage) + 1) * self._scenario.activation_bytes
 
     def _is_buffer_full(self, host):
         """Return whether the buffer lacks space for one more batch and its version."""
-        byte_count = (host.model.usage["stashes"] + 1) * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
-        byte_count += host.model.usage["stash bytes"] - host.model.usage["stashes"] * STASH_BYTES
-        byte_count += min(host.model.usage["stashes"] + 1, self._interim_count) * self._scenario.activation_bytes
+        byte_count = (host.model.usage["saved_contexts"] + 1) * (self._get_batch_bytes(host.stage) + _OVERHEAD_BYTES)
+        byte_count += host.model.usage["saved_context bytes"] - host.model.usage["saved_contexts"] * SAVED_CONTEXT_BYTES
+        byte_count += min(host.model.usage["saved_contexts"] + 1, self._interim_count) * self._scenario.activation_bytes
         byte_count += (len(host.model.stashed_versions) + 1) * self._scenario.weights_bytes
-        return host.model.usage["stashes"] and byte_count > self._plan.buffer_bytes
+        return host.model.usage["saved_contexts"] and byte_count > self._plan.buffer_bytes
 
 
 class ConsistencyChecker:

@@ -11,7 +11,7 @@ import numpy as np
 
 from kinetic.interfaces import LeadLimit
 
-STASH_BYTES = 50_000
+SAVED_CONTEXT_BYTES = 50_000
 
 
 class Violation(Exception):
@@ -28,9 +28,9 @@ def list_batches(mask):
     return [batch for batch in range(mask.bit_length()) if mask >> batch & 1]
 
 
-def get_stash_bytes(scenario, batch):
+def get_saved_context_bytes(scenario, batch):
     """With `has_uneven_batches`, most batches are short, and one longer than all before it keeps appearing."""
-    return round(STASH_BYTES * (batch * 0.618 % 1) ** 3) if scenario.has_uneven_batches else STASH_BYTES
+    return round(SAVED_CONTEXT_BYTES * (batch * 0.618 % 1) ** 3) if scenario.has_uneven_batches else SAVED_CONTEXT_BYTES
 
 
 def get_batch(plan, ids):
@@ -133,7 +133,7 @@ class Gradient:
     is_interim: bool
 
 
-class Stash:
+class SavedContext:
     """Counts itself and its version in the model for as long as the protocol holds a reference to it."""
 
     is_head_unused = False
@@ -141,8 +141,8 @@ class Stash:
     def __init__(self, model, weights, payload, output, interim, nbytes):
         self._model, self.weights, self.payload, self.output, self._interim = model, weights, payload, output, interim
         self.nbytes, self.is_consumed = nbytes, False
-        model.usage["stashes"] += 1
-        model.usage["stash bytes"] += nbytes
+        model.usage["saved_contexts"] += 1
+        model.usage["saved_context bytes"] += nbytes
         model.stashed_versions[weights] += 1
         model.stashed_batches[output.batch] += 1
 
@@ -152,13 +152,13 @@ class Stash:
     def take_interim(self):
         interim, self._interim = self._interim, None
         if interim is None:
-            raise Violation("P2", "take_interim was called on a stash that has no interim gradient")
+            raise Violation("P2", "take_interim was called on a saved context that has no interim gradient")
         return interim
 
     def __del__(self):
         versions = self._model.stashed_versions
-        self._model.usage["stashes"] -= 1
-        self._model.usage["stash bytes"] -= self.nbytes
+        self._model.usage["saved_contexts"] -= 1
+        self._model.usage["saved_context bytes"] -= self.nbytes
         self._model.stashed_batches[self.output.batch] -= 1
         versions[self.weights] -= 1
         if not versions[self.weights]:
@@ -198,20 +198,22 @@ class FakeStageModel:
         if needs_interim and (batch + stage) % 3 == 0:  # a head without trust has none to give
             interim = b""
         output = Blob(activation, byte_count).count_in(self.usage, "outputs")
-        return output, Stash(self, weights, payload, activation, interim, get_stash_bytes(self._scenario, batch))
+        return output, SavedContext(
+            self, weights, payload, activation, interim, get_saved_context_bytes(self._scenario, batch)
+        )
 
-    def backward(self, stash, gradient, *, accumulate, is_interim):
-        gradient, batch, state = gradient.value, stash.output.batch, stash.weights.value
-        if gradient.of is not stash.output or gradient.is_interim != is_interim or stash.is_consumed:
+    def backward(self, saved_context, gradient, *, accumulate, is_interim):
+        gradient, batch, state = gradient.value, saved_context.output.batch, saved_context.weights.value
+        if gradient.of is not saved_context.output or gradient.is_interim != is_interim or saved_context.is_consumed:
             raise Violation("P2", f"stage {self._stage} ran batch {batch} backward on the wrong gradient, or twice")
-        stash.is_consumed, lineage = not is_interim, (state, *gradient.lineage)
+        saved_context.is_consumed, lineage = not is_interim, (state, *gradient.lineage)
         if accumulate:
             sums = self._interim if is_interim else self._feedback if self._is_synthetic else self._updates
             sums.append(BatchGradient(batch, state, lineage, is_interim))
         self._on_work(1)
         if not self._stage:
             return b""
-        return Blob(Gradient(stash.output.source, lineage, is_interim), self._scenario.activation_bytes)
+        return Blob(Gradient(saved_context.output.source, lineage, is_interim), self._scenario.activation_bytes)
 
     def take_update(self, *, is_remote):
         return self._take_sums(self._updates)

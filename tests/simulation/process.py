@@ -14,7 +14,7 @@ from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_ver
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.group import NodeGroup
 from kinetic.protocol.standby.placement import Placement, place_spare_standbys, place_standbys
-from kinetic.runtime.process.watchdog import PASS_QUEUE, STEP_QUEUE
+from kinetic.worker.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
 from tests.simulation.recovery import RecoveryHost, read_roster

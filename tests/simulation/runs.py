@@ -16,7 +16,7 @@ from tests.simulation.departures import remove_random_groups
 from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.handovers import draw_fault_names, inject_faults_among_handovers
 from tests.simulation.legacy import install_legacy_commit_records
-from tests.simulation.model import STASH_BYTES, Blob, Violation
+from tests.simulation.model import SAVED_CONTEXT_BYTES, Blob, Violation
 from tests.simulation.progress import await_recovery, describe_cluster, run_until
 from tests.simulation.recovery import Operator
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
@@ -336,7 +336,7 @@ def check_audit(cluster):
     """The checkers have accepted the run, so `kinetic audit` must too. Only a resumed run lacks records."""
     scenario, plan = cluster.scenario, cluster.plan
     output = Blob(None, scenario.activation_bytes)
-    footprint = Footprint(count_attempt_bytes(output, output, STASH_BYTES), scenario.weights_bytes)
+    footprint = Footprint(count_attempt_bytes(output, output, SAVED_CONTEXT_BYTES), scenario.weights_bytes)
     segments = [encode_segment(cluster.checkers.durability.list_blocks())]
     report = audit_records("", plan, cluster.commit_records, {}, segments, lambda: [footprint] * plan.stage_count)
     if report.violations or report.unverified_checks or (report.unverified_ranges and not cluster.is_resumed):

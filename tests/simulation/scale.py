@@ -6,7 +6,7 @@ Each replica handles the same number of batches a second at every size, and the 
 import argparse
 import time
 
-from kinetic.runtime.planning import _TREE_REPLICAS_MIN
+from kinetic.job.planning import _TREE_REPLICAS_MIN
 from tests.simulation.faults import FAULT_NAMES, Faults
 from tests.simulation.progress import run_until
 from tests.simulation.runs import check_audit, finish_job

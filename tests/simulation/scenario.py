@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.plan import Plan
 from tests.simulation.cluster import Cluster
-from tests.simulation.model import STASH_BYTES
+from tests.simulation.model import SAVED_CONTEXT_BYTES
 from tests.simulation.transfers import get_file_bytes
 
 UNLIMITED_BYTES = 1 << 50
@@ -57,7 +57,7 @@ class Scenario:
     @property
     def batch_bytes(self):
         """About what one batch occupies in a buffer, without its version."""
-        return STASH_BYTES + 3 * self.activation_bytes
+        return SAVED_CONTEXT_BYTES + 3 * self.activation_bytes
 
     def estimate_step_seconds(self):
         """Return the time of one step at one stage, if nothing overlapped."""

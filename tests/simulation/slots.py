@@ -1,10 +1,10 @@
-"""The slot checks of `kinetic.runtime.process.worker`: a worker whose slot a spare has taken restarts as a spare.
+"""The slot checks of `kinetic.worker.worker`: a worker whose slot a spare has taken restarts as a spare.
 
 The checks begin only when the "replacement" fault ends, so that two workers share a slot for longer than on a cluster.
 A spare takes a slot as soon as its machine is removed, without the replacement timeout of `SlotPolicy`.
 """
 
-from kinetic.runtime.process.worker import _IDENTITY_CHECK_TIMEOUTS
+from kinetic.worker.worker import _IDENTITY_CHECK_TIMEOUTS
 
 
 def is_displaced(cluster, machine):

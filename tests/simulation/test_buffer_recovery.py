@@ -26,22 +26,24 @@ def check_memory_between_passes(monkeypatch):
 
 def create_cluster_with_a_large_batch(monkeypatch, large_batch, large_bytes):
     monkeypatch.setattr(
-        model, "get_stash_bytes", lambda _, batch: large_bytes if batch == large_batch else model.STASH_BYTES
+        model,
+        "get_saved_context_bytes",
+        lambda _, batch: large_bytes if batch == large_batch else model.SAVED_CONTEXT_BYTES,
     )
     return create_cluster(
         stage_count=2, replica_count=1, durable_copies=1, microbatch_count=600, buffer_bytes=100 * BATCH_BYTES
     )
 
 
-def test_buffered_batch_takes_the_bytes_of_its_input_its_output_and_its_stash():
-    activation_bytes = 10 * model.STASH_BYTES
-    batch_bytes = 2 * activation_bytes + model.STASH_BYTES
+def test_buffered_batch_takes_the_bytes_of_its_input_its_output_and_its_saved_context():
+    activation_bytes = 10 * model.SAVED_CONTEXT_BYTES
+    batch_bytes = 2 * activation_bytes + model.SAVED_CONTEXT_BYTES
     limits = {"buffer_bytes": 100 * batch_bytes, "interim_backlog_steps": 1, "microbatch_count": 600}
     cluster = start_training(create_cluster(replica_count=1, activation_bytes=activation_bytes, **limits))
     faults = Faults(cluster)
     faults.inject_stage_cutoff(20, stage=2)
     cluster.scheduler.run_for(19)
-    assert 95 <= cluster.get_hosts(1)[0].model.usage["stashes"] <= 100
+    assert 95 <= cluster.get_hosts(1)[0].model.usage["saved_contexts"] <= 100
     finish_job(cluster, faults)
 
 
@@ -60,8 +62,10 @@ def test_large_batch_does_not_shrink_the_buffer_afterwards(monkeypatch, large_ba
 @pytest.mark.usefixtures("check_memory_between_passes")
 def test_large_batch_that_overflows_the_buffer_waits_for_its_space(monkeypatch):
     cluster = start_training(create_cluster_with_a_large_batch(monkeypatch, 40, 90 * BATCH_BYTES))
-    faults, batches, get_stash_bytes = Faults(cluster), [], model.get_stash_bytes
-    monkeypatch.setattr(model, "get_stash_bytes", lambda _, batch: batches.append(batch) or get_stash_bytes(_, batch))
+    faults, batches, get_saved_context_bytes = Faults(cluster), [], model.get_saved_context_bytes
+    monkeypatch.setattr(
+        model, "get_saved_context_bytes", lambda _, batch: batches.append(batch) or get_saved_context_bytes(_, batch)
+    )
     faults.block_links(lambda *_: True, 10)
     cluster.scheduler.run_for(9)
     (report,) = cluster.commit_records[0].replicas
@@ -89,7 +93,7 @@ def test_gradients_of_spilled_batches_are_spilled_too(monkeypatch):
     faults.block_links(lambda *_: True, 10)
     cluster.scheduler.run_for(9)
     usage = cluster.get_hosts(0)[0].model.usage
-    assert usage["stashes"] > 300
+    assert usage["saved_contexts"] > 300
     for _ in range(1000):
         cluster.scheduler.run_for(0.01)
         peak_count = max(peak_count, usage["gradients"])
@@ -107,7 +111,7 @@ def test_backlog_of_gradients_does_not_queue_on_a_slow_link(rule):
     faults = Faults(start_training(cluster))
     faults.inject_stage_cutoff(5, stage=2)
     cluster.scheduler.run_for(4.5)
-    assert cluster.get_hosts(1)[0].model.usage["stashes"] > 150
+    assert cluster.get_hosts(1)[0].model.usage["saved_contexts"] > 150
     cluster.machines[0].bytes_per_second = 2e7
     finish_job(cluster, faults)
 

@@ -4,10 +4,10 @@ from contextlib import closing
 
 import pytest
 
+from kinetic.job.checkpoints import _fetch_cut
+from kinetic.job.export_lease import ExportLease
 from kinetic.protocol.messages import Contribution
 from kinetic.protocol.stage.pins import PIN_COUNT
-from kinetic.runtime.checkpoints import _fetch_cut
-from kinetic.runtime.export_lease import ExportLease
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import Faults
 from tests.simulation.progress import run_for, run_until

@@ -5,10 +5,10 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from kinetic.job.checkpoints import _fetch_cut
+from kinetic.job.export_lease import ExportLease
 from kinetic.protocol.stage.pins import PIN_COUNT
 from kinetic.protocol.version_format import select_unlisted_files
-from kinetic.runtime.checkpoints import _fetch_cut
-from kinetic.runtime.export_lease import ExportLease
 from tests.simulation.faults import Faults
 from tests.simulation.process import Process
 from tests.simulation.runs import await_checkpoint, check_audit, start_training

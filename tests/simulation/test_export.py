@@ -4,10 +4,10 @@ from contextlib import closing
 
 import pytest
 
-from kinetic.runtime.access import read_control
-from kinetic.runtime.checkpoints import _fetch_cut
-from kinetic.runtime.export_lease import ExportLease
-from kinetic.runtime.storage.store import Record
+from kinetic.job.access import read_control
+from kinetic.job.checkpoints import _fetch_cut
+from kinetic.job.export_lease import ExportLease
+from kinetic.storage.store import Record
 from tests.simulation.faults import Faults
 from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster

@@ -4,9 +4,9 @@ from contextlib import closing
 
 import pytest
 
+from kinetic.job.checkpoints import _fetch_cut
+from kinetic.job.export_lease import ExportLease
 from kinetic.protocol.records import CONTROL_KEY
-from kinetic.runtime.checkpoints import _fetch_cut
-from kinetic.runtime.export_lease import ExportLease
 from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster
 from tests.simulation.test_export import SimulatedRun

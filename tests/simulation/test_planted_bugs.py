@@ -343,9 +343,9 @@ def keep_batches_without_a_next_stage(monkeypatch):
     wrap_method(monkeypatch, Replica, "handle_tick", handle_tick)
 
 
-def keep_released_stashes(monkeypatch):
+def keep_released_saved_contexts(monkeypatch):
     def release_attempt(original, buffer, attempt):
-        buffer.leaked_stash = attempt.stash
+        buffer.leaked_saved_context = attempt.saved_context
         original(buffer, attempt)
 
     wrap_method(monkeypatch, Buffer, "release_attempt", release_attempt)
@@ -577,7 +577,7 @@ def run_long_passes(seed):
         (keep_an_isolated_leader, partition_a_leader_partially, "progress: "),
         (never_resend, run_faults, "progress: "),
         (keep_batches_without_a_next_stage, run_stranded_replica, "progress: "),
-        (keep_released_stashes, run_fault_free, "leak: "),
+        (keep_released_saved_contexts, run_fault_free, "leak: "),
         (restart_a_late_batch, run_fault_free, "replay: "),
         (refuse_sums_while_leaving, run_handover, "replay: "),
         (tag_weights_that_are_never_saved, run_fault_free, "P2: a tag names unsaved step"),

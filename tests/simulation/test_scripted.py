@@ -362,8 +362,8 @@ def test_lost_leader_costs_one_replay_of_the_batches_in_flight(stage):
     cluster = create_cluster(pass_seconds=0.001, step_seconds=0.02, **shape)
 
     def count_backward_passes():
-        stash_count = sum(host.model.usage["stashes"] for host in cluster.get_hosts(stage))
-        return cluster.checkers.forward_counts[stage] - stash_count
+        saved_context_count = sum(host.model.usage["saved_contexts"] for host in cluster.get_hosts(stage))
+        return cluster.checkers.forward_counts[stage] - saved_context_count
 
     while count_backward_passes() < 10:
         cluster.scheduler.run_for(0.001)

@@ -4,7 +4,7 @@ import pytest
 
 from kinetic.protocol.messages import Kind, Sync
 from kinetic.protocol.stage.stepper import Stepper
-from kinetic.runtime.process.watchdog import Watchdog
+from kinetic.worker.watchdog import Watchdog
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for

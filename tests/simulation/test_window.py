@@ -131,8 +131,8 @@ def fill_buffers_after_failed_spills(seed):
     host.process.disk.is_full = True
     faults.inject_stage_cutoff(10, stage=3)
     cluster.scheduler.run_for(9)
-    if (stash_count := host.model.usage["stashes"]) > threshold_count + 1:
-        raise Violation("P4", f"{host.address} holds {stash_count} batches in memory after a failed spill")
+    if (saved_context_count := host.model.usage["saved_contexts"]) > threshold_count + 1:
+        raise Violation("P4", f"{host.address} holds {saved_context_count} batches in memory after a failed spill")
     assert cluster.commit_records[0].replicas[0].pause == "buffer"
     host.process.disk.is_full = False
     finish_job(cluster, faults)
@@ -151,7 +151,7 @@ def test_spilling_continues_once_the_disk_has_recovered():
     cluster.scheduler.run_for(5)
     host.process.disk.is_full = False
     cluster.scheduler.run_for(20)
-    assert host.model.usage["stashes"] > 40
+    assert host.model.usage["saved_contexts"] > 40
 
 
 def test_outage_does_not_count_as_the_gap_between_batches():

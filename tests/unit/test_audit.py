@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.errors import DataError
+from kinetic.job.record import EarlierLimit
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import UnverifiedRange
 from kinetic.monitor.outputs.terminal import describe_audit
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import TAG, CommitId
 from kinetic.protocol.version_format import decode_block, decode_stored_block, encode_block
-from kinetic.runtime.job import EarlierLimit
 from tests.monitor_support import BUFFER_BYTES, History, encode_segment
 
 

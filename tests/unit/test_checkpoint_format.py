@@ -10,12 +10,12 @@ from pyroaring import BitMap
 
 from kinetic.config import load_config
 from kinetic.errors import ConfigError, DataError
+from kinetic.job.record import create_job, create_job_model, open_job_dataset
+from kinetic.job.registration import resolve_job
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import Commit, CommitId, StageState
-from kinetic.runtime.job import create_job, create_job_model, open_job_dataset
-from kinetic.runtime.registration import resolve_job
-from kinetic.runtime.storage import checkpoint_format
-from kinetic.runtime.storage.checkpoint_format import Checkpoint, write_checkpoint
+from kinetic.storage import checkpoint_format
+from kinetic.storage.checkpoint_format import Checkpoint, write_checkpoint
 from tests.promises.samplers import compute_digest
 
 STAGE_COUNT = 12  # so that one stage's number is a prefix of another's

@@ -1,7 +1,7 @@
 import time
 from types import SimpleNamespace
 
-from kinetic.runtime.checkpoints import _describe_stage
+from kinetic.job.checkpoints import _describe_stage
 
 
 def test_stage_whose_commit_record_has_just_been_deleted_counts_as_silent():

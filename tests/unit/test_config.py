@@ -6,10 +6,10 @@ from safetensors.numpy import save_file
 
 from kinetic.config import JobConfig, list_differences, load_config, parse_size
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime.evaluation import create_initial_parameters
-from kinetic.runtime.job import create_job, require_compatible
-from kinetic.runtime.registration import join_job, resolve_job
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.job.evaluation import create_initial_parameters
+from kinetic.job.record import create_job, require_compatible
+from kinetic.job.registration import join_job, resolve_job
+from kinetic.storage.embedded_store import open_embedded_store
 
 JOB_TEXT = '[model]\nstages = 3\n[data]\npath = "frames"\n[training]\nlearning_rate = 1e-3 # é\n'
 

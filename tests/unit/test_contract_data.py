@@ -19,8 +19,8 @@ import pytest
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime.job import create_job, open_job_dataset, verify_data, verify_worker_data
-from kinetic.runtime.user_modules import activate_import_paths
+from kinetic.job.record import create_job, open_job_dataset, verify_data, verify_worker_data
+from kinetic.job.user_modules import activate_import_paths
 
 torch = pytest.importorskip("torch")
 

@@ -14,7 +14,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from kinetic.backends.pytorch import user_metrics
+from kinetic.backends.pytorch.evaluation import user_metrics
 from kinetic.data import Corpus
 from kinetic.data.datasets import open_dataset, pin_dataset
 from kinetic.data.settings import DataSettings

@@ -31,8 +31,8 @@ from torch import nn
 from torch.nn import functional
 
 from kinetic.backends.probe_record import ModelChangedError, list_changed_stages
-from kinetic.backends.pytorch import probe
-from kinetic.backends.pytorch.rebuild_probe import describe_inputs
+from kinetic.backends.pytorch.validation import probe
+from kinetic.backends.pytorch.validation.rebuild_probe import describe_inputs
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, convert_to_tensors, create_model

@@ -19,7 +19,7 @@ import torch
 from torch import nn
 from torch.optim import lr_scheduler
 
-from kinetic.backends.pytorch.rate_owners import RateOwningOptimizer
+from kinetic.backends.pytorch.optimizers.rate_owners import RateOwningOptimizer
 from kinetic.backends.pytorch.torch_internals import list_step_hooks
 from kinetic.errors import ConfigError, DataError
 from kinetic.learning.schedule import StepRate

@@ -7,7 +7,7 @@ import pytest
 from cryptography import x509
 
 from kinetic.errors import ConfigError
-from kinetic.runtime.network.credentials import create_credentials, load_tls_contexts
+from kinetic.network.credentials import create_credentials, load_tls_contexts
 
 
 @pytest.fixture
@@ -33,7 +33,7 @@ def test_contexts_trust_only_the_job_authority(directory):
 
 def test_loading_does_not_import_cryptography(directory):
     program = (
-        "import pathlib, sys; from kinetic.runtime.network.credentials import load_tls_contexts;"
+        "import pathlib, sys; from kinetic.network.credentials import load_tls_contexts;"
         "load_tls_contexts(pathlib.Path(sys.argv[1])); print('cryptography' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", program, directory], text=True) == "False\n"

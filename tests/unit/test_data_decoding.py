@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import soundfile
 
-from kinetic.data import decoding
-from kinetic.data.clips import Clip, InvalidClipError
-from kinetic.data.decoding import read_header, read_samples
+from kinetic.data.prepare import decoding
+from kinetic.data.prepare.clips import Clip, InvalidClipError
+from kinetic.data.prepare.decoding import read_header, read_samples
 from kinetic.errors import DataError
 from tests.audio_support import create_sweep, create_tone, encode_audio
 

@@ -8,8 +8,8 @@ from kinetic.data import Corpus
 from kinetic.data.descriptions import describe_batch
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
-from kinetic.runtime.evaluation import create_initial_parameters, evaluate_model
-from kinetic.runtime.job import create_job
+from kinetic.job.evaluation import create_initial_parameters, evaluate_model
+from kinetic.job.record import create_job
 
 torch = pytest.importorskip("torch")
 

@@ -15,11 +15,11 @@ import pytest
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime import digest_pool
-from kinetic.runtime.access import read_control
-from kinetic.runtime.job import decode_job, open_job_dataset, read_job, verify_worker_data
-from kinetic.runtime.registration import join_job, resolve_job
-from kinetic.runtime.storage.embedded_store import RevisionFileStore
+from kinetic.job import digest_pool
+from kinetic.job.access import read_control
+from kinetic.job.record import decode_job, open_job_dataset, read_job, verify_worker_data
+from kinetic.job.registration import join_job, resolve_job
+from kinetic.storage.embedded_store import RevisionFileStore
 
 ROW_COUNT = 1201
 

@@ -8,11 +8,11 @@ import pytest
 import soundfile
 import soxr
 
-from kinetic.data.decoding import read_samples
-from kinetic.data.manifests.formats import read_manifest
-from kinetic.data.manifests.parsing import ReadOptions
-from kinetic.data.manifests.rows import parse_split
-from kinetic.data.splits import split_clips
+from kinetic.data.prepare.decoding import read_samples
+from kinetic.data.prepare.manifests.formats import read_manifest
+from kinetic.data.prepare.manifests.parsing import ReadOptions
+from kinetic.data.prepare.manifests.rows import parse_split
+from kinetic.data.prepare.splits import split_clips
 from kinetic.errors import DataError
 from tests.audio_support import create_sweep, create_tone
 

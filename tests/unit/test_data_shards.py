@@ -11,7 +11,7 @@ from kinetic.config import load_config
 from kinetic.data.datasets import open_dataset, validate_dataset
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError, NonFiniteError
-from kinetic.runtime.job import create_job, decode_job, open_job_dataset
+from kinetic.job.record import create_job, decode_job, open_job_dataset
 
 
 def save_shard(directory, name="0000", **arrays):

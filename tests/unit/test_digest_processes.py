@@ -10,7 +10,7 @@ import pytest
 
 SCRIPT = """
 import os, signal, sys, time
-from kinetic.runtime import digest_pool
+from kinetic.job import digest_pool
 
 def read_block(dataset, ids):
     if ids[0]:

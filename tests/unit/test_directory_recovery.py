@@ -9,6 +9,10 @@ import pytest
 from pyroaring import BitMap
 
 from kinetic.config import load_config
+from kinetic.job.fenced_store import FencedStore
+from kinetic.job.record import create_job, encode_job
+from kinetic.job.recovery.operator import recover_local_run
+from kinetic.job.recovery.rollback import check_disk
 from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.ledger import decode_ids, encode_ids
@@ -29,12 +33,8 @@ from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 from kinetic.protocol.tensor_format import encode_tensors
 from kinetic.protocol.version_format import compute_checksum, encode_block, encode_version, verify_version
-from kinetic.runtime.fenced_store import FencedStore
-from kinetic.runtime.job import create_job, encode_job
-from kinetic.runtime.recovery.operator import recover_local_run
-from kinetic.runtime.recovery.rollback import check_disk
-from kinetic.runtime.storage.disk import Disk, DiskReader, Identity
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage.disk import Disk, DiskReader, Identity
+from kinetic.storage.embedded_store import open_embedded_store
 from tests.cluster.support import corrupt_file, hash_files
 
 NAMES = {"a": "0000-00", "b": "0000-01", "c": "0001-00", "d": "0001-01"}  # directories by worker id

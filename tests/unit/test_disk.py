@@ -7,7 +7,7 @@ import pytest
 from kinetic.errors import ConfigError
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import CommitId
-from kinetic.runtime.storage.disk import Disk, load_identity, split_segment, write_identity
+from kinetic.storage.disk import Disk, load_identity, split_segment, write_identity
 
 
 def open_disk(directory, record_bytes=1 << 20):
@@ -78,7 +78,7 @@ def test_write_is_acknowledged_only_after_its_files_and_directories_are_synced(t
 def test_only_unpinned_versions_before_the_confirmed_one_are_deleted(
     tmp_path, monkeypatch, small_version_bytes, oldest_kept
 ):
-    monkeypatch.setattr("kinetic.runtime.storage.disk.SMALL_VERSION_BYTES", small_version_bytes)
+    monkeypatch.setattr("kinetic.storage.disk.SMALL_VERSION_BYTES", small_version_bytes)
     disk = open_disk(tmp_path)
     write_version(disk, 1, stage=1)
     for number in range(1, 31):

@@ -8,8 +8,8 @@ import pytest
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import FORMAT_VERSION, CommitId, Roster
 from kinetic.protocol.version_format import compute_checksum
-from kinetic.runtime.storage.disk import Disk, Identity, read_identity
-from kinetic.runtime.storage.files import open_directory
+from kinetic.storage.disk import Disk, Identity, read_identity
+from kinetic.storage.files import open_directory
 
 
 def open_disk(directory):

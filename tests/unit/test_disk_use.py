@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from kinetic.monitor.units import format_bytes
-from kinetic.runtime.storage.disk import SMALL_VERSION_BYTES
+from kinetic.storage.disk import SMALL_VERSION_BYTES
 from kinetic.training.disk_use import describe_disk_use
 
 

@@ -12,8 +12,8 @@ from kinetic.data.encoding import create_converter
 from kinetic.data.prepare import PrepareSettings, prepare_shards
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError
-from kinetic.runtime.evaluation import create_initial_parameters, evaluate_model
-from kinetic.runtime.job import create_job
+from kinetic.job.evaluation import create_initial_parameters, evaluate_model
+from kinetic.job.record import create_job
 from tests.audio_support import create_tone
 
 VALIDATION_ROWS = "500.wav,low,validation\n2000.wav,high,validation\n"

@@ -2,9 +2,9 @@ import time
 from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
-from kinetic.runtime.access import read_control
-from kinetic.runtime.export_lease import ExportLease
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.job.access import read_control
+from kinetic.job.export_lease import ExportLease
+from kinetic.storage.embedded_store import open_embedded_store
 
 
 def test_requests_wait_for_the_exports_that_they_would_displace_and_then_share_a_cut(tmp_path):
@@ -20,7 +20,7 @@ def test_requests_wait_for_the_exports_that_they_would_displace_and_then_share_a
 
 def test_lease_blocks_only_while_it_is_renewed(tmp_path, monkeypatch):
     clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
-    monkeypatch.setattr("kinetic.runtime.export_lease.time", clock)
+    monkeypatch.setattr("kinetic.job.export_lease.time", clock)
     with ExitStack() as stack:
         store = stack.enter_context(closing(open_embedded_store(tmp_path)))
         first, second, third = (stack.enter_context(closing(ExportLease(store, period))) for period in (0.01, 900, 900))

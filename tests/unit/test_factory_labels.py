@@ -11,9 +11,9 @@ import pytest
 from kinetic.config import load_config
 from kinetic.data import Corpus
 from kinetic.errors import ConfigError, DataError
-from kinetic.runtime.evaluation import create_initial_parameters, evaluate_model
-from kinetic.runtime.job import open_job_dataset
-from kinetic.runtime.registration import resolve_job
+from kinetic.job.evaluation import create_initial_parameters, evaluate_model
+from kinetic.job.record import open_job_dataset
+from kinetic.job.registration import resolve_job
 from tests.unit import test_data_factory
 from tests.unit.test_data_factory import EpochExamples, list_transcripts, pad_tensors, read_all, torch
 

@@ -14,18 +14,18 @@ from msgspec.structs import replace
 
 from kinetic.config import load_config
 from kinetic.errors import FencedError, StoreUnavailableError
+from kinetic.job.access import read_control, update_control
+from kinetic.job.fenced_store import FencedStore, RecoveryStartedError
+from kinetic.job.record import create_job, read_job
+from kinetic.job.registration import resume_job
+from kinetic.network.framing import PeerError
+from kinetic.network.handshake import Handshake
 from kinetic.protocol.host import Guard
 from kinetic.protocol.records import CONTROL_KEY, JOB_KEY
 from kinetic.protocol.recovery.state import STATE_KEY, TRUSTED_PROCESS, RecoveryState
-from kinetic.runtime.access import read_control, update_control
-from kinetic.runtime.fenced_store import FencedStore, RecoveryStartedError
-from kinetic.runtime.job import create_job, read_job
-from kinetic.runtime.network.framing import PeerError
-from kinetic.runtime.network.handshake import Handshake
-from kinetic.runtime.registration import resume_job
-from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.etcd_store import EtcdStore
-from kinetic.runtime.storage.store import GuardError
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.etcd_store import EtcdStore
+from kinetic.storage.store import GuardError
 from tests.etcd import EtcdCluster
 
 

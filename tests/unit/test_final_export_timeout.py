@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 from unittest import mock
 
-from kinetic.runtime import checkpoints
-from kinetic.runtime.run import Run
+from kinetic.job import checkpoints
+from kinetic.job.run import Run
 from kinetic.training.loop import follow_cluster_job
 
 

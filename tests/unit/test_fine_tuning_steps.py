@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 from benchmarks.quality.harness import Chain
-from kinetic.backends.pytorch.provenance import has_trained_weights
+from kinetic.backends.pytorch.validation.provenance import has_trained_weights
 from kinetic.pytorch import Pipeline
 from tests.learning_support import copy_state
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model

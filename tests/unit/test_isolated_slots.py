@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, Member, StageState, get_commit_record_key
-from kinetic.runtime.process import slots
-from kinetic.runtime.process.slots import Slot, SlotFinder
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.worker import slots
+from kinetic.worker.slots import Slot, SlotFinder
 from tests.simulation.scenario import DEFAULT_PLAN
 
 PLAN = replace(DEFAULT_PLAN, stage_count=2, replica_count=1, durable_copies=2)

@@ -5,11 +5,11 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.errors import DataError
+from kinetic.job.access import read_control
+from kinetic.job.record import create_job, decode_job, encode_job
+from kinetic.job.registration import resume_job
 from kinetic.protocol.records import CONTROL_KEY, Control
-from kinetic.runtime.access import read_control
-from kinetic.runtime.job import create_job, decode_job, encode_job
-from kinetic.runtime.registration import resume_job
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage.embedded_store import open_embedded_store
 
 
 def create_fields():

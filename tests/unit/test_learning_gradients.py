@@ -82,25 +82,27 @@ def run_product(model, is_backlogged=False, interim_stage=None):
     """Pass microbatch 0 forward and back, and return the stages and their states."""
     stages = [model.create_stage(index) for index in range(model.stage_count)]
     optimizers = [model.create_optimizer(index, None) for index in range(model.stage_count)]
-    payload, stashes = b"", []
+    payload, saved_contexts = b"", []
     for stage, optimizer in zip(stages, optimizers, strict=True):
         weights = stage.load_weights(optimizer.dump_weights())
-        payload, stash = stage.forward(
+        payload, saved_context = stage.forward(
             weights,
             range(1),
             payload,
             accumulate=True,
             is_backlogged=is_backlogged,
-            needs_interim=len(stashes) == interim_stage,
+            needs_interim=len(saved_contexts) == interim_stage,
         )
-        stashes.append(stash)
-    interim = stashes[interim_stage or 0].take_interim()
+        saved_contexts.append(saved_context)
+    interim = saved_contexts[interim_stage or 0].take_interim()
     for index in reversed(range(interim_stage or 0)):
-        interim = stages[index].backward(stashes[index], interim, accumulate=True, is_interim=True)
+        interim = stages[index].backward(saved_contexts[index], interim, accumulate=True, is_interim=True)
     assert interim == b""
-    for stage, stash in zip(stages[-2::-1], stashes[-2::-1], strict=True):
-        stage.load_weights(bytes(stash.weights.items.nbytes + 8))  # a newer version must not affect the backward pass
-        payload = stage.backward(stash, payload, accumulate=True)
+    for stage, saved_context in zip(stages[-2::-1], saved_contexts[-2::-1], strict=True):
+        stage.load_weights(
+            bytes(saved_context.weights.items.nbytes + 8)
+        )  # a newer version must not affect the backward pass
+        payload = stage.backward(saved_context, payload, accumulate=True)
     assert payload == b""
     return stages, [optimizer.dump_state() for optimizer in optimizers]
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from kinetic.backends.pytorch.reduction import PytorchReducer
-from kinetic.backends.pytorch.side_sums import SideSums, SkippedClips
+from kinetic.backends.pytorch.passes.reduction import PytorchReducer
+from kinetic.backends.pytorch.passes.side_sums import SideSums, SkippedClips
 from kinetic.learning import sums as sums_module
 from kinetic.learning.reduction import FlatReducer
 from tests.learning_support import decode_sums

@@ -5,11 +5,11 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.errors import ConfigError
+from kinetic.job.record import create_job_model
 from kinetic.learning.adamw import AdamW
 from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
 from kinetic.learning.soap import Soap, remove_rotations
-from kinetic.runtime.job import create_job_model
 from tests.learning_support import ToyDataset, build_model, copy_state, evaluate_chain, train_chain
 
 LAYOUT = Layout({"matrix": (48, 12)})

@@ -110,9 +110,9 @@ def test_sums_of_several_batches_equal_those_of_one_large_batch():
 def test_feedback_alone_changes_the_predictor_but_not_the_stage():
     chain = train_chain(build_model(2), 5, 0, 100)
     stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
-    payload, stash = run_forward(chain, range(1), is_backlogged=True)
-    assert stash.nbytes <= 2048
-    stage.backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
+    payload, saved_context = run_forward(chain, range(1), is_backlogged=True)
+    assert saved_context.nbytes <= 2048
+    stage.backward(saved_context, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
     optimizer.add_feedback(stage.take_feedback(is_remote=True), Arrival(1, 5, 5))
     changed = {name for name, array in optimizer.dump_state().items() if not np.array_equal(array, before[name])}
     assert "predictor/rule/arrivals" in changed and not any(name.startswith("model/") for name in changed)
@@ -152,11 +152,11 @@ def test_non_finite_features_are_refused_without_accumulating(rule, stage_count,
 def test_non_finite_gradients_and_sums_leave_the_state_unchanged():
     chain = train_chain(build_model(2), 5, 0, 100)
     stage, optimizer, before = chain.stages[0], chain.optimizers[0], copy_state(chain.optimizers[0])
-    payload, stash = run_forward(chain, range(1))
+    payload, saved_context = run_forward(chain, range(1))
     gradient = bytearray(run_forward(chain, range(1), 1, payload)[0])
     gradient[8:12] = np.float32(np.nan).tobytes()  # the first row's scale
     with pytest.raises(NonFiniteError):
-        stage.backward(stash, gradient, accumulate=True)
+        stage.backward(saved_context, gradient, accumulate=True)
     assert decode_sums(stage.take_feedback(is_remote=False))[1][0] == 0
     sums = bytes(stage.take_update(is_remote=True)[:-2]) + b"\xff\xff"
     for add_sums in (optimizer.add_update, lambda sums: optimizer.add_feedback(sums, Arrival(1, 1, 1))):
@@ -241,8 +241,10 @@ def test_payload_and_weights_may_be_read_only_views(is_backlogged):
     payload, stage = run_forward(chain, range(1))[0], chain.stages[1]
     for convert in (bytes, lambda data: memoryview(b"x" + data)[1:]):
         weights = stage.load_weights(convert(chain.optimizers[1].dump_weights()))
-        output, stash = stage.forward(weights, range(1), convert(payload), accumulate=True, is_backlogged=is_backlogged)
-        gradient = stage.backward(stash, convert(run_forward(chain, range(1), 2, output)[0]), accumulate=True)
+        output, saved_context = stage.forward(
+            weights, range(1), convert(payload), accumulate=True, is_backlogged=is_backlogged
+        )
+        gradient = stage.backward(saved_context, convert(run_forward(chain, range(1), 2, output)[0]), accumulate=True)
         results.append((output, gradient, stage.take_update(is_remote=False), stage.take_feedback(is_remote=False)))
     assert results[0] == results[1]
 
@@ -258,23 +260,27 @@ def test_the_first_stage_reads_its_frames_once_unless_backlogged():
     for is_backlogged in (False, True):
         dataset = CountingDataset()
         chain = train_chain(build_model(2, dataset), 0, 0, 1)
-        payload, stash = run_forward(chain, range(1), is_backlogged=is_backlogged)
-        assert stash.nbytes <= 2048 if is_backlogged else stash.nbytes > len(payload) + 2 * ROW_COUNT * FEATURE_COUNT
-        chain.stages[0].backward(stash, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
+        payload, saved_context = run_forward(chain, range(1), is_backlogged=is_backlogged)
+        assert (
+            saved_context.nbytes <= 2048
+            if is_backlogged
+            else saved_context.nbytes > len(payload) + 2 * ROW_COUNT * FEATURE_COUNT
+        )
+        chain.stages[0].backward(saved_context, run_forward(chain, range(1), 1, payload)[0], accumulate=True)
         assert dataset.read_count == 1 + is_backlogged
 
 
 @pytest.mark.parametrize("index", [0, 1])
-def test_a_backward_pass_frees_the_stash_and_can_be_repeated(index):
+def test_a_backward_pass_frees_the_saved_context_and_can_be_repeated(index):
     chain = train_chain(build_model(index + 2, wire_dtype="float32"), 5, 0, 100)
     payload, stage, results = b"", chain.stages[index], []
     for earlier_index in range(index + 1):
-        payload, stash = run_forward(chain, range(1), earlier_index, payload)
+        payload, saved_context = run_forward(chain, range(1), earlier_index, payload)
     gradient = run_forward(chain, range(1), index + 1, payload)[0]
     for _ in range(2):
-        input_gradient = stage.backward(stash, gradient, accumulate=True)
+        input_gradient = stage.backward(saved_context, gradient, accumulate=True)
         results.append((input_gradient, decode_sums(stage.take_feedback(is_remote=False))[0]))
-        assert stash.nbytes <= 2048
+        assert saved_context.nbytes <= 2048
     assert results[0][0] == results[1][0]
     np.testing.assert_allclose(results[0][1], results[1][1], atol=1e-5)
 

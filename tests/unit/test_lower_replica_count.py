@@ -4,6 +4,8 @@ from msgspec.structs import replace
 
 from kinetic.config import load_config
 from kinetic.errors import KineticError
+from kinetic.job.record import create_job, read_job
+from kinetic.job.registration import resume_job
 from kinetic.protocol.records import (
     WORKER_PREFIX,
     Commit,
@@ -14,9 +16,7 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
-from kinetic.runtime.job import create_job, read_job
-from kinetic.runtime.registration import resume_job
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage.embedded_store import open_embedded_store
 
 
 def test_resume_with_fewer_replicas_names_the_disks_that_hold_the_saved_versions(tmp_path, caplog):

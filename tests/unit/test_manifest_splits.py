@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from kinetic.data.manifests.formats import read_manifest
-from kinetic.data.manifests.parsing import ReadOptions
+from kinetic.data.prepare.manifests.formats import read_manifest
+from kinetic.data.prepare.manifests.parsing import ReadOptions
 from kinetic.errors import DataError
 
 SEGMENTS = [{"start": 0, "end": 1, "label": "x"}]

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from kinetic.runtime.model_sources import compute_source_digests, list_changed_modules
-from kinetic.runtime.user_modules import activate_import_paths
+from kinetic.job.model_sources import compute_source_digests, list_changed_modules
+from kinetic.job.user_modules import activate_import_paths
 
 MODULES = {
     "__init__": "from speech import blocks, layers, paths\nfrom speech.network import build_model",

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from kinetic import api
 from kinetic.errors import ConfigError
+from kinetic.job.run import Run
 from kinetic.monitor.outputs import dashboard, log
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, append_entries, create_entry
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_duration
 from kinetic.protocol.records import CONTROL_KEY, WORKER_PREFIX, Control, Member, WorkerRecord
-from kinetic.runtime.run import Run
 from tests.browser import open_page
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun
 

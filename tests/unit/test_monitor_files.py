@@ -19,7 +19,7 @@ from kinetic.monitor.outputs.dashboard import Curve
 from kinetic.monitor.outputs.publisher import Publisher
 from kinetic.monitor.outputs.tensorboard import EventFile
 from kinetic.monitor.status.meters import RateMeter
-from kinetic.runtime.storage.files import lock_directory
+from kinetic.storage.files import lock_directory
 from kinetic.training import retention
 
 

@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 
 from kinetic import api
+from kinetic.job.run import Run
 from kinetic.monitor.outputs.reasons import list_reasons
 from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
 from kinetic.monitor.status import observer
 from kinetic.protocol.records import CONTROL_KEY, Control
-from kinetic.runtime.run import Run
 from tests.monitor_support import SyntheticRun
 from tests.unit.test_monitor_status import render_text
 

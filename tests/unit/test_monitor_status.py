@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from rich.console import Console
 
 from kinetic import api
+from kinetic.job.run import Run
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.monitor.outputs.progress import describe_binding_limit
 from kinetic.monitor.outputs.prometheus import encode_metrics
@@ -21,7 +22,6 @@ from kinetic.monitor.status.meters import compute_percentile
 from kinetic.monitor.status.observer import Observer
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import CONTROL_KEY, Control, WorkerRecord
-from kinetic.runtime.run import Run
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
 
 

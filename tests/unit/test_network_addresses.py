@@ -5,8 +5,8 @@ import psutil
 import pytest
 
 from kinetic.errors import ConfigError
-from kinetic.runtime.network import addresses
-from kinetic.runtime.network.addresses import (
+from kinetic.network import addresses
+from kinetic.network.addresses import (
     StoreUrl,
     find_advertised_host,
     format_address,

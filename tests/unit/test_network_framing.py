@@ -10,10 +10,10 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from kinetic.runtime.network import handshake
-from kinetic.runtime.network.framing import HEARTBEAT, FrameReader, PeerError, append_frame
-from kinetic.runtime.network.handshake import Handshake
-from kinetic.runtime.network.links import SocketLink
+from kinetic.network import handshake
+from kinetic.network.framing import HEARTBEAT, FrameReader, PeerError, append_frame
+from kinetic.network.handshake import Handshake
+from kinetic.network.links import SocketLink
 from tests.network_support import Endpoint
 
 fuzz_settings = settings(max_examples=300, deadline=None, suppress_health_check=[HealthCheck.too_slow])

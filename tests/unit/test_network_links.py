@@ -17,10 +17,10 @@ import numpy as np
 import pytest
 
 from kinetic.errors import ConfigError
+from kinetic.network import admission, responder
+from kinetic.network.addresses import parse_address
+from kinetic.network.credentials import create_credentials, load_tls_contexts
 from kinetic.protocol.messages import Backward, Receipt
-from kinetic.runtime.network import admission, responder
-from kinetic.runtime.network.addresses import parse_address
-from kinetic.runtime.network.credentials import create_credentials, load_tls_contexts
 from tests.etcd import reserve_port
 from tests.network_support import HOST, Loopback
 
@@ -29,7 +29,7 @@ TIMEOUT_SECONDS = 0.8
 PEER_SCRIPT = f"""
 import ctypes, sys
 from kinetic.protocol.messages import Receipt
-from kinetic.runtime.network import responder
+from kinetic.network import responder
 from tests.network_support import Loopback
 responder._STALL_TICKS_MAX = int(sys.argv[1])
 loopback = Loopback(failure_timeout_seconds={TIMEOUT_SECONDS})

@@ -1,7 +1,7 @@
 import pytest
 
 from kinetic.config import load_config
-from kinetic.runtime.planning import create_plan, size_buffer
+from kinetic.job.planning import create_plan, size_buffer
 
 CLUSTER = ["cluster.store=etcd://localhost:2379/job", "model.stages=12"]
 FACTORY = ["model.factory=models:build_model"]

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 import soundfile
 
-from kinetic.data.clips import Clip
 from kinetic.data.datasets import open_dataset, validate_dataset
-from kinetic.data.decoding import read_samples
 from kinetic.data.prepare import PrepareSettings, prepare_shards
+from kinetic.data.prepare.clips import Clip
+from kinetic.data.prepare.decoding import read_samples
 from kinetic.data.settings import DataSettings
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from tests.audio_support import create_tone

@@ -8,13 +8,13 @@ import numpy as np
 import pytest
 import soundfile
 
-from kinetic.data.clips import Clip, InvalidClipError
-from kinetic.data.decoding import read_header, read_samples
 from kinetic.data.encoding import create_converter, read_encoding
-from kinetic.data.manifests.formats import read_manifest
-from kinetic.data.manifests.locations import parse_audio_location
-from kinetic.data.manifests.parsing import ReadOptions
 from kinetic.data.prepare import PrepareSettings, prepare_shards
+from kinetic.data.prepare.clips import Clip, InvalidClipError
+from kinetic.data.prepare.decoding import read_header, read_samples
+from kinetic.data.prepare.manifests.formats import read_manifest
+from kinetic.data.prepare.manifests.locations import parse_audio_location
+from kinetic.data.prepare.manifests.parsing import ReadOptions
 from kinetic.errors import DataError
 
 

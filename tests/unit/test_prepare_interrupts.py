@@ -5,7 +5,7 @@ import sys
 
 SCRIPT = """
 import os, signal, sys, time
-from kinetic.data.executor import open_executor
+from kinetic.data.prepare.executor import open_executor
 
 def interrupt_parent(index, clip):
     for _ in range(2):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, Member, StageState
-from kinetic.runtime.storage.disk import Disk
+from kinetic.storage.disk import Disk
 
 FILE_BYTES = 3 << 20  # above the size of which a disk keeps further superseded files
 FILE_IDS = [CommitId(1, number) for number in (1, 2, 3)]

@@ -8,10 +8,10 @@ import torch
 from torch import nn
 from torch.ao import quantization
 
-from kinetic.backends.pytorch.boundary import decode_gradients
+from kinetic.backends.pytorch.passes.boundary import decode_gradients
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
-from kinetic.runtime.storage.spill import SpillFiles
+from kinetic.storage.spill import SpillFiles
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
 from tests.unit.test_pytorch_recipes import reopen_model
 
@@ -131,9 +131,9 @@ def test_backprop_replays_use_the_buffers_of_their_own_pass(name, replays):
     for step in range(4):
         weights.append(chain.weights)
         for index in range(STEP_SIZE * step, STEP_SIZE * (step + 1)):
-            gradient, stashes = chain.run_forward(index)
+            gradient, saved_contexts = chain.run_forward(index)
             gradients.append(decode_gradients(gradient, torch.device("cpu"))[1])
-            chain.run_backward(gradient, stashes)
+            chain.run_backward(gradient, saved_contexts)
         chain.apply_update(step)
     for index in replays:
         chain.weights = weights[index // STEP_SIZE]
@@ -152,7 +152,7 @@ def test_late_gradients_and_dropped_attempts_count_each_pass_once(name):
 
 
 @pytest.mark.parametrize(("rule", "replica_count"), [("synthetic", 1), ("delayed", 1), ("delayed", 2)])
-def test_a_spilled_stash_holds_no_copy_of_a_buffer_in_memory(rule, replica_count, tmp_path):
+def test_a_spilled_saved_context_holds_no_copy_of_a_buffer_in_memory(rule, replica_count, tmp_path):
     def build_stages():
         layer = BufferLayer([0.0] * 100_000, lambda value, features, count: value + features.mean())
         return [layer, nn.Linear(FEATURE_COUNT, CLASS_COUNT)]

@@ -5,7 +5,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from kinetic.backends.pytorch.device_sums import DeviceOperations
+from kinetic.backends.pytorch.passes.device_sums import DeviceOperations
 from kinetic.errors import ConfigError
 from kinetic.learning.accumulator import HostOperations
 from kinetic.learning.sums import view_sums

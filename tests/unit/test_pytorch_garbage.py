@@ -9,9 +9,9 @@ import pytest
 import torch
 from torch import nn
 
-from kinetic.backends.pytorch import garbage
+from kinetic.backends.pytorch.passes import garbage
 from kinetic.pytorch import Pipeline
-from kinetic.runtime.process.stage_builder import StageBuilder
+from kinetic.worker.stage_builder import StageBuilder
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
 from tests.unit.test_pytorch_backward import Layer
 
@@ -39,7 +39,7 @@ def test_the_cycles_of_forward_passes_are_freed(lifetime_passes, growth_bytes, m
 
     monkeypatch.setattr(garbage, "_INTERVAL_SECONDS_MIN", 0)
     monkeypatch.setattr(garbage, "_INTERVAL_RATIO", 0)
-    monkeypatch.setattr("kinetic.backends.pytorch.stage.garbage_collector", garbage.GarbageCollector())
+    monkeypatch.setattr("kinetic.backends.pytorch.passes.stage.garbage_collector", garbage.GarbageCollector())
     monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: 0)
     chain = Chain(lambda: [Layer(create_cycle)])
     cycles.clear()  # those of the dry run

@@ -1,4 +1,4 @@
-"""The bytes that a stash counts for its autograd graph, against those that the allocator reports."""
+"""The bytes that a saved context counts for its autograd graph, against those that the allocator reports."""
 
 import ctypes
 import gc
@@ -73,13 +73,16 @@ def count_allocated_bytes():
 
 
 @pytest.mark.parametrize("function", [None, add_constants, ContextFunction.apply, register_hook, multiply_sparse])
-def test_stash_counts_the_memory_of_its_graph(function):
+def test_saved_context_counts_the_memory_of_its_graph(function):
     def build_pipeline():
         layer = FunctionLayer(function) if function else Recurrent()
         return Pipeline([layer, nn.Linear(32, CLASS_COUNT)], pass_lengths=False)
 
     chain = Chain(build_pipeline, "clips").train_steps(range(3))
     initial_bytes = count_allocated_bytes()
-    stashes = [chain.run_forward(index)[1][0] for index in range(3, 60)]
-    actual_bytes, counted_bytes = count_allocated_bytes() - initial_bytes, sum(stash.nbytes for stash in stashes)
+    saved_contexts = [chain.run_forward(index)[1][0] for index in range(3, 60)]
+    actual_bytes, counted_bytes = (
+        count_allocated_bytes() - initial_bytes,
+        sum(saved_context.nbytes for saved_context in saved_contexts),
+    )
     assert 0.4 * counted_bytes <= actual_bytes <= 1.25 * counted_bytes + 2**20

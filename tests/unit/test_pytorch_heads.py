@@ -5,7 +5,7 @@ import pytest
 import torch
 from torch import nn
 
-from kinetic.backends.pytorch.stage import HEAD_SAMPLE_STEPS
+from kinetic.backends.pytorch.passes.stage import HEAD_SAMPLE_STEPS
 from kinetic.backends.signature import describe_profile_changes
 from kinetic.learning.schedule import HEAD_WARMUP_STEPS
 from kinetic.learning.sums import view_sums

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from kinetic.backends.pytorch.named_inputs import convert_first_inputs
+from kinetic.backends.pytorch.passes.named_inputs import convert_first_inputs
 from kinetic.interfaces import Batch
 
 

@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from kinetic.backends.pytorch.loss_scale import LossScaler
+from kinetic.backends.pytorch.passes.loss_scale import LossScaler
 
 
 @pytest.mark.parametrize("magnitude", [1e3, 1.0, 1e-6, 1e-12, 1e-14, 0.0])

@@ -8,7 +8,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from kinetic.backends.pytorch.boundary import Targets, decode_payload
+from kinetic.backends.pytorch.passes.boundary import Targets, decode_payload
 from kinetic.data.factory.collation import join_batches
 from kinetic.errors import ConfigError
 from kinetic.interfaces import IGNORED_LABEL, Batch

@@ -6,9 +6,9 @@ import torch
 from safetensors.numpy import save_file
 from torch import nn
 
-from kinetic.backends.pytorch import checks
-from kinetic.backends.pytorch.boundary import decode_gradients
 from kinetic.backends.pytorch.model import PytorchModel
+from kinetic.backends.pytorch.passes.boundary import decode_gradients
+from kinetic.backends.pytorch.validation import dry_run as checks
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, ModelProfile
 from kinetic.pytorch import Pipeline, split_sequential

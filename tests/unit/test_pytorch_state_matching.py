@@ -8,9 +8,9 @@ from torch import nn
 
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError
+from kinetic.job.record import decode_job
+from kinetic.job.registration import resolve_job
 from kinetic.pytorch import Pipeline
-from kinetic.runtime.job import decode_job
-from kinetic.runtime.registration import resolve_job
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
 from tests.unit.test_pytorch_recipes import reopen_model
 

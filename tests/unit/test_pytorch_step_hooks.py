@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch.optim import lr_scheduler
 
-from kinetic.backends.pytorch.seeding import CPU, seed_generators
+from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import Chain
 from tests.unit.test_pytorch_optimizers import SometimesUnused, assert_matches_reference, create_adamw, create_chain

@@ -11,7 +11,7 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
-from kinetic.backends.pytorch.device_sums import DeviceOperations
+from kinetic.backends.pytorch.passes.device_sums import DeviceOperations
 from kinetic.backends.pytorch.pipeline import get_unsplit_model
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
@@ -155,12 +155,14 @@ def test_late_recomputation_equals_retained_graph_with_dropout_and_batch_norm(ru
 @pytest.mark.parametrize("is_backlogged", [False, True])
 def test_late_and_repeated_backward_uses_the_weights_of_its_forward_pass(is_backlogged):
     chain = Chain(lambda: build_task("clips"), "clips")
-    gradient, stashes = chain.run_forward(3, accumulate=False, is_backlogged=is_backlogged)
-    late_stash = chain.run_forward(3, accumulate=False, is_backlogged=is_backlogged)[1][1]
-    expected = chain.stages[1].backward(stashes[1], gradient, accumulate=False)
+    gradient, saved_contexts = chain.run_forward(3, accumulate=False, is_backlogged=is_backlogged)
+    late_saved_context = chain.run_forward(3, accumulate=False, is_backlogged=is_backlogged)[1][1]
+    expected = chain.stages[1].backward(saved_contexts[1], gradient, accumulate=False)
     chain.train_steps(range(5))
-    assert [chain.stages[1].backward(late_stash, gradient, accumulate=False) for _ in range(2)] == [expected] * 2
-    assert late_stash.nbytes == 0
+    assert [chain.stages[1].backward(late_saved_context, gradient, accumulate=False) for _ in range(2)] == [
+        expected
+    ] * 2
+    assert late_saved_context.nbytes == 0
 
 
 def test_dropout_mask_depends_only_on_the_ids_and_leaves_global_generators_alone():
@@ -361,14 +363,14 @@ def test_payload_gradient_and_weights_may_be_read_only_views(is_backlogged):
     results = []
     for convert in (bytes, lambda data: memoryview(b"x" + data)[1:]):
         chain = Chain(lambda: [nn.Linear(6, 8), nn.Linear(8, 8), nn.Linear(8, CLASS_COUNT)])
-        payload, stashes = b"", []
+        payload, saved_contexts = b"", []
         for stage, leader in zip(chain.stages, chain.leaders, strict=True):
             weights = stage.load_weights(convert(leader.dump_weights()))
-            payload, stash = stage.forward(
+            payload, saved_context = stage.forward(
                 weights, range(1), convert(payload), accumulate=True, is_backlogged=is_backlogged
             )
-            stashes.append(stash)
-        gradient = chain.stages[1].backward(stashes[1], convert(payload), accumulate=True)
+            saved_contexts.append(saved_context)
+        gradient = chain.stages[1].backward(saved_contexts[1], convert(payload), accumulate=True)
         results.append((payload, gradient, chain.stages[1].take_feedback(is_remote=False)))
     assert results[0] == results[1]
 
@@ -480,14 +482,16 @@ def test_interim_sums_are_the_gradient_of_the_senders_head_times_its_trust(kind,
     options = {"accumulate": False, "is_backlogged": is_backlogged, "needs_interim": True}
 
     def run_forward():
-        payload, stash = chain.stages[0].forward(chain.weights[0], range(50, 51), b"", **options)
-        assert stash.take_interim() == b""
-        return stash, chain.stages[1].forward(chain.weights[1], range(50, 51), payload, **options)[1].take_interim()
+        payload, saved_context = chain.stages[0].forward(chain.weights[0], range(50, 51), b"", **options)
+        assert saved_context.take_interim() == b""
+        return saved_context, chain.stages[1].forward(chain.weights[1], range(50, 51), payload, **options)[
+            1
+        ].take_interim()
 
     chain.train_steps(range(5)).leaders[1]._rule.true_agreement = Agreement(prior_trust=0.5)
     chain.publish_weights()
-    stash, interim = run_forward()
-    assert chain.stages[0].backward(stash, interim, accumulate=True, is_interim=True) == b""
+    saved_context, interim = run_forward()
+    assert chain.stages[0].backward(saved_context, interim, accumulate=True, is_interim=True) == b""
     vector, statistics = decode_sums(chain.stages[0].take_interim(is_remote=False))
 
     state, batch = chain.dump_states()[1], chain.dataset.read_microbatches(range(50, 51))

@@ -6,8 +6,8 @@ from pyroaring import BitMap64
 
 from kinetic.protocol.records import FORMAT_VERSION, CommitId, RecordBlock, StageState
 from kinetic.protocol.version_format import encode_block
-from kinetic.runtime.storage.disk import Disk
-from kinetic.runtime.storage.record_index import RecordIndex, pack_id
+from kinetic.storage.disk import Disk
+from kinetic.storage.record_index import RecordIndex, pack_id
 from tests.cluster.support import corrupt_file
 
 

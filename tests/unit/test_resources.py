@@ -5,7 +5,7 @@ import pytest
 
 from kinetic import resources
 from kinetic.config import load_config
-from kinetic.runtime.planning import size_buffer
+from kinetic.job.planning import size_buffer
 
 MIB = 1 << 20
 

@@ -2,7 +2,7 @@ import asyncio
 from types import SimpleNamespace
 
 from kinetic.protocol.records import Roster
-from kinetic.runtime.process.service_host import ServiceHost
+from kinetic.worker.service_host import ServiceHost
 
 
 class DirectHost(ServiceHost):

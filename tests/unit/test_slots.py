@@ -21,9 +21,9 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
-from kinetic.runtime.process import slots
-from kinetic.runtime.process.slots import Slot, SlotFinder
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.worker import slots
+from kinetic.worker.slots import Slot, SlotFinder
 from tests.simulation.scenario import DEFAULT_PLAN
 
 PLAN = replace(DEFAULT_PLAN, stage_count=2, replica_count=2, durable_copies=3)

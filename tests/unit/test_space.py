@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kinetic.runtime.storage.space import SpaceMonitor
+from kinetic.storage.space import SpaceMonitor
 
 
 def test_disk_is_low_while_its_reserve_is_in_use(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from kinetic.runtime.storage.spill import SpillFiles
+from kinetic.storage.spill import SpillFiles
 
 
 @pytest.fixture(autouse=True)

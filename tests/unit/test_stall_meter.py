@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from kinetic.protocol.lag import LagDetector
-from kinetic.runtime.process import stall_meter
+from kinetic.worker import stall_meter
 from tests.cluster.support import wait_until
 from tests.simulation.scenario import Scenario
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from kinetic.interfaces import ModelProfile
 from kinetic.protocol.standby.placement import place_standbys
-from kinetic.runtime.process import standby_budget
-from kinetic.runtime.process.slots import Slot
+from kinetic.worker import standby_budget
+from kinetic.worker.slots import Slot
 from tests.simulation.scenario import DEFAULT_PLAN
 
 GIB = 1 << 30

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.placement import Placement
-from kinetic.runtime.process.driver import Driver
-from kinetic.runtime.process.job_thread import JobThread
-from kinetic.runtime.process.load_meter import LoadMeter
-from kinetic.runtime.process.watchdog import PASS_QUEUE, SETUP_QUEUE, Activity
+from kinetic.worker.driver import Driver
+from kinetic.worker.job_thread import JobThread
+from kinetic.worker.load_meter import LoadMeter
+from kinetic.worker.watchdog import PASS_QUEUE, SETUP_QUEUE, Activity
 from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster
 

@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.store import Record
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.store import Record
 from tests.etcd import EtcdCluster
 
 

@@ -7,9 +7,9 @@ import sys
 import pytest
 
 from kinetic.errors import StoreUnavailableError
-from kinetic.runtime.storage import embedded_store
-from kinetic.runtime.storage.embedded_store import open_embedded_store
-from kinetic.runtime.storage.store import Record
+from kinetic.storage import embedded_store
+from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.store import Record
 
 
 def run_interrupted(operation, line_index, interruption):

@@ -8,9 +8,9 @@ import urllib3
 
 from kinetic import api
 from kinetic.errors import ConfigError, StoreUnavailableError
-from kinetic.runtime.storage import etcd_store
-from kinetic.runtime.storage.etcd_store import EtcdStore
-from kinetic.runtime.storage.store import Record
+from kinetic.storage import etcd_store
+from kinetic.storage.etcd_store import EtcdStore
+from kinetic.storage.store import Record
 from tests.etcd import EtcdCluster, reserve_port
 
 

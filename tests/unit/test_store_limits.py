@@ -12,11 +12,11 @@ import urllib3
 from pyroaring import BitMap
 
 from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.job import checkpoints
 from kinetic.protocol.ledger import encode_ids
 from kinetic.protocol.records import Commit, CommitId, StageState
-from kinetic.runtime import checkpoints
-from kinetic.runtime.storage import etcd_store
-from kinetic.runtime.storage.embedded_store import open_embedded_store
+from kinetic.storage import etcd_store
+from kinetic.storage.embedded_store import open_embedded_store
 from tests.etcd import EtcdCluster
 
 

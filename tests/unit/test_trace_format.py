@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from kinetic.monitor.trace import _convert_events, _Worker
-from kinetic.runtime.storage.transfer import TraceEvent
+from kinetic.storage.transfer import TraceEvent
 
 
 def test_passes_before_the_requested_start_keep_their_length_and_enclose_their_flow():

@@ -10,11 +10,11 @@ from torch import nn
 
 from kinetic.config import load_config
 from kinetic.interfaces import Arrival, LeadLimit
+from kinetic.job.planning import create_plan
 from kinetic.learning.sums import Statistics, encode_sums
 from kinetic.monitor.audit.footprint import Footprint
 from kinetic.monitor.outputs.progress import describe_binding_limit
 from kinetic.pytorch import Pipeline
-from kinetic.runtime.planning import create_plan
 from tests.learning_support import SmoothRegression, build_model, decode_sums, measure_loss, train_chain
 from tests.monitor_support import History, SyntheticRun
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model

@@ -2,7 +2,7 @@
 
 import pytest
 
-from kinetic.runtime.network.framing import FrameReader, PeerError
+from kinetic.network.framing import FrameReader, PeerError
 
 
 def test_heartbeat_before_the_handshake_is_refused():

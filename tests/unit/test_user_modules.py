@@ -16,9 +16,9 @@ import psutil
 import pytest
 
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime.model_sources import compute_source_digests
-from kinetic.runtime.user_modules import activate_import_paths, import_object
-from kinetic.runtime.user_process import UserProcess
+from kinetic.job.model_sources import compute_source_digests
+from kinetic.job.user_modules import activate_import_paths, import_object
+from kinetic.job.user_process import UserProcess
 from tests.cluster.support import wait_until
 
 SCRIPT = """
@@ -29,7 +29,7 @@ def write_module(value):
     Path("recipe.py").write_text(f"VALUE = {{value}}")
 
 {steps}
-from kinetic.runtime.user_process import call_user_code, use_user_process
+from kinetic.job.user_process import call_user_code, use_user_process
 with use_user_process(["."]):
     value = call_user_code(pkgutil.resolve_name, "recipe:VALUE")
 import recipe as current

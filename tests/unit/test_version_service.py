@@ -15,14 +15,14 @@ import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
+from kinetic.job.record_fetch import BlockFetcher
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
-from kinetic.runtime.record_fetch import BlockFetcher
-from kinetic.runtime.storage import files, versions
-from kinetic.runtime.storage.disk import Disk, split_segment
-from kinetic.runtime.storage.transfer import CHUNK_BYTES
-from kinetic.runtime.storage.versions import VersionService
+from kinetic.storage import files, versions
+from kinetic.storage.disk import Disk, split_segment
+from kinetic.storage.transfer import CHUNK_BYTES
+from kinetic.storage.versions import VersionService
 from tests.network_support import Loopback
 
 SMALL_BYTES, LARGE_BYTES = 200_000, 5 * CHUNK_BYTES + 123
@@ -93,7 +93,7 @@ def raise_disk_full(*_):
 
 @any_size
 def test_each_disk_gets_the_file_and_the_block_and_keeps_one_superseded_version(cluster, byte_count, monkeypatch):
-    monkeypatch.setattr("kinetic.runtime.storage.disk.SMALL_VERSION_BYTES", 0)
+    monkeypatch.setattr("kinetic.storage.disk.SMALL_VERSION_BYTES", 0)
     for _ in range(4):
         request = cluster.publish_version(byte_count)
         for index in range(3):

@@ -9,7 +9,7 @@ import soundfile
 import torch
 from transformers import Wav2Vec2Config, Wav2Vec2ForCTC
 
-from kinetic.backends.pytorch.factory import name_stage_tensors
+from kinetic.backends.pytorch.building.factory import name_stage_tensors
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "wav2vec2"
 

@@ -5,7 +5,7 @@ import logging
 import threading
 from logging.handlers import RotatingFileHandler
 
-from kinetic.runtime.process.logs import LOG_NAME, configure_logging
+from kinetic.worker.logs import LOG_NAME, configure_logging
 
 
 def test_logging_returns_while_a_write_hangs_and_loses_no_record(tmp_path, monkeypatch):

@@ -5,9 +5,9 @@ from unittest import mock
 import pytest
 
 from kinetic.config import load_config
-from kinetic.runtime.job import Job
-from kinetic.runtime.process.gpus import assign_gpu
-from kinetic.runtime.process.watchdog import PASS_QUEUE, SETUP_QUEUE, STEP_QUEUE, Activity, Watchdog
+from kinetic.job.record import Job
+from kinetic.worker.gpus import assign_gpu
+from kinetic.worker.watchdog import PASS_QUEUE, SETUP_QUEUE, STEP_QUEUE, Activity, Watchdog
 
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
 

@@ -19,9 +19,9 @@ from benchmarks.quality.harness import Chain
 from kinetic import api
 from kinetic.data.datasets import open_dataset
 from kinetic.interfaces import Dataset, Model, Tensors
-from kinetic.runtime.job import create_job_model
-from kinetic.runtime.process.launcher import launch_local_run
-from kinetic.runtime.run import Run
+from kinetic.job.record import create_job_model
+from kinetic.job.run import Run
+from kinetic.worker.launcher import launch_local_run
 
 Measurements = dict[str, float]
 _REPOSITORY_PATH = str(Path(__file__).resolve().parents[3])

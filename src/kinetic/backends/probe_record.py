@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from kinetic.backends.pytorch.fingerprint import measure_distance
+from kinetic.backends.pytorch.validation.fingerprint import measure_distance
 from kinetic.errors import ConfigError
 from kinetic.interfaces import ModelProfile
 

@@ -1,4 +1,4 @@
-"""Moves the arrays of a stash to disk."""
+"""Moves the arrays of a saved context to disk."""
 
 from collections.abc import Callable
 

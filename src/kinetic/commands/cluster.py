@@ -36,7 +36,7 @@ def worker_command(
 ) -> None:
     """Run this machine's workers of a cluster's job."""
     from kinetic import api
-    from kinetic.runtime.process.launcher import DepartureInterrupt
+    from kinetic.worker.launcher import DepartureInterrupt
 
     try:
         api.run_workers(

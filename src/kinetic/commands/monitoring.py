@@ -137,9 +137,9 @@ def _watch_status(location: Path, *, is_json: bool) -> None:
     from rich.live import Live
     from rich.text import Text
 
+    from kinetic.job.run import Run
     from kinetic.monitor.outputs.terminal import render_status
     from kinetic.monitor.status.observer import Observer
-    from kinetic.runtime.run import Run
 
     console = Console(quiet=is_json)
     with Run(location) as run, Live(console=console, screen=True, auto_refresh=False, redirect_stdout=False) as live:

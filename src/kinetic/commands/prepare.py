@@ -41,8 +41,8 @@ def prepare_command(
     ] = None,
 ) -> None:
     """Convert audio clips and their labels to log-mel shards."""
-    from kinetic.data.invalid_clips import REPORT_NAME, format_messages
     from kinetic.data.prepare import PrepareSettings, prepare_shards
+    from kinetic.data.prepare.invalid_clips import REPORT_NAME, format_messages
 
     settings = PrepareSettings(
         label_column=label_column,

@@ -51,7 +51,7 @@ def train_command(
 
 
 def print_result(checkpoint: Path) -> None:
-    from kinetic.backends.pytorch.skipped_clips import read_skipped_clips
+    from kinetic.backends.pytorch.losses.skipped_clips import read_skipped_clips
     from kinetic.training.scores import BEST_NAME, FINAL_NAME, read_metrics
 
     if notice := read_skipped_clips(checkpoint).describe_clips():

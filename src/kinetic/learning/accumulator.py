@@ -40,7 +40,7 @@ class Weights(NamedTuple):
 
 @dataclass(slots=True)
 class Estimate:
-    """What a stash keeps of its batch's synthetic gradient. Its size is independent of the stage's."""
+    """What a saved context keeps of its batch's synthetic gradient. Its size is independent of the stage's."""
 
     sketch: Array | None = None  # of the synthetic weight gradient
     square_sum: float = 0.0

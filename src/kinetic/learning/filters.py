@@ -1,9 +1,9 @@
 """A filter that turns late gradients into a slowly released correction of the estimates that were counted earlier.
 
-The exact correction of a batch is its late gradient minus its own estimate, which would take a weight-sized stash or a
-second backward pass for each batch. The filter keeps only the *sum* of the outstanding estimates, and each arrival
-removes its share of that sum. Every estimate is still subtracted exactly once, and the timing error is small against
-the filter's time constant (journal/learning-trust.md).
+The exact correction of a batch is its late gradient minus its own estimate, which would take a weight-sized
+saved_context or a second backward pass for each batch. The filter keeps only the *sum* of the outstanding estimates,
+and each arrival removes its share of that sum. Every estimate is still subtracted exactly once, and the timing error is
+small against the filter's time constant (journal/learning-trust.md).
 """
 
 import numpy as np

@@ -16,13 +16,13 @@ from typing import Any
 import msgspec
 
 from kinetic.errors import ConfigError, KineticError
+from kinetic.job.run import Run
+from kinetic.network.network import Network
 from kinetic.protocol.records import WorkerRecord
-from kinetic.runtime.network.network import Network
-from kinetic.runtime.process.tracer import TRACE_EVENTS_MAX, TRACE_SECONDS_MAX
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage import transfer
-from kinetic.runtime.storage.files import FileWriter
-from kinetic.runtime.storage.transfer import Channel, StartTrace, TraceEvent
+from kinetic.storage import transfer
+from kinetic.storage.files import FileWriter
+from kinetic.storage.transfer import Channel, StartTrace, TraceEvent
+from kinetic.worker.tracer import TRACE_EVENTS_MAX, TRACE_SECONDS_MAX
 
 _TOTAL_EVENTS_MAX = 3_000_000
 _CLOCK_SAMPLE_COUNT, _CONCURRENT_REQUESTS_MAX = 8, 128

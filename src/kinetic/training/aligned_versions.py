@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.interfaces import Tensors
+from kinetic.job.access import update_control
+from kinetic.job.checkpoints import select_pins
+from kinetic.job.run import Run, select_parameters
 from kinetic.monitor.status.reports import select_newest_pins
 from kinetic.protocol.ledger import count_microbatches, decode_ids
-from kinetic.runtime.access import update_control
-from kinetic.runtime.checkpoints import select_pins
-from kinetic.runtime.run import Run, select_parameters
 
 _POLL_SECONDS = 0.25
 _FETCH_ATTEMPTS_MAX = 3  # each with another cut

@@ -4,9 +4,9 @@ import shutil
 from pathlib import Path
 
 from kinetic.config import JobConfig, parse_size
+from kinetic.job.record import Job
 from kinetic.monitor.units import format_bytes
-from kinetic.runtime.job import Job
-from kinetic.runtime.storage.disk import SMALL_VERSION_BYTES
+from kinetic.storage.disk import SMALL_VERSION_BYTES
 
 _VERSION_FILES_MAX = 5  # for each stage and copy: the confirmed one, one superseded, one in flight and two pins
 _BACKPROP_PIN_COUNT = 2  # the common cut and the next one

@@ -8,10 +8,10 @@ from pathlib import Path
 from kinetic.data.digest import count_changed_blocks, digest_batches
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime.evaluation import evaluate_model, is_model_changed
-from kinetic.runtime.job import Job, open_job_dataset
-from kinetic.runtime.model_sources import list_changed_modules
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.job.evaluation import evaluate_model, is_model_changed
+from kinetic.job.model_sources import list_changed_modules
+from kinetic.job.record import Job, open_job_dataset
+from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.training.scores import read_metrics
 
 logger = logging.getLogger(__name__)

@@ -5,10 +5,10 @@ from functools import partial
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from kinetic.interfaces import Tensors
+from kinetic.job.evaluation import Evaluation, Evaluator, create_initial_parameters
+from kinetic.job.record import Job
+from kinetic.job.user_process import count_threads, get_user_process
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.runtime.evaluation import Evaluation, Evaluator, create_initial_parameters
-from kinetic.runtime.job import Job
-from kinetic.runtime.user_process import count_threads, get_user_process
 
 P = ParamSpec("P")
 T = TypeVar("T")

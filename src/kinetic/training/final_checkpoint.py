@@ -7,10 +7,10 @@ import itertools
 from pathlib import Path
 
 from kinetic.errors import ConfigError, KineticError
-from kinetic.runtime.job import Job
-from kinetic.runtime.run import Run, select_parameters
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.files import sync_directory
+from kinetic.job.record import Job
+from kinetic.job.run import Run, select_parameters
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.files import sync_directory
 
 
 def reject_foreign_checkpoint(path: Path, job: Job | None) -> None:

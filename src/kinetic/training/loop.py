@@ -9,14 +9,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinetic.errors import KineticError, StoreUnavailableError
+from kinetic.job import checkpoints
+from kinetic.job.access import update_control
+from kinetic.job.run import Run
 from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
 from kinetic.monitor.status.observer import is_job_complete
-from kinetic.runtime import checkpoints
-from kinetic.runtime.access import update_control
-from kinetic.runtime.process.launcher import START_TIMEOUTS
-from kinetic.runtime.run import Run
 from kinetic.training.scores import FINAL_NAME
 from kinetic.training.service import MonitorService
+from kinetic.worker.launcher import START_TIMEOUTS
 
 FINAL_CHECKPOINT_PATH = Path(CHECKPOINTS_NAME, FINAL_NAME)
 _POLL_SECONDS = 0.1

@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME
-from kinetic.runtime.storage.files import write_file
+from kinetic.storage.checkpoint_format import MANIFEST_NAME
+from kinetic.storage.files import write_file
 
 MARKER_NAME = "periodic.json"
 _NAME_PATTERN = re.compile(r"periodic-([0-9]{6,})")

@@ -14,7 +14,7 @@ from msgspec import Struct
 from kinetic.config import MonitorSettings
 from kinetic.errors import DataError
 from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
-from kinetic.runtime.storage.files import create_directory, write_file
+from kinetic.storage.files import create_directory, write_file
 
 BEST_NAME = "best"
 FINAL_NAME = "final"

@@ -14,17 +14,17 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig
 from kinetic.errors import ConfigError, DataError, KineticError
 from kinetic.interfaces import Tensors
+from kinetic.job.checkpoints import export_checkpoint
+from kinetic.job.code_allowlist import list_functions, resolve_import_paths
+from kinetic.job.evaluation import Evaluation, Evaluator
+from kinetic.job.initial_weights import describe_missing_file
+from kinetic.job.run import Run
+from kinetic.job.start_sample import measure_sample
 from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME, SCORES_NAME
 from kinetic.paths import Location, parse_location
-from kinetic.runtime.checkpoints import export_checkpoint
-from kinetic.runtime.code_allowlist import list_functions, resolve_import_paths
-from kinetic.runtime.evaluation import Evaluation, Evaluator
-from kinetic.runtime.initial_weights import describe_missing_file
-from kinetic.runtime.run import Run
-from kinetic.runtime.start_sample import measure_sample
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
-from kinetic.runtime.storage.files import DirectoryHandle, sync_directory
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.files import DirectoryHandle, sync_directory
 from kinetic.training import retention
 from kinetic.training.evaluator_process import EvaluatorProxy
 from kinetic.training.final_checkpoint import rename_to_superseded

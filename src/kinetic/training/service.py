@@ -17,6 +17,8 @@ from msgspec.structs import replace
 
 from kinetic.config import JobConfig
 from kinetic.errors import KineticError, TrainingError
+from kinetic.job.access import update_control
+from kinetic.job.run import Run
 from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import REQUESTED_LABEL, list_checkpoints
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, EntryType, LogReader, create_entry, create_training_entry
@@ -24,9 +26,7 @@ from kinetic.monitor.outputs.publisher import Publisher
 from kinetic.monitor.outputs.transitions import TransitionDetector, describe_resume
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_metrics
-from kinetic.runtime.access import update_control
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.training.aligned_versions import fetch_aligned_parameters, fetch_pinned_parameters
 from kinetic.training.disk_use import describe_disk_use
 from kinetic.training.final_checkpoint import rename_superseded_checkpoint

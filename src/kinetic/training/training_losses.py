@@ -9,12 +9,12 @@ from kinetic.backends.models import select_evaluation_device
 from kinetic.backends.signature import decode_signatures
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Tensors
+from kinetic.job.evaluation import Evaluator
+from kinetic.job.record import Job, create_job_model, open_job_dataset
 from kinetic.learning.divergence import BLOCK_STEPS, DivergenceDetector, LossHistory, read_detector_state
 from kinetic.learning.sums import view_sums
 from kinetic.protocol.plan import Plan
-from kinetic.runtime.evaluation import Evaluator
-from kinetic.runtime.job import Job, create_job_model, open_job_dataset
-from kinetic.runtime.storage.checkpoint_format import Checkpoint
+from kinetic.storage.checkpoint_format import Checkpoint
 
 _STEP_BATCHES_MAX = 2  # bounds the activations in memory; a part of a step only has a noisier loss
 
@@ -44,7 +44,7 @@ def measure_step_losses(evaluator: Evaluator, job: Job, checkpoint: Checkpoint) 
 
 
 def _read_unaveraged_parameters(job: Job, checkpoint: Checkpoint) -> Tensors:
-    from kinetic.backends.pytorch.averaging import read_trained_weights  # PyTorch is optional
+    from kinetic.backends.pytorch.optimizers.averaging import read_trained_weights  # PyTorch is optional
 
     parameters = dict(checkpoint.parameters)
     for stage, signature in enumerate(decode_signatures(job.model_profile.signatures)):

@@ -13,10 +13,10 @@ from pathlib import Path
 from upath import UPath
 
 from kinetic.errors import ConfigError, DataError, FileAccessError, KineticError
+from kinetic.job.record import Job
 from kinetic.paths import convert_storage_errors, parse_location
-from kinetic.runtime.job import Job
-from kinetic.runtime.storage.checkpoint_format import DATA_FILE_NAMES, MANIFEST_NAME, Checkpoint
-from kinetic.runtime.storage.object_storage import delete_checkpoint, list_names, upload_files
+from kinetic.storage.checkpoint_format import DATA_FILE_NAMES, MANIFEST_NAME, Checkpoint
+from kinetic.storage.object_storage import delete_checkpoint, list_names, upload_files
 from kinetic.training.retention import list_checkpoints
 from kinetic.training.scores import BEST_NAME, FINAL_NAME
 

@@ -2,7 +2,7 @@
 
 import sys
 
-if "kinetic.runtime.process.supervisor" in sys.orig_argv:
+if "kinetic.worker.supervisor" in sys.orig_argv:
     from tests.hooks import install_hooks
 
     install_hooks()

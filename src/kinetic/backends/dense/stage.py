@@ -61,7 +61,7 @@ def select_frames(batch: Batch) -> Batch:
 
 
 @dataclass(slots=True)
-class DenseStash:
+class DenseSavedContext:
     """References to what the protocol already holds, and encoded results that a backward pass need not recompute."""
 
     weights: Weights
@@ -141,17 +141,21 @@ class DenseStage:
         is_backlogged: bool,
         needs_interim: bool = False,
         is_shedding: bool = False,
-    ) -> tuple[bytes, DenseStash]:
-        views, stash, features = self._forward_weights.load_weights(weights), DenseStash(weights, ids, payload), EMPTY
+    ) -> tuple[bytes, DenseSavedContext]:
+        views, saved_context, features = (
+            self._forward_weights.load_weights(weights),
+            DenseSavedContext(weights, ids, payload),
+            EMPTY,
+        )
         if self._dataset is not None:
             batch = select_frames(self._dataset.read_microbatches(ids))
             if not len(batch.labels):
-                return b"" if self._is_last else _EMPTY_MESSAGE, stash
+                return b"" if self._is_last else _EMPTY_MESSAGE, saved_context
             features, payload = batch.features, self._encode_projection(views.block.input, batch)
             if not (is_backlogged or self._is_last):
-                stash.projection, stash.features = payload, encode_items(features, self._wire_dtype)
+                saved_context.projection, saved_context.features = payload, encode_items(features, self._wire_dtype)
         elif len(payload) == len(_EMPTY_MESSAGE):
-            return _EMPTY_MESSAGE, stash
+            return _EMPTY_MESSAGE, saved_context
         x, labels = _split_payload(payload)
         needs_interim = needs_interim and self._has_head and self._dataset is None and weights.interim_trust > 0
         has_loss = self._is_last or (self._has_head and (accumulate or needs_interim) and not is_shedding)
@@ -178,23 +182,25 @@ class DenseStage:
                 raise NonFiniteError(f"The loss is {loss}.")
             if accumulate:
                 self._sums.add_update(gradients.stage_vectors, row_count, loss)
-            return _complete_gradient(gradient, loss, 0.0), stash
-        stash.interim = _complete_gradient(gradient, 0.0, weights.interim_trust)
+            return _complete_gradient(gradient, loss, 0.0), saved_context
+        saved_context.interim = _complete_gradient(gradient, 0.0, weights.interim_trust)
         if accumulate and has_loss:
-            stash.estimate = self._sums.add_synthetic(
+            saved_context.estimate = self._sums.add_synthetic(
                 gradients.stage_vectors, gradients.head_vectors, row_count, loss, ids.start
             )
         elif accumulate and self._has_head:
             self._sums.add_shed(row_count)
-        return cast(bytes, output), stash
+        return cast(bytes, output), saved_context
 
-    def backward(self, stash: DenseStash, gradient: bytes, *, accumulate: bool, is_interim: bool = False) -> bytes:
+    def backward(
+        self, saved_context: DenseSavedContext, gradient: bytes, *, accumulate: bool, is_interim: bool = False
+    ) -> bytes:
         if len(gradient) == len(_EMPTY_MESSAGE):
             return _EMPTY_MESSAGE if self._dataset is None else b""
         (loss, trust), result, vectors = _GRADIENT_HEADER.unpack_from(gradient), b"", self._gradients.stage_vectors
         if self._dataset is None or accumulate:
-            block = self._late_weights.load_weights(stash.weights).block
-            features, x = self._restore_input(stash, block.input)
+            block = self._late_weights.load_weights(saved_context.weights).block
+            features, x = self._restore_input(saved_context, block.input)
             row_count = len(x) // self._runner.activation_row_bytes
             x_gradient = self._allocate_gradient(row_count) if self._dataset is None else NO_BYTES
             self._runner.run_pass(
@@ -209,24 +215,24 @@ class DenseStage:
             result = _complete_gradient(x_gradient, loss, trust)
             if accumulate:
                 if is_interim:
-                    self._sums.add_interim(stash.estimate, vectors, row_count, trust or 1.0)
+                    self._sums.add_interim(saved_context.estimate, vectors, row_count, trust or 1.0)
                 elif self._has_head:
                     weights = self._late_weights.buffer
                     product = sum_products(self._gradients.buffer[: len(weights)], weights)
-                    self._sums.add_feedback(stash.estimate, vectors, row_count, loss, product)
+                    self._sums.add_feedback(saved_context.estimate, vectors, row_count, loss, product)
                 else:
                     self._sums.add_update(vectors, row_count, loss)
         if not is_interim:
-            stash.projection, stash.features = b"", None
+            saved_context.projection, saved_context.features = b"", None
         return result
 
-    def _restore_input(self, stash: DenseStash, input_WF: Array) -> tuple[Array, memoryview]:
+    def _restore_input(self, saved_context: DenseSavedContext, input_WF: Array) -> tuple[Array, memoryview]:
         """Return the features (at the first stage) and the block's input."""
-        features, payload = EMPTY, stash.payload
-        if stash.features is not None:
-            features, payload = decode_matrix(stash.features, "features"), stash.projection
+        features, payload = EMPTY, saved_context.payload
+        if saved_context.features is not None:
+            features, payload = decode_matrix(saved_context.features, "features"), saved_context.projection
         elif self._dataset is not None:
-            batch = select_frames(self._dataset.read_microbatches(stash.ids))
+            batch = select_frames(self._dataset.read_microbatches(saved_context.ids))
             features, payload = batch.features, self._encode_projection(input_WF, batch)
         return features, memoryview(payload)[_count_header_bytes(*_PAYLOAD_HEADER.unpack_from(payload)) :]
 

@@ -7,23 +7,23 @@ from functools import partial
 import torch
 
 from kinetic.backends.probe_record import ModelChangedError, ProbeRecord, decode_probes, describe_changed_stage
-from kinetic.backends.pytorch.batch_functions import takes_batch
-from kinetic.backends.pytorch.builder import PipelineBuilder
-from kinetic.backends.pytorch.cached_modules import list_running_tensor_ids, preserve_state
-from kinetic.backends.pytorch.checks import limit_threads, run_chain
-from kinetic.backends.pytorch.definition import StageDefinition
-from kinetic.backends.pytorch.evaluation import PipelineEvaluator
-from kinetic.backends.pytorch.factory import is_lazy, load_saved_parameters
+from kinetic.backends.pytorch.building.builder import PipelineBuilder
+from kinetic.backends.pytorch.building.cached_modules import list_running_tensor_ids, preserve_state
+from kinetic.backends.pytorch.building.definition import StageDefinition
+from kinetic.backends.pytorch.building.factory import is_lazy, load_saved_parameters
+from kinetic.backends.pytorch.evaluation.evaluator import PipelineEvaluator
 from kinetic.backends.pytorch.huggingface.splitting import list_model_files
-from kinetic.backends.pytorch.losses import Loss
-from kinetic.backends.pytorch.memory import convert_memory_errors
-from kinetic.backends.pytorch.optimizer import PytorchOptimizer
-from kinetic.backends.pytorch.optimizer_factory import read_optimizer_options
+from kinetic.backends.pytorch.losses.batch_functions import takes_batch
+from kinetic.backends.pytorch.losses.sums import Loss
+from kinetic.backends.pytorch.optimizers.factory import read_optimizer_options
+from kinetic.backends.pytorch.optimizers.stage_optimizer import PytorchOptimizer
+from kinetic.backends.pytorch.passes.memory import convert_memory_errors
+from kinetic.backends.pytorch.passes.seeding import CPU
+from kinetic.backends.pytorch.passes.stage import PytorchStage
 from kinetic.backends.pytorch.pipeline import Pipeline, get_unsplit_model
-from kinetic.backends.pytorch.rebuild_probe import RebuildProbe
-from kinetic.backends.pytorch.seeding import CPU
-from kinetic.backends.pytorch.stage import PytorchStage
-from kinetic.backends.pytorch.validation import ModelValidator, has_own_loss
+from kinetic.backends.pytorch.validation.dry_run import limit_threads, run_chain
+from kinetic.backends.pytorch.validation.model_checks import ModelValidator, has_own_loss
+from kinetic.backends.pytorch.validation.rebuild_probe import RebuildProbe
 from kinetic.backends.signature import decode_signatures, describe_model_changes
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError

@@ -10,7 +10,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim.lr_scheduler import LRScheduler
 
-from kinetic.backends.pytorch.splitting import split_by_parameters
+from kinetic.backends.pytorch.building.splitting import split_by_parameters
 from kinetic.backends.pytorch.torch_internals import get_children, has_module_hooks
 from kinetic.errors import ConfigError
 

@@ -10,6 +10,11 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import KineticError
+from kinetic.job.checkpoints import CHECKPOINT_PREFIX
+from kinetic.job.record import EarlierLimit
+from kinetic.job.recovery.operator import describe_recovery
+from kinetic.job.run import Run
+from kinetic.job.user_process import call_user_code
 from kinetic.monitor.audit.block_index import BlockIndex, Chain
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.audit.record_export import RecordWriter
@@ -21,12 +26,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, CommitRecord, RecordBlock
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_state
 from kinetic.protocol.version_format import unpack_block
-from kinetic.runtime.checkpoints import CHECKPOINT_PREFIX
-from kinetic.runtime.job import EarlierLimit
-from kinetic.runtime.recovery.operator import describe_recovery
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage.files import is_directory_locked
-from kinetic.runtime.user_process import call_user_code
+from kinetic.storage.files import is_directory_locked
 
 # Batches of clips differ in size, and only the first one is measured.
 _BATCH_SIZE_TOLERANCE = 2
@@ -64,7 +64,7 @@ def _audit_store(run: Run, records_file: Path | None) -> AuditReport:
             commit_records,
             checkpoints,
             run.fetch_segments(run.read_workers().values()),
-            # An empty buffer admits a batch with the larger stash.
+            # An empty buffer admits a batch with the larger saved context.
             lambda: call_user_code(measure_footprints, run.job, run.import_paths, is_backlogged=False),
             writer.write_block if writer else None,
             earlier_limits=run.job.earlier_limits,

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
+from kinetic.job.record import Job, create_check_model
 from kinetic.protocol.replica.buffer import count_attempt_bytes
-from kinetic.runtime.job import Job, create_check_model
 
 
 class Footprint(NamedTuple):
@@ -27,11 +27,11 @@ def measure_footprints(
                 model.create_optimizer(stage, None).dump_weights(),
             )
             arguments = stage_model.load_weights(weights), plan.get_microbatch_ids(0), payload
-            if job.config.model.factory:  # a stash keeps the module's buffers that earlier passes have changed
+            if job.config.model.factory:  # a saved context keeps the module's buffers that earlier passes have changed
                 stage_model.forward(*arguments, accumulate=True, is_backlogged=True, is_shedding=True)
-            output, stash = stage_model.forward(*arguments, accumulate=False, is_backlogged=is_backlogged)
+            output, saved_context = stage_model.forward(*arguments, accumulate=False, is_backlogged=is_backlogged)
             gradient_bytes = (1 if plan.interim_backlog_steps is None else 2) * len(output)
-            batch_bytes = count_attempt_bytes(payload, output, stash.nbytes)
+            batch_bytes = count_attempt_bytes(payload, output, saved_context.nbytes)
             footprints.append(Footprint(batch_bytes, len(weights), gradient_bytes))
             payload = output
     return footprints

@@ -4,8 +4,8 @@ from typing import IO
 
 import msgspec
 
+from kinetic.job.record import Job
 from kinetic.protocol.records import TAG, RecordBlock
-from kinetic.runtime.job import Job
 
 _FORMAT_VERSION = 1
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from kinetic.job.record import EarlierLimit
 from kinetic.monitor.audit.block_index import Chain
 from kinetic.monitor.audit.feedback import FeedbackAuditor
 from kinetic.monitor.audit.report import Finding, Findings, Promise, StageAudit, UnverifiedRange
@@ -17,7 +18,6 @@ from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import StoredBlock
-from kinetic.runtime.job import EarlierLimit
 
 _NAMED_BATCHES_MAX = 3
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from kinetic.runtime.storage.checkpoint_format import MANIFEST_NAME
+from kinetic.storage.checkpoint_format import MANIFEST_NAME
 
 CHECKPOINTS_NAME = "checkpoints"
 SCORES_NAME = "scores.json"

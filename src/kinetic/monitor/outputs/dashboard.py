@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from kinetic.errors import ConfigError
+from kinetic.job.run import Run
 from kinetic.monitor.outputs.checkpoint_list import (
     CHECKPOINTS_NAME,
     REQUESTED_LABEL,
@@ -32,8 +33,7 @@ from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectabl
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.status.summary import describe_gradient_delay, describe_loss
-from kinetic.runtime.network.addresses import format_address
-from kinetic.runtime.run import Run
+from kinetic.network.addresses import format_address
 
 _SAMPLE_SECONDS = 1.0
 _CURVE_POINTS_MAX = 1000

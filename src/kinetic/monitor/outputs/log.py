@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.monitor.status.schema import RunStatus
-from kinetic.runtime.storage.files import append_record, write_file
+from kinetic.storage.files import append_record, write_file
 from kinetic.text import escape_text
 
 LOG_NAME = "monitor.jsonl"

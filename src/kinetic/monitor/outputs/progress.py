@@ -11,14 +11,14 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
+from kinetic.job.run import Run
+from kinetic.job.user_process import call_user_code
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.status.summary import describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.protocol.plan import Plan
-from kinetic.runtime.run import Run
-from kinetic.runtime.user_process import call_user_code
 from kinetic.text import escape_text
 
 _PLAIN_LINE_SECONDS = 5.0

@@ -5,10 +5,10 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from kinetic.errors import ConfigError
+from kinetic.job.user_modules import import_object
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, LogReader, append_entries, create_entry
 from kinetic.monitor.outputs.tensorboard import EventDirectory
 from kinetic.monitor.status.schema import RunStatus
-from kinetic.runtime.user_modules import import_object
 
 TENSORBOARD_NAME = "tensorboard"
 # Points are spaced by the job's progress, which bounds the event files however long the job takes.

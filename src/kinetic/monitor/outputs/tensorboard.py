@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from kinetic.monitor.outputs.log import Entry
-from kinetic.runtime.storage.files import append_record
+from kinetic.storage.files import append_record
 
 
 class EventFile:

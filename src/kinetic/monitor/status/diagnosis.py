@@ -4,11 +4,11 @@ import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from kinetic.job.record import Job
 from kinetic.monitor.status.schema import RunState, StageStatus
 from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
-from kinetic.runtime.job import Job
 
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"

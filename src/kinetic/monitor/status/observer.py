@@ -15,6 +15,9 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.job.record import read_job
+from kinetic.job.recovery.operator import describe_recovery
+from kinetic.job.run import Run
 from kinetic.monitor.status.diagnosis import Diagnoser, diagnose_run, discard_replica_figures
 from kinetic.monitor.status.heartbeats import HeartbeatMeter
 from kinetic.monitor.status.lost_time import compute_lost_time
@@ -31,10 +34,7 @@ from kinetic.monitor.status.schema import RunStatus, StageStatus
 from kinetic.monitor.status.spares import SpareProber
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.records import CommitRecord, Control, WorkerRecord, get_commit_record_key
-from kinetic.runtime.job import read_job
-from kinetic.runtime.recovery.operator import describe_recovery
-from kinetic.runtime.run import Run
-from kinetic.runtime.storage.files import is_directory_locked
+from kinetic.storage.files import is_directory_locked
 
 _POLL_SECONDS = 0.1
 _PROGRESS_WAIT_SECONDS, _RATE_WAIT_SECONDS = 10.0, 5.5  # of a single observation

@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import compress
 
+from kinetic.network.admission import probe_process
 from kinetic.protocol.records import WorkerRecord
-from kinetic.runtime.network.admission import probe_process
 
 _PROBE_PERIOD_SECONDS, _PROBE_TIMEOUT_SECONDS = 10.0, 1.0
 _LEADER_PROBE_COUNT = 4

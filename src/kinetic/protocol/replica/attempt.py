@@ -34,7 +34,7 @@ class Attempt:
     has_interim: bool = False  # it has sent or received an interim gradient, and takes no other
     # From the end of the forward pass until the backward pass.
     version: Version | None = None
-    stash: Any = None
+    saved_context: Any = None
     output: bytes = b""  # until the true gradient arrives
     interim_gradient: bytes = b""  # until its backward pass has ended
     byte_count: int = 0

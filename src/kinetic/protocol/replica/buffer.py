@@ -29,9 +29,9 @@ _SPILL_RETRY_TIMEOUTS = 4
 _OUTLIER_RATIO = 4  # no space is reserved for an attempt of more than this many times the median size
 
 
-def count_attempt_bytes(payload: bytes, output: bytes, stash_bytes: int) -> int:
+def count_attempt_bytes(payload: bytes, output: bytes, saved_context_bytes: int) -> int:
     """The true gradient is no larger than the output, and replaces it."""
-    return len(payload) + len(output) + stash_bytes + _ATTEMPT_OVERHEAD_BYTES
+    return len(payload) + len(output) + saved_context_bytes + _ATTEMPT_OVERHEAD_BYTES
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +42,7 @@ class Spill:
 
 @dataclass(slots=True)
 class _Overflow:
-    """A batch that did not fit. Until it has run again, passes keep the smallest stash and reserve `byte_count`."""
+    """A batch that did not fit. Until it runs again, passes keep the least context and reserve `byte_count`."""
 
     batch: int
     byte_count: int
@@ -141,7 +141,7 @@ class Buffer:
         attempt.interim_gradient = b""
 
     def admit_attempt(self) -> bool:
-        """Return whether the forward pass that starts must keep the smallest stash."""
+        """Return whether the forward pass that starts must keep the smallest saved context."""
         self._is_admitted_backlogged = self.is_backlogged
         return self.is_backlogged
 
@@ -174,9 +174,9 @@ class Buffer:
 
     def add_attempt(self, attempt: Attempt, version: Version | None) -> None:
         """Hold an attempt after its forward pass. `version` is None if no backward pass needs the weights."""
-        stash_bytes = attempt.stash.nbytes if version else 0
+        saved_context_bytes = attempt.saved_context.nbytes if version else 0
         attempt.version, self._output_bytes = version, len(attempt.output)
-        attempt.byte_count = count_attempt_bytes(attempt.payload, attempt.output, stash_bytes)
+        attempt.byte_count = count_attempt_bytes(attempt.payload, attempt.output, saved_context_bytes)
         self.byte_count += attempt.byte_count
         self._record_size(attempt)
         if version:
@@ -191,7 +191,9 @@ class Buffer:
         if attempt in self.attempts:
             self.release_interim(attempt)
             if self.is_overfull:
-                optional_bytes = attempt.stash.nbytes if attempt.version and not self._is_admitted_backlogged else 0
+                optional_bytes = (
+                    attempt.saved_context.nbytes if attempt.version and not self._is_admitted_backlogged else 0
+                )
                 self._overflow = _Overflow(attempt.batch, attempt.byte_count - optional_bytes)
             del self.attempts[attempt]
             self.byte_count -= attempt.byte_count
@@ -204,7 +206,7 @@ class Buffer:
                 self.byte_count -= 0 if version.reference_count else len(version.message.data)
             if not self.is_spilling:
                 self._limit_bytes = self._plan.buffer_bytes
-        attempt.version = attempt.stash = attempt.gradient = None
+        attempt.version = attempt.saved_context = attempt.gradient = None
         attempt.payload = attempt.output = b""
 
     def check_invariants(self) -> None:

@@ -11,7 +11,9 @@ from kinetic.protocol.context import Context
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.replica.buffer import Buffer
 
-ForwardResult = tuple[bytes, bytes, Any, bytes]  # the payload as it is held, the output, the stash, an interim gradient
+ForwardResult = tuple[
+    bytes, bytes, Any, bytes
+]  # the payload as it is held, the output, the saved context, an interim gradient
 
 
 class Passes:
@@ -39,7 +41,7 @@ class Passes:
                 version.weights = self._model.load_weights(version.message.data)
             held_payload = place_bytes(payload)
             try:
-                output, stash = self._model.forward(
+                output, saved_context = self._model.forward(
                     version.weights,
                     self._plan.get_microbatch_ids(batch),
                     held_payload,
@@ -53,19 +55,24 @@ class Passes:
             if self._is_last:  # its output is the true gradient
                 return b"", place_bytes(output), None, b""
             if place_bytes is not _keep_bytes:
-                stash.spill_values(place_bytes)
-            return held_payload, place_bytes(output), stash, stash.take_interim() if needs_interim else b""
+                saved_context.spill_values(place_bytes)
+            return (
+                held_payload,
+                place_bytes(output),
+                saved_context,
+                saved_context.take_interim() if needs_interim else b"",
+            )
 
         self._host.run_pass(run_pass, on_result, ("forward", self._stage, batch))
 
     def run_backward(
         self, attempt: Attempt, gradient: bytes, accumulate: bool, is_interim: bool, on_result: Callable[[bytes], None]
     ) -> None:
-        batch, stash = attempt.batch, attempt.stash
+        batch, saved_context = attempt.batch, attempt.saved_context
 
         def run_pass() -> bytes:
             try:
-                return self._model.backward(stash, gradient, accumulate=accumulate, is_interim=is_interim)
+                return self._model.backward(saved_context, gradient, accumulate=accumulate, is_interim=is_interim)
             except NonFiniteError as error:
                 raise self._plan.locate_error(error, [batch]) from None
 

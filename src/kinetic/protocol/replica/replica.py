@@ -388,9 +388,13 @@ class Replica:
     def _finish_forward(
         self, attempt: Attempt, version: Version, result: ForwardResult, *, is_replay: bool, is_shedding: bool
     ) -> None:
-        payload, output, stash, _ = result
+        payload, output, saved_context, _ = result
         kind: PassKind = (
-            "replay" if is_replay else "headless" if stash is not None and stash.is_head_unused else "forward"
+            "replay"
+            if is_replay
+            else "headless"
+            if saved_context is not None and saved_context.is_head_unused
+            else "forward"
         )
         self._meter.finish_pass(None if is_shedding else kind, len(payload) + len(output))
         self.forward_count += 1
@@ -398,7 +402,7 @@ class Replica:
             self._added_at = self._host.now
         if attempt.is_dropped:
             return
-        attempt.payload, attempt.output, attempt.stash, interim = result
+        attempt.payload, attempt.output, attempt.saved_context, interim = result
         attempt.forwarded_at = self._host.now
         self._buffer.add_attempt(attempt, None if self._is_last else version)
         while self._buffer.is_overfull:

@@ -14,7 +14,7 @@ from typing import Literal
 from kinetic.protocol.context import Context
 from kinetic.protocol.records import LAG_SLOWDOWN
 
-# "headless": see `Stash.is_head_unused`. "replay": a forward pass that adds no update.
+# "headless": see `SavedContext.is_head_unused`. "replay": a forward pass that adds no update.
 PassKind = Literal["forward", "headless", "replay", "backward"]
 
 _AVERAGE_PASSES = 8  # long passes are averaged over at least this many, or as many of the stage's steps

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from kinetic.backends.pytorch.batch_functions import compute_causal_lm_loss
+from kinetic.backends.pytorch.losses.batch_functions import compute_causal_lm_loss
 from kinetic.interfaces import IGNORED_LABEL
 
 

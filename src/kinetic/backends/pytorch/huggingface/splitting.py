@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
+from kinetic.backends.pytorch.building.splitting import balance_sizes
 from kinetic.backends.pytorch.huggingface.losses import select_model_loss
 from kinetic.backends.pytorch.huggingface.stage import (
     SPLIT_REMEDY,
@@ -22,7 +23,6 @@ from kinetic.backends.pytorch.huggingface.stage import (
     list_tensors,
 )
 from kinetic.backends.pytorch.pipeline import Pipeline
-from kinetic.backends.pytorch.splitting import balance_sizes
 from kinetic.backends.pytorch.torch_internals import tree_map_only
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch

@@ -1,0 +1,1 @@
+"""The saved tensors that no gradient updates, and how replicas combine their changes."""

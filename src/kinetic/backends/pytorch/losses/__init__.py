@@ -1,0 +1,1 @@
+"""Losses as sums over batches, and the checks of their layouts and denominators."""

@@ -1,0 +1,1 @@
+"""The user's optimizers and schedulers, and their saved state."""

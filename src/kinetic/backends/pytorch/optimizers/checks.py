@@ -1,0 +1,109 @@
+"""The part of the dry run that checks the optimizers, which get copies of the model's parameters."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import nn
+from torch.overrides import TorchFunctionMode
+
+from kinetic.backends.pytorch.building.parameters import create_layout
+from kinetic.backends.pytorch.optimizers.factory import has_attached_code
+from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
+from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
+from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
+from kinetic.data.factory.seeding import find_generators, iterate_objects
+from kinetic.errors import ConfigError
+from kinetic.learning.layout import Array
+from kinetic.learning.schedule import StepRate
+
+_UpdaterFactory = Callable[[Array, Array], TorchUpdater]
+_SAVED_STEP_COUNT, _TRIAL_STEP_COUNT = 3, 5
+
+
+def check_updater(
+    create_updater: _UpdaterFactory, model_parameters: Mapping[str, nn.Parameter], model: nn.Module
+) -> TorchUpdater:
+    """Refuse optimizers that would behave differently on `model_parameters`, or after a change of leader.
+
+    Return an updater with weights of 0.
+    """
+    layout = create_layout(model_parameters)
+    # The zero pages of these buffers are never touched, so they take no memory.
+    updater = create_updater(np.zeros(layout.size, np.float32), np.zeros(layout.size, np.float32))
+    expected = [owner.optimizer for owner in updater.build_optimizers(model_parameters)[0]]
+    if _list_groups(updater.optimizers, updater.parameters) != _list_groups(expected, model_parameters):
+        raise ConfigError(
+            "its parameter groups depend on the identity of the model's parameters, but it gets copies: select by name"
+        )
+    updater.dump_state()
+    has_own_code = any(has_attached_code(item) or _refers_to_model(item, model) for item in updater.optimizers)
+    if has_own_code or updater.options.owns_learning_rate or updater.stateful:
+        weights = layout.join_tensors({name: item.numpy(force=True) for name, item in model_parameters.items()})
+        _check_failover(create_updater, weights, model)
+    return updater
+
+
+def _check_failover(create_updater: _UpdaterFactory, weights: Array, model: nn.Module) -> None:
+    """Require that new optimizers that load the saved state make the same steps as those that saved it."""
+    gradient = np.zeros_like(weights)
+
+    def run_steps(updater: TorchUpdater, steps: range) -> list[Any]:
+        """Return the rates after `steps`."""
+        updater.is_random = True
+        generators = find_generators({"step": [[item.step, *list_step_hooks(item)] for item in updater.optimizers]})
+        for step in steps:
+            np.random.default_rng(step).standard_normal(dtype=np.float32, out=gradient)
+            with seed_generators(step, CPU, generators), _ModelAccessGuard(model):
+                updater.advance_schedulers(step / updater.job_steps)
+                updater.apply_gradient(0.01, [True] * len(updater.parameters), StepRate(step, 1.0, 1.0))
+        return [float(group.get("lr") or 0) for item in updater.optimizers for group in item.param_groups]
+
+    updater = create_updater(weights, gradient)
+    steps = range(min(_TRIAL_STEP_COUNT, math.ceil(updater.job_steps)))
+    run_steps(updater, steps[:_SAVED_STEP_COUNT])
+    state, saved_weights = {name: values.copy() for name, values in updater.dump_state().items()}, weights.copy()
+    expected_rates, expected_weights = run_steps(updater, steps[_SAVED_STEP_COUNT:]), weights.copy()
+    weights[:] = saved_weights
+    updater = create_updater(weights, gradient)
+    updater.load_state(state)
+    rates = run_steps(updater, steps[_SAVED_STEP_COUNT:])
+    is_equal = rates == expected_rates and np.allclose(weights, expected_weights, rtol=1e-5, atol=1e-7)
+    if len(steps) > _SAVED_STEP_COUNT and not is_equal:
+        difference = "other weights" if rates == expected_rates else f"lr = {rates} instead of {expected_rates}"
+        raise ConfigError(
+            f"its step depends on variables that are not saved: after {_SAVED_STEP_COUNT} trial steps, a new optimizer "
+            f"that loads the saved state continues with {difference}. Give create_optimizer a parameter `stateful` and "
+            'register them, as in `stateful["counts"] = counts = {"step": 0}`, or pass module-level ones in '
+            "Pipeline(stateful=...) (docs/contract.md)"
+        )
+
+
+def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mapping[str, nn.Parameter]) -> list[set[str]]:
+    names = {id(parameter): name for name, parameter in parameters.items()}
+    groups = [group["params"] for optimizer in optimizers for group in optimizer.param_groups]
+    return [{names[id(parameter)] for parameter in group} for group in groups]
+
+
+def _refers_to_model(optimizer: torch.optim.Optimizer, model: nn.Module) -> bool:
+    model_ids = {*map(id, model.modules()), *map(id, model.parameters())}
+    return any(id(value) in model_ids for _, value in iterate_objects({"step": optimizer.step}))
+
+
+class _ModelAccessGuard(TorchFunctionMode):
+    def __init__(self, model: nn.Module) -> None:
+        self._names = {id(tensor): name for name, tensor in model.state_dict(keep_vars=True).items()}
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        for value in tree_leaves((args, kwargs)):
+            if id(value) in self._names:
+                raise ConfigError(
+                    f"a step hook uses {self._names[id(value)]!r} of the model, but the optimizer steps a copy of "
+                    "the weights. Use the parameters that are passed in, or Pipeline.average_decay for a moving "
+                    "average. No process has the global gradient norm: training.clip_norm clips each stage's"
+                )
+        return func(*args, **kwargs or {})

@@ -1,0 +1,91 @@
+"""The batch inputs that a stage, a loss or a metric requests through the names of its parameters."""
+
+import inspect
+import re
+from collections.abc import Callable, Container, Iterable
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from kinetic.backends.pytorch.huggingface.stage import ModelStage
+from kinetic.backends.pytorch.passes.boundary import Targets, convert_batch
+from kinetic.backends.pytorch.pipeline import StageWithLoss
+from kinetic.backends.pytorch.torch_internals import get_uncompiled
+from kinetic.errors import ConfigError
+from kinetic.interfaces import Batch
+
+# A parameter with a default does not get these, because a Hugging Face model would then return its own loss.
+_TARGET_NAMES = ("labels", "label_lengths")
+_LENGTHS_PATTERN = re.compile(r"len(s|gths?)?(?![a-z])")  # as in `seq_len` or `xlens`, but not `valence`
+
+
+def get_signature(function: Callable[..., Any]) -> inspect.Signature:
+    if isinstance(function, StageWithLoss):
+        return get_signature(function.stage)
+    function = get_uncompiled(function)
+    if isinstance(function, ModelStage):
+        return function.forward_signature
+    try:
+        return inspect.signature(function.forward if isinstance(function, nn.Module) else function)
+    except ValueError:  # a built-in function or a traced module
+        return inspect.signature(lambda *_: None)
+
+
+def list_requested_names(signature: inspect.Signature, positional_count: int, targets: Targets) -> list[str]:
+    """Return the parameters that `positional_count` arguments leave unbound. Any batch may have a value for one."""
+    return [
+        name
+        for index, (name, item) in enumerate(signature.parameters.items())
+        if item.kind is item.KEYWORD_ONLY or (item.kind is item.POSITIONAL_OR_KEYWORD and index >= positional_count)
+        if name in targets.extras or name not in _TARGET_NAMES or item.default is item.empty
+    ]
+
+
+def convert_first_inputs(
+    module: nn.Module, batch: Batch, device: torch.device, *, pass_lengths: bool
+) -> tuple[list[Tensor], Targets]:
+    """Like `convert_batch`, but a second parameter of `module` that names a mask or an extra input gets no lengths."""
+    tensors, targets = convert_batch(batch, device, pass_lengths=pass_lengths)
+    parameters = list(get_signature(module).parameters.values())[1:2] if len(tensors) == 2 else []
+    for item in parameters:
+        is_lengths = item.name == "lengths" or (item.name not in targets.extras and _LENGTHS_PATTERN.search(item.name))
+        if item.kind is not item.POSITIONAL_OR_KEYWORD or is_lengths:
+            break
+        if item.name == "attention_mask" and item.name not in targets.extras:
+            tensors[1] = (torch.arange(targets.input_time, device=device) < tensors[1][:, None]).long()
+        elif item.name in targets.extras or ("mask" in item.name and item.default is None):
+            del tensors[1]
+    return tensors, targets
+
+
+def list_lengths_aliases(signature: inspect.Signature, targets: Targets) -> list[str]:
+    """Return `["NAME=lengths"]` if the first stage's second parameter takes the extra input `lengths` by another name.
+
+    A parameter with a default, such as an LSTM's `hx`, does so only if its name refers to lengths.
+    """
+    return [
+        f"{name}=lengths"
+        for name, item in list(signature.parameters.items())[1:2]
+        if "lengths" in targets.extras and "lengths" not in signature.parameters
+        if item.kind is item.POSITIONAL_OR_KEYWORD and name not in (*targets.extras, *_TARGET_NAMES, "attention_mask")
+        if item.default is item.empty or (item.default is None and _LENGTHS_PATTERN.search(name) and "max" not in name)
+    ]
+
+
+def reject_dropped_inputs(module: nn.Module, dropped_keys: Container[str]) -> None:
+    """The first stage would otherwise get the lengths in place of a value that is not an array."""
+    for name, item in list(get_signature(module).parameters.items())[1:2]:
+        if name in dropped_keys and name != "lengths" and item.default is item.empty:
+            raise ConfigError(
+                f"stage 0 needs {name!r} of a batch; expected a numeric array with a row for each example"
+            )
+
+
+def copy_named_inputs(names: Iterable[str], targets: Targets, device: torch.device) -> dict[str, Tensor]:
+    values = {"labels": targets.labels, "label_lengths": targets.label_lengths, **targets.extras}
+    return {
+        name.partition("=")[0]: value.to(device, torch.int64 if value.dtype == torch.int32 else value.dtype, copy=True)
+        for name in names
+        if (value := values.get(name.rpartition("=")[2])) is not None
+    }

@@ -1,0 +1,62 @@
+"""Compares a worker's disk with the store, since either may have been restored from a backup."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from kinetic.errors import KineticError
+from kinetic.job.fenced_store import FencedStore
+from kinetic.protocol.plan import Plan
+from kinetic.protocol.records import NO_COMMIT_ID, CommitRecord, get_commit_record_key
+from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_state
+from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
+from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
+from kinetic.storage.disk import Disk
+
+
+def force_recovery(store: FencedStore, requester: str) -> None:
+    """Mark the store as recovering. `requester` does not coordinate, so a worker takes over."""
+    while True:
+        state, revision = decode_state(store.get_records([STATE_KEY]))
+        if store.swap_record(STATE_KEY, revision, msgspec.json.encode(RecoveryState(state.epoch, requester))):
+            return
+
+
+def read_commit_records(store: FencedStore, stages: list[int]) -> dict[int, CommitRecord]:
+    keys = {get_commit_record_key(stage): stage for stage in stages}
+    records = store.get_records(list(keys)) if keys else {}
+    return {keys[key]: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()}
+
+
+def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
+    """Require the commits that `disk` proves acknowledged, prune its idle stages, and end its `is_restored` state.
+
+    A stage that has written within a failure timeout is skipped, since its commits check and delete its files.
+    """
+    expected = {stage: disk.get_acknowledged_id(stage) for stage in disk.list_idle_stages(plan.failure_timeout_seconds)}
+    records = read_commit_records(store, list(range(plan.stage_count) if disk.state_file.is_restored else expected))
+    for stage, commit_id in expected.items():
+        if commit_id > (records[stage].commit_id if stage in records else NO_COMMIT_ID):
+            raise StoreRollbackError(f"the store lacks commit {commit_id.term}-{commit_id.number} of stage {stage}")
+    for stage in expected.keys() & records.keys():
+        disk.delete_unlisted_files(stage, records[stage])
+    is_due = disk.state_file.is_restored and has_listed_versions(disk.worker_id, disk.list_version_ids(), records)
+    if is_due and (stored := store.get_records([ROSTER_KEY]).get(ROSTER_KEY)):
+        record = msgspec.json.decode(stored.value, type=RosterRecord)
+        disk.state_file.write_roster(record.pending or record.active, is_caught_up=True)
+
+
+async def check_disk_periodically(
+    disk: Disk, store: FencedStore, plan: Plan, on_rollback: Callable[[StoreRollbackError], None]
+) -> None:
+    while True:
+        while not store.has_epoch:  # A recovery may need the files that an untrusted record calls obsolete.
+            await asyncio.sleep(plan.tick_seconds)
+        try:
+            with suppress(KineticError, OSError):  # The worker's other requests to the store and the disk report these.
+                await asyncio.to_thread(check_disk, disk, store, plan)
+        except StoreRollbackError as error:
+            on_rollback(error)
+        await asyncio.sleep(2 * plan.failure_timeout_seconds)

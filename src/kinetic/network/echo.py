@@ -1,0 +1,45 @@
+"""Measures round trips on a process's existing links, for its `LagDetector`."""
+
+import time
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from kinetic.network.links import SocketLink
+from kinetic.network.network import Network
+from kinetic.protocol.lag import LagDetector
+
+
+class EchoRequest(Struct, array_like=True, tag=True, gc=False):
+    sent_at: float  # on the sender's clock without its stalls
+
+
+class EchoReply(Struct, array_like=True, tag=True, gc=False):
+    sent_at: float
+    usual_seconds: float  # the replier's `LagDetector.round_trip_seconds`
+
+
+class EchoService:
+    """Asks one peer after another: one at each tick, and the next at once while the detector suspects this process."""
+
+    def __init__(self, network: Network, detector: LagDetector, get_stall_seconds: Callable[[], float]) -> None:
+        self._network, self._detector, self._get_stall_seconds = network, detector, get_stall_seconds
+        self._address = ""  # of the peer that was asked last
+        network.interceptors |= {EchoRequest: self._send_reply, EchoReply: self._handle_reply}
+
+    def send_request(self) -> None:
+        if links := self._network.list_peer_links():
+            self._address = min((address for address in links if address > self._address), default=min(links))
+            links[self._address].send_uncounted(EchoRequest(self._read_clock()))
+
+    def _read_clock(self) -> float:
+        stall_seconds = self._get_stall_seconds()
+        return time.monotonic() - stall_seconds
+
+    def _send_reply(self, link: SocketLink, message: EchoRequest) -> None:
+        link.send_uncounted(EchoReply(message.sent_at, self._detector.round_trip_seconds))
+
+    def _handle_reply(self, link: SocketLink, message: EchoReply) -> None:
+        seconds = self._read_clock() - message.sent_at
+        if self._detector.record_round_trip(time.monotonic(), link.probe_address, seconds, message.usual_seconds):
+            self.send_request()

@@ -1,1 +1,0 @@
-"""Worker processes, transport, version files, stores and the launcher."""

@@ -1,0 +1,127 @@
+"""A data directory's part in a recovery: its epoch and roster, in the file `roster`, and the check of its files."""
+
+import os
+import threading
+import zlib
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from kinetic.protocol.records import CommitId, Roster, StageState
+from kinetic.protocol.recovery.state import DiskState, VersionFile
+from kinetic.protocol.version_format import compute_checksum, verify_version
+from kinetic.storage.files import write_file
+
+
+class DiskStateFile:
+    """Blocking and thread-safe.
+
+    No program can set a change time. So a copy of the directory gives the empty file `origin` another one than the
+    state records, and a restore in place, as by `rsync -a`, leaves a stage's directory with an earlier modify time.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._path, self._origin_path, self._lock = directory / "roster", directory / "origin", threading.Lock()
+        self.state, self.is_damaged = DiskState(), False
+        try:
+            self.state = msgspec.msgpack.decode(zlib.decompress(self._path.read_bytes()), type=DiskState)
+        except FileNotFoundError:
+            pass
+        except (OSError, zlib.error):  # zlib's checksum detects damage
+            self.is_damaged = True
+        statuses = {path: path.stat() for path in directory.glob("versions/*/")}
+        restored_paths = [path for path, status in statuses.items() if status.st_mtime_ns != status.st_ctime_ns]
+        if self.state.origin_ns and (restored_paths or self.state.origin_ns != self._read_origin_time()):
+            self.state = replace(self.state, is_restored=True)
+            with suppress(OSError):  # The evidence then remains.
+                self._save_state(self.state)
+                for path in restored_paths:
+                    os.utime(path)
+
+    @property
+    def is_restored(self) -> bool:
+        return self.state.is_restored
+
+    def record_origin(self) -> None:
+        """Make later copies recognizable, if no earlier write has."""
+        with self._lock, suppress(OSError):
+            if not (self.state.origin_ns or self.is_damaged):
+                self._save_state(self.state)
+
+    def raise_epoch(self, epoch: int) -> DiskState:
+        """Return the previous state."""
+        with self._lock:
+            previous = self.state
+            self._write_state(previous.raise_epoch(epoch))
+            return previous
+
+    def write_roster(self, roster: Roster, *, is_caught_up: bool = False) -> None:
+        with self._lock:
+            if not (state := self.state.add_roster(roster, is_caught_up=is_caught_up)):
+                raise OSError(f"the roster has epoch {roster.epoch}, but a recovery has set {self.state.epoch}")
+            self.is_damaged = False
+            self._write_state(state)
+
+    def record_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> None:
+        with self._lock, suppress(OSError):  # A full disk must not keep its worker from the recovery.
+            self._write_state(self.state.add_saved_steps(epoch, saved_steps))
+
+    def _read_origin_time(self) -> int:
+        return self._origin_path.stat().st_ctime_ns if self._origin_path.exists() else 0
+
+    def _write_state(self, state: DiskState) -> None:
+        if state != self.state and not self.is_damaged:  # Only a new roster may hide the loss of the previous one.
+            self._save_state(state)
+        else:
+            self.state = state
+
+    def _save_state(self, state: DiskState) -> None:
+        if not self._origin_path.exists():
+            write_file(self._origin_path, b"")
+        state = replace(state, origin_ns=self._read_origin_time())
+        write_file(self._path, zlib.compress(msgspec.msgpack.encode(state)))
+        self.state = state
+
+
+def read_newest_versions(
+    file_ids: Iterable[tuple[int, CommitId]], get_path: Callable[[int, CommitId], Path]
+) -> list[VersionFile]:
+    """Return `DiskReport.versions`."""
+    versions, verified_stages = [], set()
+    for stage, commit_id in sorted(file_ids, reverse=True):
+        if stage not in verified_stages and (version := read_version_file(get_path(stage, commit_id))):
+            versions.append(VersionFile(stage, commit_id, *version))
+            if versions[-1].is_verified:
+                verified_stages.add(stage)
+    return versions
+
+
+def read_pins(
+    file_ids: Iterable[tuple[int, CommitId]], get_path: Callable[[int, CommitId], Path]
+) -> tuple[VersionFile, ...]:
+    """Return `DiskReport.pins`."""
+    files = (
+        VersionFile(stage, commit_id, *version)
+        for stage, commit_id in file_ids
+        if (version := read_version_file(get_path(stage, commit_id)))
+    )
+    return tuple(file for file in files if file.can_be_pin)
+
+
+def read_version_file(path: Path) -> tuple[str, StageState, bool] | None:
+    """Return the file's SHA-256, its state and whether it has a checksum, or None if it is missing or damaged."""
+    with suppress(OSError, ValueError):  # An empty file cannot be mapped.
+        status = path.stat()
+        return _read_version_file(path, (status.st_ino, status.st_size, status.st_ctime_ns))
+    return None
+
+
+@lru_cache(1024)  # A recovery that waits asks again and again.
+def _read_version_file(path: Path, _signature: tuple[int, int, int]) -> tuple[str, StageState, bool] | None:
+    data = np.memmap(path, mode="r").data
+    return (compute_checksum(data), *result) if (result := verify_version(data)) else None

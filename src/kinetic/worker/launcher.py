@@ -1,0 +1,295 @@
+"""Runs a whole job on this machine, or this machine's share of a cluster's job."""
+
+import logging
+import secrets
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import psutil
+from msgspec.structs import replace
+
+from kinetic.config import JobConfig
+from kinetic.errors import ConfigError, DataError, KineticError, StoreUnavailableError
+from kinetic.job.access import SECRET_NAME, WORKERS_NAME, Access, read_control, update_control
+from kinetic.job.fenced_store import FencedStore
+from kinetic.job.record import Job, read_job, require_same_credentials
+from kinetic.job.recovery.job_copies import restore_job_record
+from kinetic.job.recovery.local import assign_directories, list_used_directories
+from kinetic.job.recovery.operator import read_stored_job, recover_local_run
+from kinetic.job.registration import (
+    join_job,
+    require_empty_disks,
+    require_finished_job,
+    require_initial_weights,
+    resolve_job,
+    resume_job,
+    verify_signatures,
+)
+from kinetic.job.run import Run
+from kinetic.job.user_process import get_user_process
+from kinetic.network.addresses import find_advertised_host, find_failure_domain
+from kinetic.protocol.evacuation import STORE_TIMEOUTS
+from kinetic.storage.checkpoint_format import Checkpoint
+from kinetic.storage.disk import DiskReader, read_identity
+from kinetic.storage.files import create_directory, lock_directory, write_file
+from kinetic.storage.store import GuardedStore, Store
+from kinetic.worker.slots import SlotFinder, renew_slots
+from kinetic.worker.supervisor import start_supervisor
+from kinetic.worker.worker import ExitCode, WorkerSpec
+from kinetic.worker.worker_records import prune_worker_records
+
+_LOOPBACK_HOST = "127.0.0.1"
+_JOIN_TIMEOUT_SECONDS = 300.0
+_JOB_RECORD_TIMEOUTS = 6
+START_TIMEOUTS = 400  # a machine that checks the job for this many failure timeouts may lose its slots to spares
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def launch_local_run(
+    config: JobConfig, run_directory: Path, import_paths: list[str], checkpoint: Checkpoint | None
+) -> Iterator[tuple[Run, Callable[[], None]]]:
+    """Create or resume the run and start its workers. Yield it with a function that raises once the job has failed."""
+    if config.cluster.store:
+        raise ConfigError("the job sets cluster.store, so start `kinetic worker` on each machine instead")
+    run_directory = run_directory.absolute()
+    stored, stop_count = read_stored_job(run_directory), 0
+    if stored:
+        with closing(Access(config.cluster, str(run_directory)).open_store()) as unfenced_store:
+            stop_count = read_control(unfenced_store)[0].stop_count
+            verified = verify_signatures(unfenced_store, stored)
+    job = resolve_job(config, import_paths, verified if stored else None, checkpoint)
+    create_directory(run_directory)
+    access = Access(job.config.cluster, str(run_directory))
+    with lock_directory(run_directory, timeout_seconds=1), closing(access.open_store()) as unfenced_store:
+        current, revision = read_job(unfenced_store)
+        if current != stored:
+            raise ConfigError(f"{run_directory} is in use by another Kinetic process")
+        if stored:
+            stored_store = FencedStore(unfenced_store, stored, is_worker=True)
+            if not (report := recover_local_run(stored_store, job, run_directory, accepts_loss=False)).is_recovered:
+                raise DataError(f"{run_directory}: {' '.join(report.describe_state().split())}")
+        else:
+            require_empty_disks(list_used_directories(run_directory))
+        require_initial_weights(unfenced_store, job)
+        write_file(run_directory / SECRET_NAME, secrets.token_bytes(32), mode=0o600)
+        job = resume_job(unfenced_store, job, revision, stop_count)
+        store = FencedStore(unfenced_store, job, is_worker=True)
+        slots = assign_directories(run_directory, job)
+        spare_paths = [run_directory / WORKERS_NAME / f"spare-{index:02d}" for index in range(config.cluster.spares)]
+        slots |= dict.fromkeys(spare_paths)
+        paths = [
+            *sorted((path for path, slot in slots.items() if slot), key=lambda path: slots[path] or ()),
+            *spare_paths,
+        ]
+        indices = {path: index for index, path in enumerate(paths)}
+        specs = [
+            WorkerSpec(
+                *(indices.get(path, 0), str(path), path.name, _LOOPBACK_HOST, _LOOPBACK_HOST),
+                slot=slot,
+                can_train=path in indices,
+            )
+            for path, slot in slots.items()
+        ]
+        try:
+            with Run(run_directory) as run, start_supervisor(access, job, specs) as supervisor:
+
+                def check_health() -> None:
+                    exit_code = supervisor.poll()
+                    _raise_failure(store)
+                    if read_control(store)[0].is_stopped:
+                        raise KineticError("the job was stopped; run the command again to resume")
+                    if exit_code is not None:
+                        message = f"the workers exited with code {exit_code}; run the command again to resume"
+                        if exit_code:
+                            update_control(
+                                store, lambda control: replace(control, failure=f"the supervisor: {message}")
+                            )
+                        raise KineticError(message)
+
+                yield run, check_health
+        finally:
+            update_control(store, lambda control: replace(control, is_stopped=True))
+
+
+class DepartureInterrupt(KeyboardInterrupt):
+    """Ctrl-C or SIGTERM has ended a machine's workers, and each of them has confirmed the evacuation of its disk."""
+
+
+@dataclass
+class Machine:
+    """This machine's share of a cluster's job. Process i uses `data_directory/i`, and `port + i` if `port` is set."""
+
+    config: JobConfig
+    data_directory: Path
+    process_count: int
+    stage: int | None
+    port: int
+    advertised_host: str | None
+    failure_domain: str | None
+    _supervisor: "subprocess.Popen[bytes] | None" = field(default=None, init=False)
+
+    def run_workers(self, import_paths: list[str], open_checkpoint: Callable[[], Checkpoint | None]) -> None:
+        """Run the workers until the job is stopped."""
+        config, stage, directories = self.config, self.stage, self._list_directories()
+        if not config.cluster.store:
+            raise ConfigError("`kinetic worker` needs cluster.store; on one machine, use `kinetic train`")
+        if not config.model.stages and not config.model.factory:
+            raise ConfigError("a cluster's job needs model.stages")
+        access = Access(config.cluster)
+        access.load_tls()
+        checkpoint = _retry_store(open_checkpoint)
+        with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
+            had_outage = _wait_for_store(unfenced_store)
+            _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
+            if had_outage:
+                _wait_for_job_record(unfenced_store, config)
+            startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
+            can_train = True
+            try:
+                job = _retry_store(lambda: join_job(unfenced_store, config, import_paths, checkpoint, directories))
+            except DataError as error:
+                job = replace(require_finished_job(unfenced_store, error), config=config, import_paths=import_paths)
+                can_train = False
+            store = FencedStore(unfenced_store, job, is_worker=True)
+            if stage is not None and not 0 <= stage < job.plan.stage_count:
+                raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
+            if _retry_store(lambda: read_control(store))[0].is_stopped:
+                _raise_failure(store)
+                logger.warning(
+                    "The job is stopped, so no worker was started. To continue it, run `kinetic resume` first."
+                )
+                return
+            if not all(map(read_identity, directories)):  # Each new directory adds a record.
+                with suppress(StoreUnavailableError):
+                    prune_worker_records(store, job.plan)
+            with start_supervisor(access, job, self._create_specs(can_train=can_train)) as supervisor:
+                self._supervisor = supervisor
+                if user_process := get_user_process():
+                    user_process.close()  # The workers need its memory.
+                while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
+                    time.sleep(job.plan.heartbeat_seconds)
+                startup.close()  # From now on, each worker renews its own slot.
+                if exit_code := supervisor.wait():
+                    _raise_failure(store)
+                    raise KineticError(f"the workers exited with code {exit_code}")
+
+    @contextmanager
+    def evacuate_on_interrupt(self) -> Iterator[None]:
+        """Turn a `KeyboardInterrupt` into `DepartureInterrupt`, or into `KineticError` if a disk is not evacuated."""
+        try:
+            yield
+        except KeyboardInterrupt:
+            exit_code = self._supervisor.returncode if self._supervisor else None
+            reason = "a worker has not confirmed it"
+            # SIGKILL follows a second interrupt. In the remaining cases, no worker has tried to evacuate its disk.
+            if exit_code not in (ExitCode.STOPPED, ExitCode.NOT_EVACUATED, -signal.SIGKILL):
+                try:
+                    exit_code = self._evacuate_disks()
+                except (KineticError, KeyboardInterrupt) as error:
+                    reason = str(error) or reason
+            if exit_code == ExitCode.STOPPED:
+                raise DepartureInterrupt from None
+            message = f"the saved versions in {self.data_directory} may not have been moved ({reason})"
+            raise KineticError(f"{message}; keep this data directory") from None
+
+    def _evacuate_disks(self) -> int:
+        """Return the exit code of workers that only leave. They run no user code, so the job needs no check."""
+        disks = map(DiskReader, self._list_directories())
+        if not any(disk.list_version_ids() or disk.list_segments() for disk in disks):
+            return ExitCode.STOPPED
+        access = Access(self.config.cluster)
+        with closing(access.open_store()) as store:
+
+            def restore_job() -> Job | None:
+                restore_job_record(store, self._list_directories(), self.config.cluster.store)
+                return read_job(store)[0]
+
+            job = _retry_store(restore_job, STORE_TIMEOUTS * _get_failure_timeout(self.config))
+        if not job:
+            raise ConfigError("the store has no job")
+        require_same_credentials(job, self.config)
+        with start_supervisor(access, job, self._create_specs(is_leaving=True)) as supervisor:
+            return supervisor.wait()
+
+    def _list_directories(self) -> list[Path]:
+        return [self.data_directory.absolute() / str(index) for index in range(self.process_count)]
+
+    def _create_specs(self, *, can_train: bool = True, is_leaving: bool = False) -> list[WorkerSpec]:
+        store_url = self.config.cluster.store or ""
+        host = self.advertised_host or find_advertised_host(store_url)
+        bind_host = host if not self.advertised_host else "::" if ":" in host else "0.0.0.0"
+        domain = self.failure_domain or find_failure_domain(store_url)
+        create_spec = partial(WorkerSpec, stage=self.stage, can_train=can_train, is_leaving=is_leaving)
+        return [
+            create_spec(index, str(path), domain, bind_host, host, self.port + index if self.port else 0)
+            for index, path in enumerate(self._list_directories())
+        ]
+
+
+def _announce_start(
+    unfenced_store: GuardedStore, config: JobConfig, directories: list[Path], stage: int | None
+) -> AbstractContextManager[None]:
+    """Return a context that keeps the slots of `directories` while the job is checked."""
+    if not (job := read_job(unfenced_store)[0]):
+        return nullcontext()
+    require_same_credentials(job, config)
+    store, slots = FencedStore(unfenced_store, job, is_worker=True), []
+    for directory in directories:
+        if (identity := read_identity(directory)) and identity.run_id == job.run_id:
+            finder = SlotFinder(store, job.plan, identity.worker_id, stage)
+            if not read_control(store)[0].is_stopped and (slot := finder.announce_start(job.resume_id)):
+                slots.append((finder, slot))
+    return renew_slots(job.plan, slots, START_TIMEOUTS * job.plan.failure_timeout_seconds)
+
+
+def _retry_store(function: Callable[[], T], timeout_seconds: float = _JOIN_TIMEOUT_SECONDS) -> T:
+    """Wait for a store that starts at the same time as the workers."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            return function()
+        except StoreUnavailableError as error:
+            if time.monotonic() > deadline:
+                raise
+            logger.warning("%s", error)
+            time.sleep(1)
+
+
+def _wait_for_store(store: GuardedStore) -> bool:
+    """Compact the store's history as soon as it answers. Return whether it was unavailable at first."""
+    with suppress(StoreUnavailableError):
+        store.compact_history()
+        return False
+    _retry_store(store.compact_history)
+    return True
+
+
+def _wait_for_job_record(store: Store, config: JobConfig) -> None:
+    """A store may return empty from an outage. Let running workers restore their job before this one creates a run."""
+    if _retry_store(lambda: read_job(store))[0]:
+        return
+    seconds = _JOB_RECORD_TIMEOUTS * _get_failure_timeout(config)
+    logger.warning("The store has no job. A new run starts in %.0f s, unless running workers restore theirs.", seconds)
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline and not _retry_store(lambda: read_job(store))[0]:
+        time.sleep(0.2)
+
+
+def _get_failure_timeout(config: JobConfig) -> float:
+    """Return a lower bound in seconds for a process that has not read the job's plan."""
+    return max(config.cluster.failure_timeout_seconds or 0.0, 1.5)
+
+
+def _raise_failure(store: Store) -> None:
+    if failure := read_control(store)[0].failure:
+        raise KineticError(f"the job failed at {failure}")
