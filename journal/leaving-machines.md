@@ -125,6 +125,20 @@ yet. A join asks every disk of a small roster whether it is present, and a busy 
 give that request 8 F, after which the disk counts as silent, as it does after a closed link. With a pass of 55 s and a spare that must join, the exit took 19.6 s
 instead of 60.5 s (one run each, on three overloaded cores).
 
+## A spare that restarts for its slot
+
+Leaving machines exited 0 with one copy too few (681). A spare with standbys restarts when it takes a slot, which is just what a departure makes it do.
+An evacuation excluded such a disk for good, in three ways:
+
+| The restarting disk | Fix |
+|---|---|
+| Answered that it was leaving, as every exiting process did | It says so only if it will not restart. |
+| Did not answer, and was asked again only while no copy at all would stay | It is asked again for 4 F while its failure domain would add a missing copy. |
+| Closed its link during a copy, and was never asked again, even for the last copy | The same. The simulator showed that this could lose the only copy, with a warning and exit code 0. |
+
+The cost is an exit that is 4 F later if a needed domain's only disk is dead or full. The real test failed in 2 of 2 runs before the fixes. The simulator had missed
+all three, because its replacements start with their slots.
+
 ## Waits that stay
 
 | Issue | Why no small change closes it |

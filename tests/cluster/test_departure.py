@@ -60,6 +60,23 @@ def test_spares_get_the_result_of_a_job_whose_machines_all_leave_together(create
     job.assert_audit_passes()
 
 
+def test_spare_that_restarts_for_a_slot_gets_its_copy_before_the_holders_exit(create_job, cluster_settings):
+    settings = {"model.stages": 3, "cluster.replicas": 1, "cluster.durable_copies": 3}
+    job = create_job(cluster_settings | THROTTLED | settings)
+    machines = {name: job.start_worker(name) for name in "abc"}
+    job.wait_for_replicas()
+    spare = start_spare(job, "d")
+    job.wait_for_commit_records(
+        lambda records: any(item.host == "d" for record in records.values() for item in record.standbys)
+    )
+    job.export_checkpoint("checkpoint")
+    remove_machines(job, {"a": machines["a"]})
+    records, workers = job.run.read_commit_records(), job.run.read_workers()
+    for version in (version for record in records.values() for version in record.list_versions()):
+        assert {workers[item].member.host for item in version.locations} >= set("bcd"), job.describe_state()
+    assert "restarting for stage" in spare.read_output()
+
+
 def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_back(create_job, cluster_settings):
     job = create_job(cluster_settings | THROTTLED | {"model.stages": 2})
     machines = [job.start_worker(name) for name in "abcd"]

@@ -104,14 +104,23 @@ def test_all_machines_exit_without_a_long_wait_if_none_stays(has_store):
     assert len(ready_machines) == len(cluster.machines)
 
 
-def test_last_copy_waits_for_a_disk_that_is_restarting():
+@pytest.mark.parametrize("is_copying", [False, True])
+@pytest.mark.parametrize("leaving_count", [1, 3])
+def test_every_copy_waits_for_a_disk_that_is_restarting(leaving_count, is_copying, monkeypatch):
     cluster = create_finished_cluster("abcd")
     holders = list_holders(cluster, 0)
     (machine,) = set(cluster.machines) - set(holders)
-    cluster.stop_process(machine, is_power_loss=False)
-    cluster.scheduler.call_later(2 * cluster.plan.failure_timeout_seconds, cluster.start_process, machine)
-    remove_machines(cluster, holders)
-    assert set(count_all_copies(cluster).values()) == {1}
+
+    def restart_machine(*_):
+        cluster.stop_process(machine, is_power_loss=False)
+        cluster.scheduler.call_later(2 * cluster.plan.failure_timeout_seconds, cluster.start_process, machine)
+
+    if is_copying:
+        monkeypatch.setattr(machine.process.files, "serve_copy", restart_machine)
+    else:
+        restart_machine()
+    remove_machines(cluster, holders[:leaving_count])
+    assert set(count_all_copies(cluster).values()) == {4 - leaving_count}
 
 
 @pytest.mark.parametrize("spread_seconds", [0, 2])

@@ -24,7 +24,7 @@ from kinetic.protocol.roster import list_location_guards
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
 STORE_TIMEOUTS = 20  # the wait for a store that is silent or being rebuilt; by default, a spot machine's notice
 _ANSWER_TIMEOUTS = 1  # after which a round continues without a disk's answer
-_RETRY_TIMEOUTS = 4  # for which silent disks, which may be restarting, are asked again while no copy would stay
+_RETRY_TIMEOUTS = 4  # for which a disk that has failed, and may be restarting, is asked again while a copy is missing
 _PENDING_TIMEOUTS = 4  # the wait for the swap of a commit whose file is already on this disk
 
 _AWAITED_COMMITS_MAX = 4  # Later ones are no progress, since a leader that knows no other disk never stops.
@@ -141,11 +141,12 @@ class _StageEvacuation:
         self._started_at = self._settled_at = -math.inf  # the start of the current round, and of the last that settled
         self._settled_id: CommitId | None = None  # the newest file then; None if all staying disks had the newest
         self._record = CommitRecord(0, member)
+        self._disks: Sequence[Member] = ()
         self._versions: list[Commit] = []  # once this disk has answered, those that it holds or that list it
         self._member_ids: set[str] = set()  # of the stages' replicas, since only their disks take copies
         self._answers: dict[Member, set[CommitId]] = {}  # the valid files of this disk and of the staying ones
         self._has_new_candidates = False  # the next round would ask other disks
-        self._silent_since: dict[str, float] = {}  # by worker id
+        self._failed_at: dict[str, float] = {}  # by worker id, the first failed request since the disk took a copy
         self._awaited_disks: set[Member] = set()
         self._late_disks: set[Member] = set()  # They are not asked again until they answer, and no round awaits them.
 
@@ -175,9 +176,7 @@ class _StageEvacuation:
         self._started_at, self._record, self._member_ids = started_at, record, member_ids
         self._versions = record.list_versions()
         self._answers, self._has_new_candidates, self._has_copied = {}, False, False
-        self._silent_since = {
-            disk.worker_id: self._silent_since[disk.worker_id] for disk in disks if disk.worker_id in self._silent_since
-        }
+        self._disks = disks
         if not self._versions:
             self._settle()
             return
@@ -212,7 +211,7 @@ class _StageEvacuation:
 
     def _handle_check(self, disk: Member, result: CheckResult | None) -> None:
         if not result and disk is not self._member:
-            self._silent_since.setdefault(disk.worker_id, self._host.now)
+            self._failed_at.setdefault(disk.worker_id, self._host.now)
         if not (result and result.worker_id == disk.worker_id) or (result.is_leaving and disk is not self._member):
             self._exclude_disk(disk)
         elif disk in self._awaited_disks:
@@ -264,9 +263,11 @@ class _StageEvacuation:
         if result.worker_id == target.worker_id:
             self._host.log_event(f"{subject} is copied from this leaving disk to {target.address}")
             self._answers[target].add(version.id)
+            self._failed_at.pop(target.worker_id, None)
             self._has_copied = True
         else:
             self._host.log_event(f"cannot copy {subject} to {target.address}: {result.error}", "warning")
+            self._failed_at.setdefault(target.worker_id, self._host.now)
             self._exclude_disk(target)
         self._read_record()
 
@@ -284,11 +285,19 @@ class _StageEvacuation:
         else:
             self._end_round(has_progress=False)
             self.has_last_copy = not all(map(self._list_holders, self._versions))
-            limit = self._host.now - _RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
-            retried_ids = {name for name, since in self._silent_since.items() if since > limit and self.has_last_copy}
+            retried_ids = {disk.worker_id for disk in self._disks if self._should_retry(disk)}
             self._excluded_ids -= retried_ids
             if not (retried_ids or any(map(self._expects_target, self._versions))):
                 self._settle()
+
+    def _should_retry(self, disk: Member) -> bool:
+        """Return whether `disk` has failed only recently, and would add a failure domain that a version lacks."""
+        limit = self._host.now - _RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
+        return self._failed_at.get(disk.worker_id, -math.inf) > limit and any(
+            len(hosts := {holder.host for holder in self._list_holders(version)}) < self._plan.durable_copies
+            and disk.host not in hosts
+            for version in self._versions
+        )
 
     def _expects_target(self, version: Commit) -> bool:
         """Return whether a spare that is about to take a slot, or a late disk, could take a copy of `version`."""

@@ -52,7 +52,8 @@ class VersionService:
     def __init__(self, network: Network, disk: Disk) -> None:
         self._network, self._disk = network, disk
         self.is_leading: Callable[[], bool] = lambda: False
-        self.is_leaving = False
+        self.is_leaving = False  # the process is exiting
+        self.is_restarting = False  # and returns with this disk
         self.written_at = float("-inf")  # when a write to this disk last started or progressed
         self._threads = ThreadPoolExecutor(_DISK_THREADS_MAX, "disk")
         self._timeout_seconds = _DISK_TIMEOUT_FACTOR * network.failure_timeout_seconds
@@ -231,7 +232,7 @@ class VersionService:
         self._checksums[stage] = checksums
         actual = {(commit_id, checksum.sha256) for commit_id, checksum in checksums.items() if checksum}
         valid_ids = [item[0] for item in expected if item in actual]
-        return CheckResult(self._disk.worker_id, self._disk.host, valid_ids, self.is_leaving)
+        return CheckResult(self._disk.worker_id, self._disk.host, valid_ids, self.is_leaving and not self.is_restarting)
 
     async def _serve_chunks(self, channel: Channel, source: SourceFile, incoming: IncomingFile | None = None) -> object:
         """Answer requests for chunks, and return the first other message."""

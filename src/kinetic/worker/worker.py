@@ -150,6 +150,7 @@ class Worker:
         if training.cancelled() and not self._access.run_directory:
             exit_code = await self._leave_cluster(driver, disk)
         else:
+            driver.versions.is_restarting = exit_code == ExitCode.EVICTED
             await self._leave_job(driver, disk, releases_slot=False)
         await driver.network.close()
         return exit_code
