@@ -1,4 +1,4 @@
-"""Train PyTorch stages over an emulated slow network without any fault, and count elections and closed links.
+"""Train PyTorch stages over an emulated slow network without any fault, and time its steps and count its elections.
 
     python -m benchmarks.slow_network --parameters 21e6 --seconds 300
 
@@ -10,6 +10,7 @@ import argparse
 import ctypes
 import fcntl
 import heapq
+import itertools
 import json
 import math
 import multiprocessing
@@ -21,11 +22,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, MutableSequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.multi_machine.timeline import open_run
 from benchmarks.wide_model import LAYER_COUNT
+from kinetic.api import audit_run
 from kinetic.errors import StoreUnavailableError
 from kinetic.job.run import Run
 from kinetic.network.credentials import create_credentials
@@ -35,6 +39,12 @@ _CLONE_NEWNET, _TUNSETIFF, _IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
 _STEP_COUNT = 10_000  # more than a run can make
 _SUBNET = "10.0.0."  # host i has the address i + 1
 _DESTINATION_OFFSET = 19  # of the last byte of an IPv4 packet's destination
+
+
+class Sample(NamedTuple):
+    time: float
+    records: list[CommitRecord]
+    byte_counts: list[int]  # that each host has sent, and then that each has received
 
 
 def enter_new_host(index: int, options: argparse.Namespace) -> int:
@@ -53,7 +63,7 @@ def enter_new_host(index: int, options: argparse.Namespace) -> int:
     return descriptor
 
 
-def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
+def relay_packets(descriptors: list[int], options: argparse.Namespace, byte_counts: MutableSequence[int]) -> None:
     """Pass each packet through its sender's queue, the delay and its receiver's queue. A full queue drops it."""
     generator, count = random.Random(0), len(descriptors)
     free_at = [0.0] * (2 * count)  # the sending queues, then the receiving ones
@@ -62,6 +72,7 @@ def relay_packets(descriptors: list[int], options: argparse.Namespace) -> None:
     def enqueue_packet(queue: int, now: float, packet: bytes, delay_seconds: float) -> None:
         if free_at[queue] - now < options.queue_ms / 1000:
             free_at[queue] = max(free_at[queue], now) + 8e-6 * len(packet) / options.mbit
+            byte_counts[queue] += len(packet)
             heapq.heappush(events, (free_at[queue] + delay_seconds, queue >= count, packet))
 
     while True:
@@ -95,8 +106,8 @@ def list_overrides(options: argparse.Namespace) -> list[str]:
     ]
 
 
-def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[CommitRecord], list[CommitRecord]]:
-    """Return the stages' records once all workers have joined, and at the end."""
+def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[Sample], bool]:
+    """Return samples from when all workers have joined and stepped, and whether the audit has passed."""
     worker_count, job_file = options.stages * options.replicas, directory / "job.toml"
     store_address = f"{_SUBNET}{worker_count + 1}:2379"
     create_credentials(directory / "credentials")
@@ -115,14 +126,43 @@ def run_job(directory: Path, options: argparse.Namespace) -> tuple[list[CommitRe
         for index, command in enumerate(commands):
             descriptors.append(enter_new_host(index, options))
             stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
-        relay = multiprocessing.get_context("fork").Process(target=relay_packets, args=(descriptors, options))
+        byte_counts = multiprocessing.RawArray("q", 2 * len(descriptors))
+        arguments = descriptors, options, byte_counts
+        relay = multiprocessing.get_context("fork").Process(target=relay_packets, args=arguments)
         relay.start()
         stack.callback(relay.kill)
         run = stack.enter_context(open_run(job_file))
         commit_records: list[CommitRecord] = []
-        while sum(len(commit_record.replicas) for commit_record in commit_records) < worker_count:
-            commit_records = read_commit_records_after(run, 1)
-        return commit_records, read_commit_records_after(run, options.seconds)
+        while sum(len(item.replicas) for item in commit_records) < worker_count or commit_records[-1].step < 3:
+            commit_records = read_commit_records_after(run, 0.1)
+        samples, deadline = [], time.monotonic() + options.seconds
+        while time.monotonic() < deadline:
+            samples.append(Sample(time.monotonic(), read_commit_records_after(run, 0.05), list(byte_counts)))
+        return samples, audit_run(job_file).is_verified
+
+
+def summarize_stage(samples: list[Sample], stage: int, copy_bytes: float) -> dict[str, float]:
+    """Return the step time, the save interval, and the traffic a step of the last leader in copies of the weights."""
+
+    def list_changes(get_value: Callable[[CommitRecord], object]) -> list[Sample]:
+        pairs = itertools.pairwise(samples)
+        return [new for old, new in pairs if get_value(old.records[stage]) != get_value(new.records[stage])]
+
+    steps, commits = list_changes(lambda item: item.step), list_changes(lambda item: item.commit and item.commit.id)
+    if len(steps) < 2:
+        return {}
+    first, last = steps[0], steps[-1]
+    step_count = last.records[stage].step - first.records[stage].step
+    host = int(last.records[stage].leader.address.removeprefix(_SUBNET).partition(":")[0]) - 1
+    sent_bytes, received_bytes = (
+        last.byte_counts[index] - first.byte_counts[index] for index in (host, host + len(last.byte_counts) // 2)
+    )
+    return {
+        "step_seconds": round((last.time - first.time) / step_count, 3),
+        "save_seconds": round((commits[-1].time - commits[0].time) / (len(commits) - 1), 2) if commits[1:] else None,
+        "sent_copies": round(sent_bytes / step_count / copy_bytes, 2),
+        "received_copies": round(received_bytes / step_count / copy_bytes, 2),
+    }
 
 
 def read_commit_records_after(run: Run, seconds: float) -> list[CommitRecord]:
@@ -148,8 +188,9 @@ def main() -> None:
     parser.add_argument("--congestion-control", default="bbr", help="cubic fills the queues of a lossless network")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        first_commit_records, commit_records = run_job(Path(directory), options)
+        samples, is_verified = run_job(Path(directory), options)
         log = "".join(path.read_text() for path in sorted(Path(directory).rglob("log.jsonl")))
+    first_commit_records, commit_records = samples[0].records, samples[-1].records
     result = {
         "steps": [commit_record.step for commit_record in commit_records],
         "saved_steps": [
@@ -160,6 +201,9 @@ def main() -> None:
         "logged_link_timeouts": log.count("no answer for failure_timeout_seconds"),
         "store_errors": log.count("is unavailable"),
         "restarts": sum(report.restart_count for commit_record in commit_records for report in commit_record.replicas),
+        "first_stage": summarize_stage(samples, 0, 2 * options.parameters),
+        "training_loss": commit_records[-1].metrics.get("loss"),
+        "is_audit_verified": is_verified,
     }
     print(json.dumps(result))
 

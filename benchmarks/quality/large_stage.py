@@ -27,13 +27,13 @@ from kinetic.learning.settings import ModelSettings, PredictorSettings, Training
 WIDTH, LAYER_COUNT, ROW_COUNT, CONTRIBUTION_COUNT, STEP_COUNT = 1024, 20, 32, 4, 8
 
 
-def build_stages(feature_count: int, class_count: int, width: int = WIDTH) -> list[nn.Module]:
+def build_stages(feature_count: int, class_count: int, width: int = WIDTH, stage_count: int = 3) -> list[nn.Module]:
     def build_layers() -> list[nn.Module]:
         return [item for _ in range(LAYER_COUNT) for item in (nn.Linear(width, width), nn.LayerNorm(width), nn.SiLU())]
 
     return [
         nn.Sequential(nn.Linear(feature_count, width), *build_layers()),
-        nn.Sequential(*build_layers()),
+        *(nn.Sequential(*build_layers()) for _ in range(stage_count - 2)),
         nn.Sequential(*build_layers(), nn.Linear(width, class_count)),
     ]
 

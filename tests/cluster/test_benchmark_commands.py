@@ -37,6 +37,7 @@ def create_case(module, arguments, expected_pattern, marks=()):
 
 CASES = [
     create_case("audit_speed", ["run", "--microbatches=8000", "--steps=100", "--processes=1"], "verified: True"),
+    create_case("bare_passes", ["job.toml", "--seconds=0"], r'"microbatches_per_second": [\d.]+'),
     create_case(
         "compare", ["--repeats=1", f"--grid=system=synthetic,pipeline {TINY_TRIAL}"], r"pipeline, lag none: duration_s="
     ),
@@ -44,6 +45,7 @@ CASES = [
     create_case("detection", ["--methods", "sleep", "--stages=2", "--episodes=1"], r"sleep \| [01] of 1 "),
     create_case("duty_cycle", ["--repeats=1"], r"factor 10.0: [\d.]+% of nominal"),
     create_case("link_throughput", ["--payload-bytes=100000"], r"tls: [\d.]+ GB/s"),
+    create_case("quality.device_job", ["--device=cpu", "--width=16", "--frames=16", "--batches=1"], "audit passed"),
     create_case("quality.device_stage", ["32", "1"], r"\d+% of the bare rate", NEEDS_CUDA),
     create_case("quality.kernels", ["16x16"], r"\d+% of the GEMM rate"),
     create_case("quality.large_job", ["--width=16", "--steps=8"], r"held-out loss [\d.]+; audit passed"),
@@ -57,7 +59,7 @@ CASES = [
     create_case(
         "slow_network",
         ["--parameters=1e3", "--stages=2", "--replicas=2", "--seconds=2", "--congestion-control=reno"],
-        r'"steps": \[\d+, \d+\]',
+        r'"steps": \[\d+, \d+\].*"is_audit_verified": true',
         NEEDS_NAMESPACES,
     ),
     create_case("tune", ["--data=shards", f"system=single_process {TINY_TRIAL}"], r"single_process: \d\.\d"),
@@ -111,6 +113,7 @@ def test_benchmark_prints_its_result(run_benchmark, tmp_path, module, arguments,
     write_digit_archive(tmp_path / "digits.tar")
     shutil.unpack_archive(tmp_path / "digits.tar", tmp_path, filter="data")
     write_shards(tmp_path / "shards", 4096)
+    (tmp_path / "job.toml").write_text("model.stages = 4\ntraining.total_frames = 4096")
     output = run_benchmark(module, *arguments)
     assert re.search(expected_pattern, output), output
 
