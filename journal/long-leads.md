@@ -23,7 +23,32 @@ A user's K must bind, so a job of 2,000 steps with K = 1,000 can lead by up to 3
 **Wrong guess:** old corrections are the harm, so a faster filter helps. It released more than one correction a step, which reverses the head's gradient instead of cancelling it.
 With that limited, the filter needs only one time constant, and its banks are gone.
 
-The fractions 1/128, 1/16 and 1/4 stay. The harm is the difference from a run without lag, and no quantity that was measured within one run predicted it.
+The harm is the difference from a run without lag, and no quantity that was measured within one run predicted it.
+
+## The lead has to end while the rate is high
+
+With a lead of a quarter of the remaining steps and a linear decay, the steps with a lead under 60 hold 2% of the job's summed learning rate.
+So true gradients never get to repair what the heads have learned. These runs have no interim gradients. T is the job's step count, s the step and r = T - s.
+Cells list seeds 0, 1 and 2, or seed 0 alone. *Perceptron* is the model of the test in `test_trust_and_lead.py`.
+
+| Lead, and change of the rule | Perceptron | SGD | AdamW | Muon |
+|---|---|---|---|---|
+| 3 | 0.60 | 0.63 | 0.45 | 1.02 |
+| r / 128, the default | 0.68 | 0.71 | 0.47 | 1.03, 1.03, 1.03 |
+| r / 4 | 1.82, 2.04, 2.08 | 2.74, 2.09, 2.44 | 2.14, 1.89, 1.75 | 1.14, 1.12, 1.11 |
+| ... at the rate times (default lead / lead) to the power of 1; 0.5; -0.15 | 7.5; 4.3; 1.73 | 7.6; 4.4; 2.38 | 6.3; 3.4; 1.40 | |
+| ... with c of at least 0.15 | 1.43 | 2.09 | 1.97 | |
+| min(r / 4, T / 16) | 1.13 | 1.39 | 1.21 | |
+| r / 16 | 0.88, 0.82, 0.77 | 0.91, 0.81, 0.84 | 0.79, 0.75, 0.71 | 1.06 |
+| r / 4, falling to r / 16 by T / 2 | 1.06 | 1.31 | 1.09 | |
+| **... by T / 3** | **0.85, 0.88, 0.79** | **0.97, 0.84, 0.94** | **0.85, 0.77, 0.75** | **1.08, 1.08, 1.06** |
+| ... to r / 16 x (r / T)^2 | | | | 1.05, 1.06, 1.04 |
+| One outage of a fifth of the remaining steps, at T / 2; at 0.7 T | 0.72; 0.68 | 0.66; 0.66 | 0.49; 0.49 | |
+
+**Wrong guesses:** a lower rate makes a long lead harmless, but the job then learns too little. A lead of up to T / 16 is harmless, as `train` used to say.
+
+The limit falls by one step a step, so the stage keeps training at half the slow stage's rate, and the job takes no longer. Outages keep 1/4.
+The last curve gains 2% for Muon, but K = 500 would stop binding after 57% of a job of 100,000 steps instead of 92%.
 
 ## An outage in the head's warm-up
 

@@ -22,17 +22,3 @@ def test_last_stage_that_stays_slow_costs_at_most_five_percent_of_loss(staleness
         for get_delay in (lambda _: plan.window_steps, plan.get_lag_limit)
     )
     check_promise(loss <= 1.05 * reference_loss, f"the loss is {loss:.4g} with lag and {reference_loss:.4g} without")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 45: a long lead in a short job raises the loss")
-def test_long_lead_from_a_large_staleness_limit_ends_within_five_percent_of_backpropagation():
-    config = load_config(
-        None, ["model.stages=3", "limits.max_staleness_steps=1000", "training.microbatches_per_step=1"]
-    )
-    plan, dataset = create_plan(config, 2000, 1 << 30, None, None), SmoothRegression(1 / 3)
-    settings = {"model": {"factory": "tests.unit.test_learning_limiter:build_perceptron"}, "learning_rate": 0.4}
-    reference_loss, loss = (
-        measure_loss(build_model(3, dataset, rule=rule, **settings), dataset, 2000, get_delay)
-        for rule, get_delay in (("backprop", lambda _: 0), ("synthetic", plan.get_lag_limit))
-    )
-    check_promise(loss <= 1.05 * reference_loss, f"the loss is {loss:.4g}, and backpropagation's {reference_loss:.4g}")

@@ -81,6 +81,16 @@ def test_lead_leaves_steps_for_the_late_gradients_and_none_arrives_after_the_las
     assert states[-1].had_feedback == states[-1].applied == (1 << 400) - 1
 
 
+def test_long_lead_before_a_slow_stage_reaches_k_and_falls_while_the_stage_keeps_training(states):
+    limits = {"lead_fraction_max": 1 / 4, "max_staleness_steps": 80, "outruns_slower_stages": True}
+    cluster = start_training(create_cluster(replica_count=1, microbatch_count=2400, has_standbys=False, **limits))
+    for machine in cluster.get_machines(2):
+        machine.slowdown = 8
+    finish_job(cluster)
+    leads = list(map(get_lead_steps, states))
+    assert max(leads[:120]) == 79 and max(leads[200:]) == 24 and len(leads) == 600
+
+
 def test_stage_of_release_0_2_0_resumes_beyond_its_own_limit_with_its_next_step_fed_back():
     cluster = create_cluster(stage_count=2, microbatch_count=80, trust=0.0, lead_steps_max=1)
     state = State(0, None, 9, 1, 5, applied=0b1111_0011_1111, fed_back=0b1111_1111)

@@ -114,15 +114,16 @@ def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     plan, explicit, unlimited = (plan_job(f"limits.max_staleness_steps={steps}") for steps in ("none", 1000, 100_000))
     steps, long_plan = (0, 800, 1599), plan_job(step_count=50_000)
     assert list(map(plan.get_lag_limit, steps)) == [12, 9, 9]
-    assert list(map(explicit.get_staleness_limit, steps)) == list(map(explicit.get_lag_limit, steps)) == [400, 200, 9]
+    assert list(map(explicit.get_staleness_limit, steps)) == [400, 200, 9]
+    assert list(map(explicit.get_lag_limit, (0, 160, 320, 480, 800, 1599))) == [400, 360, 213, 70, 50, 9]
     for get_limit in (plan.get_staleness_limit, unlimited.get_staleness_limit, unlimited.get_lag_limit):
         assert list(map(get_limit, steps)) == [100, 50, 9]
     assert [long_plan.get_staleness_limit(step) for step in (0, 34_000)] == [2000, 1000]
     assert [long_plan.get_lag_limit(step) for step in (0, 34_000)] == [390, 125]
     text = describe_binding_limit(plan, [Footprint(10, 10)] * 3)
     assert "1/16 of the remaining steps, at most 100, and 12 before a slow stage" in text
-    assert text.endswith("the lead limit binds first.") and "final loss" not in text
-    assert "has raised the final loss" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
+    assert text.endswith("the lead limit binds first.")
+    assert "it falls to 1/16 by a third of the job" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
 
 
 def test_audit_reports_a_step_beyond_the_lead_limit():
@@ -208,3 +209,13 @@ def test_last_stage_that_stays_slow_leaves_the_loss_below_that_of_backpropagatio
         for rule, get_delay in (("backprop", lambda _: 0), ("synthetic", plan.get_lag_limit))
     )
     assert loss <= reference_loss
+
+
+def test_long_lead_from_a_large_staleness_limit_ends_within_five_percent_of_backpropagation():
+    plan, dataset = plan_job("limits.max_staleness_steps=1000", step_count=2000), SmoothRegression(1 / 3)
+    settings = {"model": {"factory": "tests.unit.test_learning_limiter:build_perceptron"}, "learning_rate": 0.4}
+    reference_loss, loss = (
+        measure_loss(build_model(3, dataset, rule=rule, **settings), dataset, 2000, get_delay)
+        for rule, get_delay in (("backprop", lambda _: 0), ("synthetic", plan.get_lag_limit))
+    )
+    assert loss <= 1.05 * reference_loss

@@ -10,7 +10,9 @@ from msgspec import Struct
 from kinetic.errors import NonFiniteError
 from kinetic.protocol.routing import ROUND_PHASES
 
-LAG_LEAD_FRACTION = 1 / 128  # of the job's remaining steps; see `Plan.get_lag_limit`
+# Of the job's remaining steps: the lead before a slow stage by default, and with the user's limits.
+LAG_LEAD_FRACTION, LASTING_LEAD_FRACTION = 1 / 128, 1 / 16
+_LONG_LEAD_END = 1 / 3  # the progress of the job at which any longer lead before a slow stage has ended
 ADVANCE_CUT_STEPS_MIN = 32  # between the cuts inside a backlog
 _CHUNK_COUNT_MIN = 8
 
@@ -114,9 +116,15 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
         """Return the staleness limit while true gradients keep arriving.
 
         A lasting lead before a slow stage costs loss and gains no time, so only the user's limits allow a long one.
+        Later steps must make up for it before the learning rate has decayed (journal/long-leads.md).
         """
-        lead_steps = max(self.round_trip_steps, int(LAG_LEAD_FRACTION * (self.step_count - step)))
-        return min(self.get_staleness_limit(step), lead_steps if self.has_lag_limit else self.max_staleness_steps)
+        remaining_steps = self.step_count - step
+        lead_steps: float = self.max_staleness_steps
+        if self.has_lag_limit:
+            lead_steps = LAG_LEAD_FRACTION * remaining_steps
+        elif self.lead_fraction_max:
+            lead_steps = max(LASTING_LEAD_FRACTION * remaining_steps, _LONG_LEAD_END * self.step_count - step)
+        return min(self.get_staleness_limit(step), max(self.round_trip_steps, int(lead_steps)))
 
     def awaits_all_feedback(self, step: int) -> bool:
         """Return whether `step` waits for every true gradient, because no later step could apply one."""
