@@ -1,5 +1,7 @@
 """The whitening of gradients and steps, alone and around a user's optimizer."""
 
+import math
+
 import numpy as np
 import pytest
 import torch
@@ -12,24 +14,19 @@ from kinetic.learning.layout import Layout
 from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
 from kinetic.native import blocked_whitening, matrices
 from kinetic.pytorch import Pipeline
-from tests.known_bugs.support import PromiseError, check_promise
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
 
 
-def create_whitener(*shapes, is_pretrained=False):
+def create_whitener(*shapes):
     layout = Layout({str(index): shape for index, shape in enumerate(shapes)})
     weights, values = np.zeros((2, layout.size), np.float32)
-    return Whitener(layout, weights, values, "whitening/", is_pretrained=is_pretrained), weights, values
+    return Whitener(layout, weights, values, "whitening/"), weights, values
 
 
-@pytest.mark.parametrize("is_pretrained", [False, True])
 @pytest.mark.parametrize("shape", [(12, 40), (300, 200), (1, 300, 4, 50)])
-def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape, is_pretrained):
-    (whitener, weights, values), generator = (
-        create_whitener(shape, is_pretrained=is_pretrained),
-        np.random.default_rng(0),
-    )
+def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
+    (whitener, weights, values), generator = create_whitener(shape), np.random.default_rng(0)
     row_count = max(shape[:2]) if shape[0] == 1 else shape[0]
     direction = generator.standard_normal(row_count)
     direction /= np.linalg.norm(direction)
@@ -45,8 +42,7 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape, 
     np.testing.assert_allclose(weights, values, atol=1e-5)
     direction_factor = np.linalg.norm(direction @ result) / np.linalg.norm(direction @ change)
     total_factor = np.linalg.norm(result) / np.linalg.norm(change)
-    variance = min(row_count / 2, 8 if is_pretrained else np.inf)
-    assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + variance)), 0.25)
+    assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + row_count / 2)), 0.25)
     assert total_factor == pytest.approx(STEP_NORM_RATIO_MIN, 0.01)
 
 
@@ -94,13 +90,11 @@ def test_gradients_of_rank_one_and_any_scale_give_finite_results(scale):
     assert np.isfinite(values).all() and np.abs(values).max() <= 4 * scale
 
 
-@pytest.mark.parametrize(
-    ("get_sign", "is_attenuated"), [(lambda _: 1, False), (lambda step: (-1) ** (step // 7), True)]
-)
-def test_oscillating_gradient_is_attenuated_but_a_persistent_one_is_not(get_sign, is_attenuated):
+@pytest.mark.parametrize(("period_steps", "is_attenuated"), [(math.inf, False), (14, True), (200, True)])
+def test_oscillating_gradient_is_attenuated_but_a_persistent_one_is_not(period_steps, is_attenuated):
     (whitener, _, values), generator = create_whitener((40, 30)), np.random.default_rng(0)
-    for step in range(300):
-        values[:] = 3 * get_sign(step) + generator.standard_normal(len(values))
+    for step in range(990):
+        values[:] = 3 * (-1) ** (2 * step // period_steps) + generator.standard_normal(len(values))
         whitener.start_step()
         whitener.whiten_gradient([True], is_squared=False)
     assert abs(values.mean()) < 0.3 if is_attenuated else values.mean() == pytest.approx(3, 0.2)
@@ -215,19 +209,18 @@ def build_wide_linear_model():
     return [nn.Linear(256, 8)]
 
 
-SLOW_PROGRESS = pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 650: whitening slows a noisy direction")
-
-
-@pytest.mark.parametrize("progress_ratio_min", [0.4, pytest.param(0.97, marks=SLOW_PROGRESS)])
-def test_short_fine_tuning_keeps_up_with_backpropagation_along_a_dominant_feature(tmp_path, progress_ratio_min):
+@pytest.mark.parametrize("is_pretrained", [False, True])
+@pytest.mark.parametrize(("learning_rate", "step_count"), [(1e-4, 60), (1e-5, 600)])
+def test_job_at_a_low_rate_keeps_up_with_backpropagation_along_a_dominant_feature(
+    tmp_path, is_pretrained, learning_rate, step_count
+):
     save_file({"0.weight": np.full((8, 256), 1e-4, np.float32), "0.bias": np.zeros(8, np.float32)}, tmp_path / "start")
-    dataset = DominantFeatureRegression(1)
-    settings = {"factory": f"{__name__}:build_wide_linear_model", "initial_weights": str(tmp_path / "start")}
-    reference_weights, weights = (
-        train_chain(build_model(1, dataset, model=settings, rule=rule, learning_rate=1e-4), 60, 0).get_parameters()[
-            "0.weight"
-        ]
-        for rule in ("backprop", "synthetic")
-    )
-    ratio = weights.mean() / reference_weights.mean()
-    check_promise(ratio > progress_ratio_min, f"the mean weight is {ratio:.2f} times that of backpropagation")
+    settings = {"factory": f"{__name__}:build_wide_linear_model"}
+    settings |= {"initial_weights": str(tmp_path / "start")} if is_pretrained else {}
+
+    def measure_progress(rule):
+        model = build_model(1, DominantFeatureRegression(1), model=settings, rule=rule, learning_rate=learning_rate)
+        first, last = (train_chain(model, count, 0).get_parameters()["0.weight"].mean() for count in (0, step_count))
+        return last - first
+
+    assert measure_progress("synthetic") > 0.97 * measure_progress("backprop") > 0

@@ -4,8 +4,11 @@ A late gradient makes the weights oscillate along the directions of high curvatu
 gradient variance. Each tensor is viewed as a matrix G. For each of its two axes, the transform P multiplies the leading
 eigenvectors of the gradient's covariance, and their complement, by sqrt(2 / (1 + v)). Here v is the variance in
 that direction over the mean of all directions. An element that is zero stays zero, which keeps unused rows and masks.
-A gradient that persists is no oscillation, and needs the full rate. So the covariance is about the recent mean, and the
-part of v above 1 is multiplied by the *strength*: the square of the deviations' share of the gradient's energy.
+
+A direction needs the optimizer's full rate until the weights have reached its minimum, however noisy it is. Until then
+its gradient has a mean. So v is raised to an exponent that falls to 0 with the mean's share of the energy in that
+direction. Coupled stages oscillate with periods of hundreds of steps, so the mean covers thousands. A gradient that
+opposes the mean shows that the minimum was passed, and erases it (journal/whitening-onset.md).
 `kinetic.native.whitening` has the arithmetic.
 """
 
@@ -26,12 +29,9 @@ RANK_MAX = 16
 # After the first `_INITIAL_STEPS`, in each of which both happen, the covariances get a sample and the bases are renewed
 # with these periods.
 SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
-AVERAGE_SAMPLES, SHARE_SAMPLES, MEAN_SAMPLES = 16, 8, 4  # the lengths of the moving covariances, share and mean
+AVERAGE_SAMPLES, MEAN_SAMPLES = 16, 1000  # the lengths of the moving covariances and mean
 # A step that lies mostly in the attenuated directions would shrink, which a short job cannot make up for.
 STEP_NORM_RATIO_MIN = 1.3
-# A wide pretrained model learns mostly along a few directions, where v is in the hundreds, and at a low rate that
-# causes no oscillation (journal/stability-limiter.md).
-PRETRAINED_VARIANCE_MAX = 8.0
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 
 
@@ -40,11 +40,10 @@ def _create_initial_basis(size: int, rank: int) -> Array:
     return np.linalg.qr(np.random.default_rng(0).standard_normal((size, rank), np.float32)).Q
 
 
-def _create_axis_state(size: int, rank: int, variance_max: float) -> Array:
+def _create_axis_state(size: int, rank: int) -> Array:
     """Return the state of the identity transform, without its derived part."""
     state = np.zeros(whitening.count_state_values(size, rank)[0], np.float32)
     axis = whitening.view_axis(state, size)
-    axis.variance_max[0] = variance_max
     if rank:
         axis.basis_NR[:] = _create_initial_basis(size, rank)
         axis.products_NR[:], axis.variances_R[:] = axis.basis_NR / size, 1 / size
@@ -52,14 +51,14 @@ def _create_axis_state(size: int, rank: int, variance_max: float) -> Array:
 
 
 class _WhitenedTensor:
-    def __init__(self, shape: tuple[int, ...], weights: Array, values: Array, variance_max: float) -> None:
+    def __init__(self, shape: tuple[int, ...], weights: Array, values: Array) -> None:
         sizes, ranks = _get_matrix_shape(shape), _select_ranks(shape)
-        states = [_create_axis_state(size, ranks.get(axis, 0), variance_max) for axis, size in enumerate(sizes)]
+        states = [_create_axis_state(size, ranks.get(axis, 0)) for axis, size in enumerate(sizes)]
         self.saved_axes = {
             axis: states[axis][: whitening.count_state_values(sizes[axis], rank)[1]] for axis, rank in ranks.items()
         }
         self.weights, self.arguments = weights, (values, sizes[0], *states)
-        self.mean, self.deviation_share = np.zeros(sizes if ranks else 0, np.float32), np.ones(1, np.float32)
+        self.mean, self.sample_count = np.zeros(len(values) if ranks else 0, np.float32), np.zeros(1, np.float32)
         self.workspace_size = max(len(values), max(sizes) * max(ranks.values(), default=0))
         large_functions = blocked_whitening if native.has_avx2() else whitening
         self.functions = native if is_compiled_faster(len(values)) else large_functions
@@ -69,12 +68,10 @@ class _WhitenedTensor:
 class Whitener:
     """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`."""
 
-    def __init__(
-        self, layout: Layout, weights: Array, values: Array, prefix: str, *, is_pretrained: bool = False
-    ) -> None:
+    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str, **_unused: bool) -> None:
         self._names, self._prefix = list(layout.shapes), prefix
-        create_tensor = partial(_WhitenedTensor, variance_max=PRETRAINED_VARIANCE_MAX if is_pretrained else math.inf)
-        self._tensors = list(map(create_tensor, layout.shapes.values(), *map(layout.list_vectors, (weights, values))))
+        vectors = map(layout.list_vectors, (weights, values))
+        self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *vectors))
         self._step_count = 0
         size = max((tensor.workspace_size for tensor in self._tensors if tensor.saved_axes), default=0)
         shape = whitening.WORKSPACE_ROW_COUNT, size
@@ -92,20 +89,15 @@ class Whitener:
         """Update the covariances, and replace the gradient G by P(G), or by P(P(G)) if `is_squared`."""
         initial_count = min(self._step_count, _INITIAL_STEPS)
         period_count, phase = divmod(self._step_count - initial_count, SAMPLE_PERIOD_STEPS)
-        workspace, sample_count = self._get_workspace(), initial_count + period_count
+        workspace = self._get_workspace()
         for index, tensor in enumerate(self._tensors):
             if not (has_gradient[index] and tensor.saved_axes):
                 continue
             if not phase:  # The tensors take turns, so that no step has all the decompositions.
                 is_due = not period_count or (period_count + index) % (BASIS_PERIOD_STEPS // SAMPLE_PERIOD_STEPS) == 0
-                tensor.functions.observe_gradient(
-                    *(*tensor.arguments, workspace, tensor.mean.ravel(), tensor.deviation_share),
-                    1 / min(sample_count, MEAN_SAMPLES),
-                    1 - 0.5 / MEAN_SAMPLES,  # The moving mean adds its own noise to the deviations.
-                    1 / min(sample_count, SHARE_SAMPLES),
-                    1 / min(sample_count, AVERAGE_SAMPLES),
-                    is_due,
-                )
+                tensor.sample_count[0] = sample_count = min(tensor.sample_count.item() + 1, MEAN_SAMPLES)
+                rates = 1 / sample_count, 1 / min(sample_count, AVERAGE_SAMPLES)
+                tensor.functions.observe_gradient(*tensor.arguments, workspace, tensor.mean, *rates, is_due)
             tensor.functions.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
 
     def whiten_change(self, has_gradient: Sequence[bool]) -> None:
@@ -130,7 +122,7 @@ class Whitener:
     def _get_arrays(self) -> Tensors:
         arrays: Tensors = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
-            parts = {"mean": tensor.mean, "share": tensor.deviation_share}
+            parts = {"mean": tensor.mean, "sample_count": tensor.sample_count}
             parts |= {str(index): state for index, state in tensor.saved_axes.items()}
             arrays |= {f"{self._prefix}{name}/{key}": values for key, values in parts.items()}
         return arrays
@@ -138,8 +130,8 @@ class Whitener:
 
 def estimate_whitening_bytes(layout: Layout) -> int:
     """Return an upper bound of the arrays of `Whitener.dump_state`."""
-    return 4 * (layout.size + 3 * len(layout.shapes)) + sum(
-        4 * (2 * _get_matrix_shape(shape)[axis] + 1) * rank
+    return 4 * (layout.size + len(layout.shapes) + 2) + sum(
+        4 * (2 * _get_matrix_shape(shape)[axis] + 2) * rank
         for shape in layout.shapes.values()
         for axis, rank in _select_ranks(shape).items()
     )

@@ -18,6 +18,8 @@ if TYPE_CHECKING:  # `kernels` imports Numba
 # The rows of `workspace`. Each has space for the matrix, and for the basis of either axis.
 _FIRST, _SECOND, _PROJECTION, WORKSPACE_ROW_COUNT = range(4)
 SQUARE_SUM_MIN = 1e-30
+MEAN_SHARE_MAX = 0.1  # of the energy in a direction; from it, the direction is not attenuated
+REVERSAL_GAIN = 2.0  # a gradient with a negative cosine c to the mean multiplies it by 1 + REVERSAL_GAIN * c
 
 
 class Axis(NamedTuple):
@@ -29,30 +31,28 @@ class Axis(NamedTuple):
     basis_NR: Array
     products_NR: Array  # of the covariance and the basis
     variances_R: Array
-    strength: Array  # one value
-    variance_max: Array  # one value, which is a setting
-    factor: Array
+    exponents_R: Array
+    factor: Array  # one value
     scaled_RN: Array
 
 
 def count_state_values(size: int, rank: int) -> tuple[int, int]:
     """Return the length of an axis's state, and that of its start, from which `update_transforms` derives the rest."""
-    return (3 * size + 1) * rank + 3, (2 * size + 1) * rank + 1
+    return (3 * size + 2) * rank + 1, (2 * size + 2) * rank
 
 
 def view_axis(state: Array, size: int) -> Axis:
-    rank = (len(state) - 3) // (3 * size + 1)
-    if len(state) != (3 * size + 1) * rank + 3 or not 0 <= rank <= size:
+    rank = (len(state) - 1) // (3 * size + 2)
+    if len(state) != (3 * size + 2) * rank + 1 or not 0 <= rank <= size:
         raise ValueError
-    start = (2 * size + 1) * rank
+    start = (2 * size + 2) * rank
     return Axis(
         view_matrix(state, size, rank),
         view_matrix(state[size * rank :], size, rank),
+        state[start - 2 * rank : start - rank],
         state[start - rank : start],
         state[start : start + 1],
-        state[start + 1 : start + 2],
-        state[start + 2 : start + 3],
-        view_matrix(state[start + 3 :], rank, size),
+        view_matrix(state[start + 1 :], rank, size),
     )
 
 
@@ -97,7 +97,7 @@ def _update_transform(axis: Axis) -> None:
     native.transpose_matrix(axis.basis_NR, axis.scaled_RN)
     axis.factor[0] = 1
     if len(axis.scaled_RN):
-        axis.factor[0] = native.scale_basis(axis.scaled_RN, axis.variances_R, axis.strength[0], axis.variance_max[0])
+        axis.factor[0] = native.scale_basis(axis.scaled_RN, axis.variances_R, axis.exponents_R)
 
 
 def _observe_deviation(axis: Axis, deviation_NM: Array, rate: float, workspace: Array) -> None:
@@ -106,13 +106,14 @@ def _observe_deviation(axis: Axis, deviation_NM: Array, rate: float, workspace: 
     native.add_decayed(axis.products_NR, _multiply_matrices(deviation_NM, projection_MR, workspace[_SECOND]), 1 - rate)
 
 
-def _renew_basis(axis: Axis, strength: float, workspace: Array) -> None:
+def _renew_basis(axis: Axis, mean_NM: Array, variance_sum: float, workspace: Array) -> None:
     products_RN = view_matrix(workspace[_SECOND], len(axis.scaled_RN), len(axis.basis_NR))
     native.transpose_matrix(axis.products_NR, products_RN)
     native.orthonormalize_rows(products_RN, axis.scaled_RN, axis.variances_R)
     native.transpose_matrix(products_RN, axis.products_NR)
     native.transpose_matrix(axis.scaled_RN, axis.basis_NR)
-    axis.strength[0] = strength
+    means_MR = _multiply_matrices(mean_NM.T, axis.basis_NR, workspace[_PROJECTION])
+    native.compute_exponents(means_MR, axis.variances_R, axis.exponents_R, variance_sum, MEAN_SHARE_MAX)
     _update_transform(axis)
 
 
@@ -131,31 +132,29 @@ def observe_gradient(
     column_state: "MutableVector",
     workspace: "MutableMatrix",
     mean: "MutableVector",
-    deviation_share: "MutableVector",
     mean_rate: float,
-    share_factor: float,
-    share_rate: float,
     covariance_rate: float,
     renews_bases: bool,
 ) -> None:
-    """Advance the moving averages. `deviation_share` averages `share_factor` times the deviation's share of energy."""
+    """Advance the moving averages by the gradient `values`, divided by its norm."""
     matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
-    if len(workspace) != WORKSPACE_ROW_COUNT or len(deviation_share) != 1:
+    if len(workspace) != WORKSPACE_ROW_COUNT:
         raise ValueError
-    deviation = workspace[_FIRST][: len(values)]
-    square_sum = native.subtract_mean(values, mean, deviation, mean_rate)
-    if square_sum < SQUARE_SUM_MIN:
-        native.subtract_mean(values, mean, deviation, 1.0)  # before the deviations decay to subnormals
+    gradient_square_sum = native.sum_squares(values)
+    if gradient_square_sum < SQUARE_SUM_MIN:
         return
-    share = share_factor * square_sum / max(native.sum_squares(values), SQUARE_SUM_MIN)
-    deviation_share[0] += share_rate * (min(1.0, share) - deviation_share[0])
-    native.scale_values(deviation, math.sqrt(covariance_rate / square_sum))
+    scale, deviation = 1 / math.sqrt(gradient_square_sum), workspace[_FIRST][: len(values)]
+    cosine = scale * native.sum_products(values, mean) / math.sqrt(native.sum_squares(mean) + SQUARE_SUM_MIN)
+    retention = min(1.0, max(0.0, 1 + REVERSAL_GAIN * cosine))
+    square_sum = native.subtract_mean(values, mean, deviation, scale, retention, mean_rate)
+    native.scale_values(deviation, math.sqrt(covariance_rate / max(square_sum, SQUARE_SUM_MIN)))
     deviation_NM = view_matrix(deviation, len(matrix), matrix.shape[1])
     _observe_deviation(rows, deviation_NM, covariance_rate, workspace)
     _observe_deviation(columns, deviation_NM.T, covariance_rate, workspace)
     if renews_bases:
-        _renew_basis(rows, deviation_share[0] ** 2, workspace)
-        _renew_basis(columns, deviation_share[0] ** 2, workspace)
+        mean_NM, variance_sum = view_matrix(mean, len(matrix), matrix.shape[1]), max(0.0, 1 - native.sum_squares(mean))
+        _renew_basis(rows, mean_NM, variance_sum, workspace)
+        _renew_basis(columns, mean_NM.T, variance_sum, workspace)
 
 
 def whiten_gradient(

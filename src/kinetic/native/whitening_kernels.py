@@ -16,14 +16,20 @@ def scale_values(values: MutableVector, factor: float) -> None:
         values[index] *= factor
 
 
-def subtract_mean(values: Vector, mean: MutableVector, deviation: MutableVector, rate: float) -> Any:
-    """Write `values - mean`, move `mean` by `rate` of that, and return the sum of squares of `deviation`."""
+def subtract_mean(
+    values: Vector, mean: MutableVector, deviation: MutableVector, scale: float, retention: float, rate: float
+) -> Any:
+    """Multiply `mean` by `retention`, write `scale * values - mean`, and move `mean` by `rate` of that.
+
+    Return the sum of squares of `deviation`. Small values of `mean` become 0, before they decay to subnormals.
+    """
     if not len(values) == len(mean) == len(deviation):
         raise ValueError
     total = _ZERO
     for index in range(len(values)):
-        deviation[index] = difference = values[index] - mean[index]
-        mean[index] = values[index] if rate == _ONE else mean[index] + rate * difference
+        previous = _ZERO if abs(mean[index]) < _PRODUCT_MIN else retention * mean[index]
+        deviation[index] = difference = scale * values[index] - previous
+        mean[index] = previous + rate * difference
         total += difference * difference
     return total
 
@@ -78,10 +84,25 @@ def orthonormalize_rows(products_RN: MutableMatrix, basis_RN: MutableMatrix, var
             products_RN[row, index] = value * variance
 
 
-def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float, variance_max: float) -> Any:
+def compute_exponents(
+    means_MR: Matrix, variances_R: Vector, exponents_R: MutableVector, variance_sum: float, mean_share_max: float
+) -> None:
+    """Each exponent falls from 1 to 0 as the mean's share of the energy in its direction rises to `mean_share_max`."""
+    if not means_MR.shape[1] == len(variances_R) == len(exponents_R):
+        raise ValueError
+    exponents_R[:] = 0
+    for row in range(len(means_MR)):
+        for index in range(len(exponents_R)):
+            exponents_R[index] += means_MR[row, index] * means_MR[row, index]
+    for index in range(len(exponents_R)):
+        mean_share = exponents_R[index] / (exponents_R[index] + variance_sum * variances_R[index] + _SQUARE_SUM_MIN)
+        exponents_R[index] = max(_ZERO, _ONE - mean_share / mean_share_max)
+
+
+def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, exponents_R: Vector) -> Any:
     """Return the complement's factor, and multiply each row by its own factor over that, minus 1."""
     rank, size = basis_RN.shape
-    if len(variances_R) != rank:
+    if not len(variances_R) == len(exponents_R) == rank:
         raise ValueError
     remainder = _ONE
     for row in range(rank):
@@ -89,8 +110,7 @@ def scale_basis(basis_RN: MutableMatrix, variances_R: Vector, strength: float, v
     complement_factor = np.sqrt(_TWO / (_ONE + max(_ZERO, remainder) * np.float32(size / max(1, size - rank))))
     for row in range(rank):
         variance = np.float32(size) * variances_R[row]
-        variance -= (_ONE - strength) * max(variance - _ONE, _ZERO)
-        factor = np.sqrt(_TWO / (_ONE + min(variance, variance_max))) / complement_factor - _ONE
+        factor = np.sqrt(_TWO / (_ONE + min(variance, variance ** exponents_R[row]))) / complement_factor - _ONE
         for index in range(size):
             basis_RN[row, index] *= factor
     return complement_factor
