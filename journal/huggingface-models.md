@@ -22,5 +22,4 @@ from all its blocks. It missed Mixtral's auxiliary loss, whose weight is 0.001. 
 **The loss.** The last stage returns the model's own loss. A head cannot imitate that scalar, so it gets the task's usual loss on its logits. An error in that
 choice can only make a worse predictor.
 
-**Tied embeddings** across stages are refused. Sending the matrix along the chain would be exact, but costs 77 MB a microbatch and boundary for
-distilgpt2. A real tie needs a channel between the first and the last leader.
+[tied-weights.md](tied-weights.md) covers embeddings that are tied across stages.

@@ -64,7 +64,7 @@ def build_pipeline():
 
 def build_tied():
     encoder, decoder = nn.Linear(8, 8), nn.Linear(8, 8)
-    decoder.weight = encoder.weight
+    decoder.weight = nn.Parameter(encoder.weight.t())
     return nn.Sequential(OrderedDict(encoder=encoder, decoder=decoder))
 """
 
@@ -163,7 +163,7 @@ def test_batch_norm_counts_each_microbatch_once_after_kills_with_own_loss_optimi
     assert (model(features) - features[:, :4]).abs().mean() < 0.3  # 0.8 for a constant output
 
 
-def test_tied_weights_are_refused_by_name_before_any_worker_starts(create_user_job):
+def test_parameters_that_share_memory_are_refused_by_name_before_any_worker_starts(create_user_job):
     job = create_user_job({"model.factory": "user_model:build_tied"})
     assert_refusal(job.run_training(), "'encoder.weight' and 'decoder.weight'")
     assert not job.run_directory.exists()

@@ -85,17 +85,15 @@ def test_default_rule_lowers_the_model_s_own_loss(create_chain, name):
     assert 0 < chain.leaders[0].get_metrics()["loss"] < 2 * start_loss  # that of its head
 
 
-def test_one_stage_keeps_tied_weights_and_several_need_them_untied_or_frozen(create_chain):
+def test_embeddings_train_tied_untied_or_frozen(create_chain):
     def create_frozen_model():
         model = create_tied_model()
         model.lm_head.requires_grad_(False)
         return model
 
     create_tied_model = partial(create_model, "gpt2", tie_word_embeddings=True)
-    with pytest.raises(ConfigError, match=r"'transformer.wte.weight' and 'lm_head.weight'.*untie_embeddings"):
-        create_chain("gpt2", create_tied_model)
     require_plain_step(create_chain("gpt2", create_tied_model, stage_count=1), create_tied_model())
-    for build_model in (create_frozen_model, lambda: untie_embeddings(create_tied_model())):
+    for build_model in (create_tied_model, create_frozen_model, lambda: untie_embeddings(create_tied_model())):
         require_plain_step(create_chain("gpt2", build_model), build_model())
 
 

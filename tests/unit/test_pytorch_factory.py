@@ -166,7 +166,6 @@ INVALID_FRAME_MODELS = [
     (lambda: build_with_hook(lambda model: model[0].bias.register_post_accumulate_grad_hook(id)), "would never run"),
     (build_with_groups_by_identity, "select by name"),
     (lambda: [SelfModifyingLinear(6, 4)], "stage 0.*modified parameter 'bias'"),
-    (lambda: build_tied(lambda weight: weight), r"stages 0 and 1 share '0.weight' and '1.weight'"),
     (lambda: build_tied(lambda weight: nn.Parameter(weight.t())), r"stages 0 and 1 share '0.weight' and '1.weight'"),
     (lambda: [nn.Sequential(*build_tied(nn.Parameter))], "'0.0.weight' and '0.1.weight' share memory"),
     (build_shared_norm, "stages 0 and 2 share '0.running_mean' and '2.running_mean'"),

@@ -98,7 +98,7 @@ def build_tied_layers():
     return model
 
 
-def test_the_split_keeps_tied_weights_in_one_stage():
+def test_the_split_keeps_tied_weights_in_one_stage_if_it_can():
     assert [list(stage._modules) for stage in split_sequential(build_tied_layers(), 3)] == [
         ["0"],
         ["1", "2", "3"],
@@ -106,8 +106,8 @@ def test_the_split_keeps_tied_weights_in_one_stage():
     ]
     parameters = Chain(build_tied_layers, model={"stages": 4}).train_steps(range(3)).get_parameters()
     np.testing.assert_array_equal(parameters["1.weight"], parameters["3.weight"])
-    with pytest.raises(ConfigError, match="at most 4"):
-        split_sequential(build_tied_layers(), 5)
+    parameters = Chain(build_tied_layers, model={"stages": 5}).train_steps(range(3)).get_parameters()
+    np.testing.assert_array_equal(parameters["1.weight"], parameters["3.weight"])
 
 
 def test_stages_may_share_a_frozen_weight_as_a_language_model_with_adapters_does():

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kinetic.interfaces import ModelProfile
 
@@ -21,6 +22,7 @@ class TensorSignature(Struct, frozen=True, array_like=True):
 class StageSignature(Struct, frozen=True):
     tensors: dict[str, TensorSignature]  # of the stage and its head; flat vectors have this order
     optimizers: list[str] = []  # the class names; empty if the stage has never had a trainable parameter
+    is_scale_invariant: bool = True  # see `Updater`
 
 
 def encode_signatures(signatures: Sequence[StageSignature]) -> bytes:
@@ -32,8 +34,24 @@ def decode_signatures(data: bytes | None) -> list[StageSignature]:
 
 
 def describe_profile_changes(saved: ModelProfile, current: ModelProfile, *, allows_freezing: bool) -> str:
-    signatures = dict(enumerate(decode_signatures(current.signatures)))
-    return describe_model_changes(decode_signatures(saved.signatures), signatures, allows_freezing=allows_freezing)
+    old, new = decode_signatures(saved.signatures), decode_signatures(current.signatures)
+    if old and new and len(old) != len(new):
+        differences = _iterate_differences(_join_signatures(old), _join_signatures(new), allows_freezing)
+        return _join_differences([f"the model {text}" for text in differences])
+    return describe_model_changes(old, dict(enumerate(new)), allows_freezing=allows_freezing)
+
+
+def _join_signatures(signatures: Sequence[StageSignature]) -> StageSignature:
+    """Return the signature of the unsplit model. Which stage's frozen copy has the first name depends on the split."""
+    items = (item for signature in signatures for item in signature.tensors.items())
+    return StageSignature(
+        {
+            name: item if item.is_trainable else replace(item, first_name=name)
+            for name, item in items
+            if not name.startswith("predictor/")
+        },
+        sorted({name for signature in signatures for name in signature.optimizers}),
+    )
 
 
 def describe_model_changes(
@@ -46,6 +64,10 @@ def describe_model_changes(
         if stage in current
         for text in _iterate_differences(signature, current[stage], allows_freezing)
     ]
+    return _join_differences(differences)
+
+
+def _join_differences(differences: list[str]) -> str:
     omitted_count = len(differences[_DIFFERENCE_COUNT_MAX:])
     return "; ".join(differences[:_DIFFERENCE_COUNT_MAX]) + (f"; and {omitted_count} more" if omitted_count else "")
 

@@ -19,6 +19,7 @@ from kinetic.data.schedules import (
     ShuffledSchedule,
     batch_validation,
     convert_frames,
+    join_schedules,
     select_validation_sample,
 )
 from kinetic.data.settings import CLASS_COUNT_MAX, DataSettings
@@ -60,7 +61,8 @@ def open_dataset(settings: DataSettings, *, seed: int, total_frames: int | None,
             f"data.class_count is {settings.class_count}, but the generator has {GeneratedDataset.class_count} classes"
         )
     return GeneratedDataset(
-        settings.microbatch_frames, seed, total_frames or DEFAULT_GENERATOR_FRAMES, settings.generator
+        *(settings.microbatch_frames, seed, total_frames or DEFAULT_GENERATOR_FRAMES, settings.generator),
+        earlier_sizes=settings.earlier_sizes,
     )
 
 
@@ -151,16 +153,16 @@ class ShardDataset:
 
         self.tokens = self._metadata.class_names if self.task == "transcription" else None
         self.token_unit = self._metadata.token_unit
-        self._schedule = self._create_schedule()
-        self.epoch_microbatches = self._schedule.epoch_microbatches
+        self._schedule = join_schedules(self._create_schedule, settings, seed)
+        self.epoch_microbatches, self.id_offset = self._schedule.epoch_microbatches, self._schedule.id_offset
         self.microbatch_count = (
-            epochs * self.epoch_microbatches
+            self._schedule.get_first_id(epochs)
             if total_frames is None
             else self._schedule.count_microbatches(total_frames)
         )
 
-    def _create_schedule(self) -> Schedule:
-        train, microbatch_frames = self._train, self._settings.microbatch_frames
+    def _create_schedule(self, microbatch_frames: int) -> Schedule:
+        train = self._train
         if self._is_clip_unit and self._settings.bucket_clips is not False:
             return BucketedSchedule(np.diff(train.clip_offsets), microbatch_frames, self._seed)
         return ShuffledSchedule(self._count_examples(train), train.frame_count, microbatch_frames, self._seed)
@@ -222,7 +224,7 @@ class ShardDataset:
         split = self._validation
         sample_count = self._convert_frames(split, split.frame_count if frame_limit is None else frame_limit)
         sample = select_validation_sample(self._count_examples(split), sample_count)
-        lengths = np.diff(split.clip_offsets) if isinstance(self._schedule, BucketedSchedule) else None
+        lengths = np.diff(split.clip_offsets) if self._schedule.is_bucketed else None
         for indices in batch_validation(sample, lengths, self._convert_frames(split, VALIDATION_BATCH_FRAMES)):
             yield self._read_examples(split, indices)
 

@@ -6,7 +6,7 @@ bijection of the frame's index selects the three rows, so no combination repeats
 element-wise sums: a matrix product would round differently for different range lengths.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache, partial
 from typing import Any
@@ -135,19 +135,36 @@ class GeneratedDataset:
     class_count = CLASS_COUNT
     task = "classification"
 
-    def __init__(self, microbatch_frames: int, seed: int, total_frames: int, name: str = "spectra") -> None:
-        self.microbatch_count = -(-total_frames // microbatch_frames)
-        if self.microbatch_count * microbatch_frames > TRAINING_FRAMES_MAX:
+    def __init__(
+        self,
+        microbatch_frames: int,
+        seed: int,
+        total_frames: int,
+        name: str = "spectra",
+        earlier_sizes: Sequence[tuple[int, int]] = (),
+    ) -> None:
+        """For `earlier_sizes`, see `DataSettings`."""
+        self._microbatch_frames, self._earlier_sizes = microbatch_frames, earlier_sizes
+        first_id = earlier_sizes[-1][1] if earlier_sizes else 0
+        first_frame = self._count_frames(first_id)
+        self.microbatch_count = first_id + max(0, -((first_frame - total_frames) // microbatch_frames))
+        self.id_offset = first_frame // microbatch_frames - first_id
+        if self._count_frames(self.microbatch_count) > TRAINING_FRAMES_MAX:
             raise ConfigError(f"total_frames is {total_frames}, but the generator has {TRAINING_FRAMES_MAX} frames")
         self.feature_count, version, self._generate_frames = _TASKS[name]
-        self.fingerprint = compute_fingerprint("generator", version, microbatch_frames, seed)
-        self._microbatch_frames = microbatch_frames
+        first_size = earlier_sizes[0][0] if earlier_sizes else microbatch_frames
+        self.fingerprint = compute_fingerprint("generator", version, first_size, seed)
         self._offset = int(generate_integers(1, "offset", seed)[0]) % TRAINING_FRAMES_MAX
 
     def read_microbatches(self, ids: range) -> Batch:
-        return self._generate_frames(
-            self._offset + ids.start * self._microbatch_frames, self._offset + ids.stop * self._microbatch_frames
-        )
+        return self._generate_frames(*(self._offset + self._count_frames(bound) for bound in (ids.start, ids.stop)))
+
+    def _count_frames(self, stop_id: int) -> int:
+        """Return the frames of the ids below `stop_id`."""
+        frame_count = start = 0
+        for frames, stop in self._earlier_sizes:
+            frame_count, start = frame_count + frames * (min(stop, stop_id) - start), min(stop, stop_id)
+        return frame_count + self._microbatch_frames * (stop_id - start)
 
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         stop = _VALIDATION_START + min(frame_limit or VALIDATION_FRAMES, VALIDATION_FRAMES)

@@ -36,6 +36,13 @@ class DataSettings(Struct, frozen=True, forbid_unknown_fields=True):
     has_blank: bool = True
     # Filled in likewise: whether the loss takes the batch, so that the labels of `factory` stay as they were collated.
     keeps_labels: bool = False
+    # Filled in by a restore that changes `microbatch_frames`: each earlier value, and the first id after it.
+    earlier_sizes: list[tuple[int, int]] = []
     # A job keeps the version of the job that it continues. Version 1 takes the shape of a factory's probed examples for
     # that of all, and repeats cuts in an epoch that has too few.
     mapping_version: Literal[1, 2] = 2
+
+    @property
+    def microbatch_sizes(self) -> list[int]:
+        """Each value that `microbatch_frames` has had, oldest first."""
+        return [*(frames for frames, _ in self.earlier_sizes), self.microbatch_frames]

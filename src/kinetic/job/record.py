@@ -41,6 +41,7 @@ from kinetic.job.model_sources import compute_source_digests
 from kinetic.job.planning import create_plan, size_buffer
 from kinetic.job.user_modules import activate_import_paths
 from kinetic.learning.reduction import FlatReducer
+from kinetic.learning.schedule import compute_progress_scale
 from kinetic.learning.settings import resolve_optimizer
 from kinetic.network.credentials import compute_authority_digest
 from kinetic.protocol.plan import Plan
@@ -69,6 +70,7 @@ _DATA_CHECK_SETTINGS = (
     "data.fingerprint",
     "data.measurement_digest",
     "data.short_epochs",
+    "data.earlier_sizes",
 )
 _RUN_SETTINGS = (
     "training.total_frames",
@@ -115,6 +117,7 @@ class Job(Struct, frozen=True, kw_only=True):
     checkpoint_digest: str | None = None
     initial_weights_identity: FileIdentity | None = None
     start_sample: HeldOutSample | None = None  # of the checkpoint or `model.initial_weights`, which may be deleted
+    progress_scale: float = 1.0  # see `compute_progress_scale`
     recovery_count: int = 0  # rises with each restore or resume that may end a divergence
     authority_digest: str | None = None  # identifies a cluster's credentials
     model_profile: ModelProfile = ModelProfile()
@@ -239,25 +242,35 @@ def _mark_data_errors() -> Iterator[None]:
         raise DataConfigError(str(error)) from error
 
 
-def _get_data_length(config: JobConfig) -> tuple[int | None, int | None]:
+def get_data_length(config: JobConfig) -> tuple[int | None, int | None]:
     return config.training.total_frames, config.training.epochs
 
 
 def create_job(
-    config: JobConfig, import_paths: list[str], *, previous: Job | None = None, first_microbatch: int | None = None
+    config: JobConfig,
+    import_paths: list[str],
+    *,
+    previous: Job | None = None,
+    restored_count: int = 0,
+    is_drained: bool = False,
 ) -> Job:
     """Validate the settings, data and model, and resolve every automatic setting.
 
-    `previous` is the job that is resumed or restored. It keeps its batch boundaries unless `first_microbatch` is given.
+    `previous` is the job that is resumed or restored. A restored checkpoint has trained on `restored_count`
+    microbatches, and the job keeps its batch boundaries unless it `is_drained`.
     """
     stages = config.model.stages or (previous.plan.stage_count if previous else None)
     if stages is None and not config.model.factory:
         stages = max(2, min(12, count_cores() // config.cluster.replicas))
-    data = replace(config.data, has_blank=not config.model.factory)  # a PyTorch model's loss decides, below
+    sizes = previous.config.data.earlier_sizes if previous else []
+    if previous and restored_count and config.data.microbatch_frames != previous.config.data.microbatch_frames:
+        sizes = [*sizes, (previous.config.data.microbatch_frames, restored_count)]
+    # A PyTorch model's loss decides `has_blank`, below.
+    data = replace(config.data, has_blank=not config.model.factory, earlier_sizes=sizes)
     with _mark_data_errors():
         data = validate_dataset(replace(data, short_epochs=None), previous.config.data if previous else None)
     data = replace(data, measurement_digest=previous.config.data.measurement_digest if previous else None)
-    if previous and _get_data_length(previous.config) == _get_data_length(config):
+    if previous and get_data_length(previous.config) == get_data_length(config) and not sizes:
         data = replace(data, short_epochs=previous.config.data.short_epochs)
     # The setting also selects the rule for pretrained weights, so it outlasts its file.
     weights_path = config.model.initial_weights or (previous.config.model.initial_weights if previous else None)
@@ -266,11 +279,16 @@ def create_job(
     config = replace(config, model=replace(config.model, stages=stages, initial_weights=weights_path), data=data)
     with _mark_data_errors():
         dataset = open_job_dataset(config)
-    earlier_modules = set(sys.modules)
+    earlier_modules, keeps_stages = set(sys.modules), previous and stages == previous.plan.stage_count
     model = create_job_model(
-        *(config, dataset, import_paths, previous.model_profile if previous else None),
+        *(config, dataset, import_paths, previous.model_profile if previous and keeps_stages else None),
         saved_parameters={} if previous and weights_path and not weights_identity else None,
     )
+    profile = replace(model.profile, target_variance=measure_target_variance(dataset))
+    if previous and not keeps_stages:  # The saved weights decide, whatever the factory loads now.
+        is_random = profile.has_random_weights and previous.model_profile.has_random_weights
+        is_trained = profile.has_trained_weights or previous.model_profile.has_trained_weights
+        profile = replace(profile, has_random_weights=is_random, has_trained_weights=is_trained)
     is_ctc_model = (model.profile.chain or {}).get("has_blank", False)
     data = pin_dataset(data, dataset, is_dense_model=not config.model.factory, is_ctc_model=is_ctc_model)
     config = replace(config, model=replace(config.model, stages=model.stage_count), data=data)
@@ -285,7 +303,7 @@ def create_job(
         dataset.microbatch_count,
         buffer_bytes,
         previous_plan,
-        first_microbatch,
+        restored_count if is_drained else None,
         state_bytes=model.profile.state_bytes,
         needs_sole_replica=model.profile.needs_sole_replica,
     )
@@ -293,6 +311,7 @@ def create_job(
         run_id=secrets.token_hex(8),
         config=config,
         plan=plan,
+        progress_scale=compute_progress_scale(dataset),
         data_fingerprint=dataset.fingerprint,
         data_sample=sample_dataset(dataset),
         data_digest=previous.data_digest if previous and data.verify_values else None,
@@ -303,12 +322,15 @@ def create_job(
         source_digests=compute_source_digests(config.model.factory, import_paths, earlier_modules),
         initial_weights_identity=weights_identity or expected_identity,
         authority_digest=_identify_credentials(config),
-        model_profile=replace(model.profile, target_variance=measure_target_variance(dataset)),
+        model_profile=profile,
         spill_threshold_bytes=spill_threshold_bytes,
     )
 
 
 def _create_verifier(job: Job, dataset: ShardDataset | FactoryDataset, settings: DataSettings) -> DataVerifier:
+    if settings.earlier_sizes and isinstance(dataset, FactoryDataset):  # The digests are of the first microbatches.
+        settings = replace(settings, microbatch_frames=settings.microbatch_sizes[0], earlier_sizes=[])
+        dataset = FactoryDataset(settings, job.config.training.seed, None, 1)
     expected = VerifiedData(job.data_digest, job.data_exclusions, job.held_out_digest)
     open_factory = partial(FactoryDataset, settings, job.config.training.seed, None, 1)
     return DataVerifier(dataset, settings, expected, partial(map_blocks, open_factory))
@@ -383,11 +405,12 @@ def require_same_credentials(stored: Job, config: JobConfig) -> None:
 
 
 def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
-    fixed = (*_MODEL_SETTINGS, *_DATA_SETTINGS, *(() if is_restore else _RUN_SETTINGS))
+    restorable = (*_RUN_SETTINGS, "data.microbatch_frames", *["model.stages"] * bool(job.config.model.factory))
     differences = [
-        text
+        text + (", and the built-in model has one block a stage" if is_restore and name == "model.stages" else "")
         for name, text in list_differences(previous.config, job.config).items()
-        if name.startswith(fixed) and name not in _DATA_CHECK_SETTINGS
+        if name.startswith((*_MODEL_SETTINGS, *_DATA_SETTINGS, *_RUN_SETTINGS))
+        and name not in (*_DATA_CHECK_SETTINGS, *(restorable if is_restore else ()))
     ]
     if has_other_data := not differences and _has_other_data(previous, job):
         source = job.config.data.path or job.config.data.factory or "the generator"
@@ -396,7 +419,7 @@ def require_compatible(previous: Job, job: Job, *, is_restore: bool) -> None:
         differences = [f"the model does not fit the saved state: {changes}"]
     if differences:
         action = "restore the checkpoint" if is_restore else "resume the run"
-        is_restorable = all(text.startswith(_RUN_SETTINGS) for text in differences)
+        is_restorable = all(text.startswith(restorable) for text in differences)
         remedy = " To continue with these settings, start a new run with --from CHECKPOINT." if is_restorable else ""
         error_type = DataConfigError if has_other_data else ConfigError
         raise error_type(f"cannot {action}: {'; '.join(differences)}. Nothing was changed.{remedy}")

@@ -25,17 +25,19 @@ from kinetic.job.record import (
     create_check_model,
     create_job,
     encode_job,
+    get_data_length,
     read_job,
     require_same_credentials,
     validate_continuation,
     verify_data,
     verify_machine_data,
 )
+from kinetic.job.restore import read_restored_stage
 from kinetic.job.run import is_plan_complete
 from kinetic.job.start_sample import measure_start_sample
 from kinetic.job.user_process import call_user_code
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
-from kinetic.learning.schedule import compute_decay_factor
+from kinetic.learning.schedule import compute_decay_factor, scale_progress
 from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, WORKER_PREFIX, CommitRecord, Control, WorkerRecord
 from kinetic.storage.checkpoint_format import MODEL_NAME, Checkpoint
@@ -81,10 +83,8 @@ def _resolve_settings(
         return _create_new_job(config, import_paths)
     checkpoint.verify_files()
     manifest = checkpoint.manifest
-    first_microbatch = manifest.microbatch_count if manifest.is_drained else None
-    job = create_job(
-        config, import_paths, previous=_discard_unverified_signatures(manifest.job), first_microbatch=first_microbatch
-    )
+    previous, count = _discard_unverified_signatures(manifest.job), manifest.microbatch_count
+    job = create_job(config, import_paths, previous=previous, restored_count=count, is_drained=manifest.is_drained)
     job = validate_continuation(_adopt_head_width(manifest.job, config), job, is_restore=True)
     if job.plan.microbatch_count <= manifest.microbatch_count:
         raise ConfigError(
@@ -93,8 +93,12 @@ def _resolve_settings(
         )
     job = _verify_saved_state(job, checkpoint)
     detector = DivergenceDetector(read_detector_state(checkpoint.get_stage(len(manifest.stages) - 1)[1]))
-    if job.plan.microbatch_count != manifest.job.plan.microbatch_count:
-        logger.warning("%s", _describe_new_schedule(manifest.job, job, manifest.microbatch_count))
+    is_resized = job.config.data.microbatch_frames != previous.config.data.microbatch_frames
+    has_other_ids = job.plan.microbatch_count != previous.plan.microbatch_count
+    if get_data_length(job.config) != get_data_length(previous.config) if is_resized else has_other_ids:
+        logger.warning("%s", _describe_new_schedule(manifest.job, job, count))
+    if job.plan.stage_count != previous.plan.stage_count and job.plan.has_predictor(0):
+        logger.warning("The stages have new boundaries, so their predictors start anew. The optimizer's state is kept.")
     return replace(
         job,
         checkpoint_path=str(checkpoint.directory.absolute()),
@@ -146,7 +150,7 @@ def _verify_saved_state(job: Job, checkpoint: Checkpoint) -> Job:
     model = create_check_model(job, job.import_paths, is_validated=True)
     for stage in range(model.stage_count):
         try:
-            model.create_optimizer(stage, checkpoint.get_stage(stage)[1])
+            model.create_optimizer(stage, read_restored_stage(job, checkpoint, stage)[1])
         except DataError as error:
             reason = str(error).removesuffix(".")
             raise ConfigError(f"cannot restore the checkpoint: {reason}. Nothing was changed.") from error
@@ -170,15 +174,19 @@ def _create_new_job(config: JobConfig, import_paths: list[str]) -> Job:
 
 def _describe_new_schedule(previous: Job, job: Job, trained_microbatches: int) -> str:
     old_count, new_count = previous.plan.microbatch_count, job.plan.microbatch_count
+    old_progress, progress = (
+        scale_progress(trained_microbatches / item.plan.microbatch_count, item.progress_scale)
+        for item in (previous, job)
+    )
     old_rate, new_rate = (
-        training.learning_rate * compute_decay_factor(training, trained_microbatches / count)
-        for training, count in ((previous.config.training, old_count), (job.config.training, new_count))
+        training.learning_rate * compute_decay_factor(training, value)
+        for training, value in ((previous.config.training, old_progress), (job.config.training, progress))
     )
     condition = "Unless the factory has its own scheduler, the" if job.config.model.factory else "The"
     return (
         f"The job's length changes from {old_count:,} to {new_count:,} microbatches, so the learning-rate schedule is "
-        f"recomputed for the new length and continues at {trained_microbatches / new_count:.0%} of it. {condition} "
-        f"rate, apart from any remaining warm-up, changes from {old_rate:.3g} to {new_rate:.3g}."
+        f"recomputed for the new length and continues at {progress:.0%} of it. "
+        f"{condition} rate, apart from any remaining warm-up, changes from {old_rate:.3g} to {new_rate:.3g}."
     )
 
 

@@ -27,6 +27,7 @@ from kinetic.learning.schedule import (
     compute_warmup_factor,
     get_head_rate,
     has_whitening,
+    scale_progress,
     select_lookahead_steps,
 )
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
@@ -40,6 +41,7 @@ _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gra
 _AVERAGES_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/late_flags"
 _AVERAGE_RATE = 0.02
 _OUTAGE_MARGIN_STEPS = 32  # only an outage takes a stage this far beyond its measured lead
+_REFERENCE_STEPS = 20  # that measure the reference norm of a stage with moments of plain gradients
 _NORM_MIN = 1e-20  # keeps a normalizing factor within float32
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
 
@@ -63,6 +65,7 @@ class StageParameters:
     rate_factors: Mapping[str, float] | None = None  # see `AdamW`
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
     has_exact_vectors: bool = False  # whether `encode_exact_values` is used
+    progress_scale: float = 1.0  # see `compute_progress_scale`
 
 
 @dataclass(slots=True)
@@ -78,7 +81,7 @@ class _Averages:
     head_gradient_norm: float = 0.0
     weight_step_count: float = 0.0  # the steps that changed the stage's weights
     release_factor: float = 0.0  # on the trust; rises from 0 to 1 after the head's warm-up
-    reference_norm: float = 1.0  # to which gradients are normalized
+    reference_norm: float = 1.0  # to which gradients are normalized; 0 until it is measured
     shed_step_count: float = 0.0  # the steps whose rows were all shed
     allows_normalization: float = 1.0  # 0 for pretrained weights; the moments of release 0.3.0 are always normalized
 
@@ -193,6 +196,7 @@ class FlatOptimizer:
         averages, statistics = self._averages, self._open.take_statistics()
         if not statistics.row_count:
             return
+        progress = scale_progress(progress, self._stage.progress_scale)
         if self._detector:
             self._detector.observe_loss(statistics.loss_sum / statistics.row_count, statistics.row_count)
         averages.update_count += 1
@@ -237,6 +241,8 @@ class FlatOptimizer:
             if self._training.rule == "synthetic" and not self._updater.is_scale_invariant and norm:
                 self._limiter.observe_norm(norm)
                 scale *= self._limiter.factor
+            if not averages.reference_norm and averages.weight_step_count >= _REFERENCE_STEPS:
+                averages.reference_norm = averages.gradient_norm
             if averages.allows_normalization:
                 scale *= self._compute_normalization_factor(self._updater, averages.gradient_norm)
         else:
@@ -378,7 +384,7 @@ class FlatOptimizer:
         rate of a fine-tuning recipe relies on those smaller steps (journal/bugs-learning.md, bug 52).
         """
         is_normalized = self._stage.is_normalized and updater.is_scale_invariant and usual_norm > _NORM_MIN
-        return self._averages.reference_norm / usual_norm if is_normalized else 1.0
+        return (is_normalized and self._averages.reference_norm / usual_norm) or 1.0
 
     def _get_head_views(self) -> Tensors:
         return self._stage.head_layout.split_buffer(self._head_weights, "predictor/")
@@ -408,7 +414,8 @@ class FlatOptimizer:
         self._limiter.load_state(state)
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             whitener.load_state(state)
-        if self._rule and version == 5 and not self._has_saved_head(state):  # the built-in PyTorch head had other sizes
+        # In version 5 the built-in PyTorch head had other sizes, and `create_initial_averages` is for a new boundary.
+        if self._rule and (version == 5 or not self._averages.update_count) and not self._has_saved_head(state):
             self._averages.release_factor = 0.0
             self._rule.first_agreement.prior_trust = self._rule.true_agreement.prior_trust = 0.0
         elif self._rule:
@@ -440,6 +447,30 @@ class FlatOptimizer:
             self._head_updater.load_state(state)
             bias = Layout({"late_bias": (len(self._weights),)}).join_tensors(state, "predictor/")
             self._rule.load_bias(bias, delay_steps, step_rows)
+
+
+def restart_row_average(state: Tensors) -> Tensors:
+    """Return `state` for steps of another size. A lagging `step_rows` would scale their gradients."""
+    version, *values = state[_AVERAGES_NAME].tolist()
+    if version < 5:
+        return state
+    averages = _Averages(*values)
+    averages.update_count = averages.shed_step_count = 0.0
+    return state | {_AVERAGES_NAME: np.array([version, *astuple(averages)])}
+
+
+def read_normalization_factor(state: Tensors) -> float:
+    """Return the factor on the gradients of a stage that `is_normalized`, if its optimizer is scale-invariant."""
+    averages = _Averages(*state[_AVERAGES_NAME].tolist()[1:])
+    is_normalized = averages.allows_normalization and averages.gradient_norm > _NORM_MIN
+    return (is_normalized and averages.reference_norm / averages.gradient_norm) or 1.0
+
+
+def create_initial_averages(source: Tensors | None) -> Tensors:
+    """Return those of a new stage that has some parameters of the state `source`, and moments of plain gradients."""
+    allows_normalization = _Averages(*source[_AVERAGES_NAME].tolist()[1:]).allows_normalization if source else 1.0
+    averages = _Averages(reference_norm=0.0, allows_normalization=allows_normalization)
+    return {_AVERAGES_NAME: np.array([STATE_VERSION, *astuple(averages)])}
 
 
 def estimate_state_bytes(layout: Layout, head_size: int) -> int:

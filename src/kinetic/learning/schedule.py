@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+from kinetic.interfaces import Dataset
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 
 WARMUP_PROGRESS_MAX = 0.1
@@ -20,6 +21,20 @@ class StepRate:
     step: int
     schedule_factor: float  # from the `[training]` table; a scheduler of the user's replaces it
     rule_factor: float
+
+
+def count_scheduled_microbatches(dataset: Dataset) -> int:
+    """Return the job's length in microbatches of its present size, which a restore may have changed."""
+    return dataset.microbatch_count + getattr(dataset, "id_offset", 0)
+
+
+def compute_progress_scale(dataset: Dataset) -> float:
+    """Return the remaining fraction of the job's data over the remaining fraction of its ids."""
+    return dataset.microbatch_count / count_scheduled_microbatches(dataset)
+
+
+def scale_progress(progress: float, scale: float) -> float:
+    return progress if scale == 1 else max(0.0, 1 - scale * (1 - progress))
 
 
 def compute_warmup_factor(warmup_steps: int, step: int, progress: float) -> float:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import StageState
+from kinetic.protocol.records import NO_COMMIT_ID, StageState
 
 
 def create_restored_states(plan: Plan, pinned: Sequence[StageState]) -> list[StageState]:
@@ -16,4 +16,7 @@ def create_restored_states(plan: Plan, pinned: Sequence[StageState]) -> list[Sta
         if plan.has_predictor(stage):
             complete &= decode_ids(state.fed_back)
     states = [replace(pinned[0], complete=encode_ids(complete)), *pinned[1:]]
-    return [replace(state, pinned_cut=0, checkpoint_request=0, requested_cut=0) for state in states]
+    return [
+        replace(state, pinned_cut=0, checkpoint_request=0, requested_cut=0, upstream_id=NO_COMMIT_ID)
+        for state in states
+    ]

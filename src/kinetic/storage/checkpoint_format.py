@@ -178,10 +178,13 @@ class Checkpoint:
         except Exception:
             self.verify_files()  # A damaged file can cause any error above, and this one names the file.
             raise
+        return self.get_state(stage), tensors
+
+    def get_state(self, stage: int) -> StageState:
         state = create_restored_states(self.manifest.job.plan, [item.state for item in self.manifest.stages])[stage]
         if self.manifest.is_drained:  # the restored run numbers its batches from the checkpoint's last id on
-            return StageState(step=state.step, sequence=state.sequence, feedback_step=state.feedback_step), tensors
-        return state, tensors
+            return StageState(step=state.step, sequence=state.sequence, feedback_step=state.feedback_step)
+        return state
 
     def verify_files(self) -> None:
         for name in TENSOR_FILE_NAMES:

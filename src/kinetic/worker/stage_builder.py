@@ -13,6 +13,7 @@ from kinetic.interfaces import Dataset, Model, StageModel, StageOptimizer, Tenso
 from kinetic.job.access import read_control
 from kinetic.job.initial_weights import describe_missing_file
 from kinetic.job.record import Job, create_job_model
+from kinetic.job.restore import read_restored_stage
 from kinetic.job.run import select_parameters
 from kinetic.learning.divergence import start_recovery
 from kinetic.network.network import Network
@@ -88,7 +89,7 @@ class StageBuilder:
         checkpoint = Checkpoint(parse_location("--from", job.checkpoint_path), is_lazy=True)
         if checkpoint.digest != job.checkpoint_digest:
             raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
-        return checkpoint.get_stage(self._stage)
+        return read_restored_stage(job, checkpoint, self._stage)
 
     def _create_stage(self, dataset: Dataset, saved_parameters: Tensors | None) -> tuple[Model, StageModel]:
         job = self._job

@@ -17,7 +17,7 @@ from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, estimate_state_bytes
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.learning.schedule import get_output_rate_factor
+from kinetic.learning.schedule import compute_progress_scale, get_output_rate_factor
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.soap import estimate_rotation_bytes
 
@@ -80,6 +80,7 @@ class DenseModel:
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
             rate_factors={"output": get_output_rate_factor(self._training)} if self.stage_count > 1 else None,
             loss_scale_range=select_scale_range(self._target_variance, has_own_loss=False),
+            progress_scale=compute_progress_scale(self._dataset),
         )
         if state and head_layout.size and not self._predictor.hidden_width:
             state = head.widen_saved_head(state, head_layout, self._training.seed)

@@ -31,6 +31,7 @@ from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array
 from kinetic.learning.predictions import PredictionSummary
+from kinetic.learning.schedule import compute_progress_scale
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 
@@ -131,6 +132,7 @@ class PytorchModel:
             has_trained_weights=self.profile.has_trained_weights,
             starts_without_graph=stage in chain.no_grad_stages,
             average_decay=self._average_decay,
+            progress_scale=compute_progress_scale(self._dataset),
             loss_scale_range=select_scale_range(
                 self.profile.target_variance, has_own_loss=self._has_own_loss, constant_loss=chain.constant_loss
             ),

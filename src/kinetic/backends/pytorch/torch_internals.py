@@ -46,6 +46,13 @@ def set_children(module: nn.Module, children: dict[str, nn.Module | None]) -> No
     module._modules = children
 
 
+def copy_layer(layer: nn.Module) -> nn.Module:
+    """Return a shallow copy from which a parameter can be removed. A parametrized layer refuses `copy.copy`."""
+    result = object.__new__(type(layer))
+    vars(result).update(vars(layer), _parameters=dict(layer._parameters))
+    return result
+
+
 def remove_tensor(layer: nn.Module, name: str) -> None:
     """Unlike `del`, this also works for a parametrized tensor's original."""
     layer._parameters.pop(name, None)

@@ -30,6 +30,7 @@ from kinetic.data.schedules import (
     ShuffledSchedule,
     batch_validation,
     convert_frames,
+    join_schedules,
     select_validation_sample,
 )
 from kinetic.data.settings import DataSettings
@@ -50,7 +51,13 @@ class FactoryDataset(CorpusLayout):
 
     @cached_property
     def _schedule(self) -> Schedule:
-        microbatch_frames = self._settings.microbatch_frames
+        return join_schedules(self._create_schedule, self._settings, self._seed)
+
+    @property
+    def id_offset(self) -> int:
+        return self._schedule.id_offset
+
+    def _create_schedule(self, microbatch_frames: int) -> Schedule:
         if isinstance(self._train.source, TarSource):
             return TarSchedule(self._train.source, self._probe_frames, microbatch_frames, self._seed)
         if self._lengths is None or self._settings.bucket_clips is False:
@@ -94,6 +101,10 @@ class FactoryDataset(CorpusLayout):
         with report_errors("reading Corpus.train"):
             if has_one_epoch or self._train.source.has_constant_count(has_set_epoch=has_set_epoch):
                 return []
+        if self._settings.earlier_sizes:
+            raise ConfigError(
+                "data.microbatch_frames cannot change, because Corpus.train can select other cuts in each epoch"
+            )
         self._validate_fingerprint()
         self._train.set_epoch(0, self._seed)
         first_probes, short_epochs = self._read_probes(), self._find_short_epochs()
@@ -127,8 +138,8 @@ class FactoryDataset(CorpusLayout):
         return short_epochs
 
     def _get_first_id(self, epoch: int) -> int:
-        full_count = self.epoch_microbatches
-        return epoch * full_count - sum(full_count - count for item, count in self.short_epochs if item < epoch)
+        skipped_count = sum(self.epoch_microbatches - count for item, count in self.short_epochs if item < epoch)
+        return self._schedule.get_first_id(epoch) - skipped_count
 
     def _get_schedule_id(self, microbatch_id: int) -> int:
         """A short epoch has one microbatch for each cut, and skips the remaining microbatches of the schedule."""
@@ -199,7 +210,7 @@ class FactoryDataset(CorpusLayout):
         """Enter the microbatch's epoch, and return the indices of its examples."""
         self._validate_fingerprint()
         schedule_id, source = self._get_schedule_id(microbatch_id), self._train.source
-        self.set_epoch(epoch := schedule_id // self.epoch_microbatches)
+        self.set_epoch(epoch := self._schedule.get_epoch(schedule_id))
         if self._settings.mapping_version > 1 and isinstance(source, LhotseSource):
             source.list_required_indices = self._list_first_indices
         with report_errors(f"reading epoch {epoch} of Corpus.train"):
@@ -210,7 +221,7 @@ class FactoryDataset(CorpusLayout):
         return indices
 
     def get_epoch(self, microbatch_id: int) -> int:
-        return self._get_schedule_id(microbatch_id) // self.epoch_microbatches
+        return self._schedule.get_epoch(self._get_schedule_id(microbatch_id))
 
     @property
     def has_set_epoch(self) -> bool:
@@ -253,7 +264,7 @@ class FactoryDataset(CorpusLayout):
 
     @cached_property
     def _validation_lengths(self) -> Indices | None:
-        if not isinstance(self._schedule, BucketedSchedule):
+        if not self._schedule.is_bucketed:
             return None
         if (durations := self._validation.source.read_durations()) is not None:
             return np.asarray(np.fmax(1, np.rint(durations * FRAMES_PER_SECOND)), np.int64)

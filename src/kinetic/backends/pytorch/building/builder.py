@@ -27,6 +27,7 @@ from kinetic.backends.pytorch.building.factory import (
 )
 from kinetic.backends.pytorch.building.naming import sort_names
 from kinetic.backends.pytorch.building.parameters import create_layout
+from kinetic.backends.pytorch.building.ties import connect_tied_stages, count_tied_outputs
 from kinetic.backends.pytorch.heads.batch import BatchHead
 from kinetic.backends.pytorch.heads.encoder import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.heads.frame import FrameHead, compute_parameter_budget
@@ -42,6 +43,7 @@ from kinetic.backends.signature import StageSignature
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Dataset, ModelProfile, Tensors
 from kinetic.learning.layout import Array
+from kinetic.learning.schedule import count_scheduled_microbatches
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 
 _SETTING_COUNT_MAX = 32  # bounds the job record
@@ -87,7 +89,7 @@ class PipelineBuilder:
         for module in (get_unsplit_model(pipeline), pipeline.loss):
             if isinstance(module, nn.Module):
                 register_extra_states(module)
-        pipeline = attach_loss(pipeline)
+        pipeline = connect_tied_stages(attach_loss(pipeline))
         name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
         move_idle_layers_to_host(get_unsplit_model(pipeline))
         if self.saved_parameters is not None:
@@ -108,7 +110,8 @@ class PipelineBuilder:
             return None
         chain, seed = self.chain, self.training.seed
         pipeline = dataclasses.replace(pipeline, loss=pipeline.head_loss or pipeline.loss)
-        create_head = partial(Head, device=device, order=self._get_tensor_order(stage))
+        order, tied_count = self._get_tensor_order(stage), count_tied_outputs(pipeline.stages[stage])
+        create_head = partial(Head, device=device, order=order, tied_count=tied_count)
         options: dict[str, Any] = {
             "hidden_width": self.predictor.hidden_width,
             "parameter_budget": chain.head_budgets[stage]
@@ -143,7 +146,7 @@ class PipelineBuilder:
             options=options,
             training=self.training,
             model_parameters=parameters,
-            microbatch_count=self.dataset.microbatch_count,
+            microbatch_count=count_scheduled_microbatches(self.dataset),
         )
 
     def describe_optimizers(self, options: OptimizerOptions | None, parameters: Mapping[str, nn.Parameter]) -> str:

@@ -148,7 +148,7 @@ def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[di
     """Map, for each stage, the local name of each saved tensor to its names in `model`.
 
     A tensor that is tied within a stage has one entry and several names. Stages may share only frozen
-    parameters.
+    parameters, since `connect_tied_stages` has given each trainable one to a single stage.
     """
     names_by_id: dict[int, list[str]] = {}
     for name, tensor in model.state_dict(keep_vars=True).items():
@@ -174,7 +174,7 @@ def name_stage_tensors(model: nn.Module, stages: Sequence[nn.Module]) -> list[di
             if owner_stage != stage and not (is_frozen and owner is tensor):
                 tied = " and ".join(repr(name) for name in dict.fromkeys([owner_name, *names]))
                 raise ConfigError(
-                    f"weights cannot be tied across stages: stages {owner_stage} and {stage} share {tied}. "
+                    f"stages {owner_stage} and {stage} share {tied}, but can share only one and the same Parameter. "
                     "Put their modules in one stage, or give each its own copy"
                 )
             if owner is not tensor:

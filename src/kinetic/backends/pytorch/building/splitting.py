@@ -18,19 +18,13 @@ _GAIN_MIN, _GAIN_SECONDS_MIN = 0.15, 0.002
 
 
 def split_by_parameters(layers: Layers, stage_count: int) -> list[int]:
-    """Return the split indices that minimize the largest stage's parameter count, and keep tied weights together."""
+    """Return the split indices that minimize the largest stage's parameter count. They avoid ties if they can."""
     if not 1 <= stage_count <= len(layers):
         raise ConfigError(f"cannot split {len(layers)} layers into {stage_count} stages")
     sizes = [sum(parameter.numel() for parameter in layer.parameters()) for _, layer in layers]
     indices, allowed = balance_sizes(sizes, stage_count), _list_untied_indices(layers)
-    if set(indices) <= set(allowed):
+    if set(indices) <= set(allowed) or len(allowed) < stage_count - 1:
         return indices
-    if len(allowed) < stage_count - 1:
-        ties = ", ".join(dict.fromkeys(_find_ties(layers).values()))
-        raise ConfigError(
-            f"cannot split into {stage_count} stages: tied weights ({ties}) must stay in one stage, which leaves "
-            f"at most {len(allowed) + 1}. Lower model.stages, or give each layer its own copy"
-        )
     return _balance_groups(sizes, allowed, stage_count)
 
 
@@ -78,19 +72,13 @@ def _list_tensors(value: Any) -> list[Tensor]:
     return [item for item in tree_leaves(value) if isinstance(item, Tensor)]
 
 
-def _find_ties(layers: Layers) -> dict[int, str]:
-    """Map each split index that would separate two uses of a saved tensor to the names of those uses."""
-    first_uses: dict[int, tuple[int, str]] = {}
-    ties: dict[int, str] = {}
-    for index, (layer_name, layer) in enumerate(layers):
-        for name, tensor in layer.state_dict(prefix=f"{layer_name}.", keep_vars=True).items():
-            first_index, first_name = first_uses.setdefault(id(tensor), (index, name))
-            ties |= dict.fromkeys(range(first_index + 1, index + 1), f"{first_name!r} and {name!r}")
-    return ties
-
-
 def _list_untied_indices(layers: Layers) -> list[int]:
-    return sorted(set(range(1, len(layers))) - _find_ties(layers).keys())
+    """Return the split indices that separate no two uses of a saved tensor."""
+    first_indices, tied = dict[int, int](), set[int]()
+    for index, (_, layer) in enumerate(layers):
+        for tensor in layer.state_dict(keep_vars=True).values():
+            tied.update(range(first_indices.setdefault(id(tensor), index) + 1, index + 1))
+    return sorted(set(range(1, len(layers))) - tied)
 
 
 def _balance_groups(sizes: list[int], allowed: list[int], stage_count: int) -> list[int]:

@@ -33,8 +33,12 @@ def load_fixed_tensors(module: nn.Module, saved: Tensors) -> None:
 class Head:
     """A `FrameHead` or the user's module, with the loss."""
 
-    def __init__(self, module: nn.Module, loss: Loss, device: torch.device, order: Iterable[str]) -> None:
-        """`order` has the saved names in the order of the job's flat vectors."""
+    def __init__(
+        self, module: nn.Module, loss: Loss, device: torch.device, order: Iterable[str], tied_count: int
+    ) -> None:
+        """`order` has the saved names in the order of the job's flat vectors. The last `tied_count` outputs of the
+        stage are tied parameters, which the head does not get."""
+        self._tied_count = tied_count
         self._module, self._loss, self._device = module, loss, device
         names = sort_names(name_head_tensors(module), order)
         self.names, self.tensors = names, select_tensors(module.cpu(), names)
@@ -59,7 +63,7 @@ class Head:
         """Return the mean loss, the synthetic gradients of `get_differentiable(outputs)`, and the head's gradients."""
         tensors = [item.detach().requires_grad_(item.requires_grad or index == 0) for index, item in enumerate(outputs)]
         with seed_generators(seed ^ 1, self._device):
-            loss_sum = self._loss.compute_sum(self._run_module(tensors, targets), targets)
+            loss_sum = self._loss.compute_sum(self._run_module(tensors[: -self._tied_count or None], targets), targets)
         sources = get_differentiable(tensors)
         gradients = self._scaler.compute_gradients(
             [loss_sum], [torch.ones_like(loss_sum)], [*sources, *self.parameters.parameters]

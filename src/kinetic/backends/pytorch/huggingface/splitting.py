@@ -64,7 +64,7 @@ def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verifi
     inputs = {name: torch.tensor(values[:1]) for name, values in batch.extras.items() if name in parameters}
     features, labels = torch.tensor(batch.features[:1]), torch.tensor(batch.labels[:1])
     first_tensors, template = _trace_first_block(model, blocks_name, {model.main_input_name: features} | inputs)
-    groups = _group_tensors(model, blocks, first_tensors, is_split=stage_count > 1)
+    groups = _group_tensors(model, blocks, first_tensors)
     sizes = [sum(map(torch.numel, group)) for group in groups]
     layout = ModelLayout(blocks_name, list(inputs), template, returns_loss=pipeline.loss is None)
     stages = [
@@ -140,10 +140,8 @@ def _list_saved_tensors(module: nn.Module) -> list[Tensor]:
     return list({id(item): item for item in module.state_dict(keep_vars=True).values()}.values())
 
 
-def _group_tensors(
-    model: nn.Module, blocks: nn.ModuleList, first_tensors: list[Tensor], *, is_split: bool
-) -> list[list[Tensor]]:
-    """Return each block's tensors. The first also gets those before it, and the last all the others."""
+def _group_tensors(model: nn.Module, blocks: nn.ModuleList, first_tensors: list[Tensor]) -> list[list[Tensor]]:
+    """Return each block's tensors. The first also gets those before it, and the last the tied and the other ones."""
     groups = list(map(_list_saved_tensors, blocks))
     block_ids = {id(item) for group in groups for item in group}
     first_names: dict[int, list[str]] = {id(item): [] for item in first_tensors if id(item) not in block_ids}
@@ -151,13 +149,7 @@ def _group_tensors(
     for name, tensor in model.state_dict(keep_vars=True).items():
         first_names.get(id(tensor), []).append(name)
     for tensor in _list_saved_tensors(model):
-        is_tied = len(names := first_names.get(id(tensor), [])) > 1
-        if is_tied and tensor.requires_grad and is_split:
-            raise ConfigError(
-                f"weights cannot be tied across stages, as {' and '.join(map(repr, names))} would be. Return "
-                "kinetic.pytorch.untie_embeddings(model), which trains two copies, or freeze that parameter"
-            )
-        if is_tied or not (names or id(tensor) in block_ids):
+        if len(names := first_names.get(id(tensor), [])) > 1 or not (names or id(tensor) in block_ids):
             groups[-1].append(tensor)
     return groups
 

@@ -11,23 +11,23 @@ from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
-_TRAINED_NAME = "optimizer/trained_weights"
+TRAINED_NAME = "optimizer/trained_weights"
 
 
 def restore_trained_weights(state: Tensors, layout: Layout) -> Tensors:
     """Return `state` with the trained weights under `model/`. `layout` is that of the saved vectors."""
-    if _TRAINED_NAME not in state:
+    if TRAINED_NAME not in state:
         return state
-    if (size := len(state[_TRAINED_NAME])) != layout.size:
+    if (size := len(state[TRAINED_NAME])) != layout.size:
         raise DataError(
             f"the saved state has {size:,} trained weights without their names, but the stage trains {layout.size:,}"
         )
-    return state | layout.split_buffer(state[_TRAINED_NAME], "model/")
+    return state | layout.split_buffer(state[TRAINED_NAME], "model/")
 
 
 def read_trained_weights(state: Tensors) -> Tensors:
     """Return, by name, the trained weights that `state` has besides their average."""
-    return decode_layouts(state)[0].split_buffer(state[_TRAINED_NAME]) if _TRAINED_NAME in state else {}
+    return decode_layouts(state)[0].split_buffer(state[TRAINED_NAME]) if TRAINED_NAME in state else {}
 
 
 class WeightAverage:
@@ -35,7 +35,7 @@ class WeightAverage:
 
     def __init__(self, layout: Layout, weights: Array, decay: float, state: Tensors | None) -> None:
         self._layout, self._weights, self._decay = layout, weights, decay
-        self._values = layout.join_tensors(state, "model/") if state and _TRAINED_NAME in state else None
+        self._values = layout.join_tensors(state, "model/") if state and TRAINED_NAME in state else None
 
     def update_values(self) -> None:
         if self._values is None:
@@ -45,4 +45,4 @@ class WeightAverage:
     def dump_state(self) -> Tensors:
         if self._values is None:
             return {}
-        return self._layout.split_buffer(self._values, "model/") | {_TRAINED_NAME: self._weights}
+        return self._layout.split_buffer(self._values, "model/") | {TRAINED_NAME: self._weights}

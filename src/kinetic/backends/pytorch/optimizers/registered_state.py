@@ -17,8 +17,8 @@ from kinetic.interfaces import Tensors
 
 logger = logging.getLogger(__name__)
 
-_PREFIX = "optimizer/stateful/"
-_STRUCTURE_NAME = f"{_PREFIX}structure"
+STATEFUL_PREFIX = "optimizer/stateful/"
+_STRUCTURE_NAME = f"{STATEFUL_PREFIX}structure"
 
 
 @dataclass
@@ -73,7 +73,7 @@ def require_stateful(objects: Mapping[str, Any]) -> None:
 def dump_objects(objects: Mapping[str, Any], parameters: Mapping[str, Tensor]) -> Tensors:
     if not objects:
         return {}
-    encoder, encoded = StateEncoder(_PREFIX, parameters), {}
+    encoder, encoded = StateEncoder(STATEFUL_PREFIX, parameters), {}
     for name, item in objects.items():
         try:
             encoded[name] = encoder.encode_value(_read_state(item))

@@ -11,7 +11,7 @@ from kinetic.backends.pytorch.optimizers.averaging import WeightAverage, restore
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers
 from kinetic.backends.pytorch.optimizers.state_layout import (
     convert_vectors,
-    dump_layouts,
+    encode_layouts,
     read_layouts,
     require_known_tensors,
 )
@@ -21,6 +21,7 @@ from kinetic.backends.pytorch.passes.side_sums import SideSums
 from kinetic.errors import DataError
 from kinetic.interfaces import LeadLimit, Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
+from kinetic.learning.schedule import scale_progress
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
 from kinetic.learning.sums import view_sums
 
@@ -41,9 +42,10 @@ class PytorchOptimizer(FlatOptimizer):
         has_trained_weights: bool,
         starts_without_graph: bool,
         average_decay: float | None,
+        progress_scale: float,
         loss_scale_range: tuple[float, float],
     ) -> None:
-        self._aliases, self._layouts = definition.aliases, dump_layouts(definition)
+        self._aliases, self._layouts = definition.aliases, encode_layouts(definition.layout, definition.head_layout)
         trained_state = state and _match_state(state, definition, has_updater=create_updater is not None)
         trained_names = read_layouts(state or {}, definition)[0].shapes
         self._buffers = [
@@ -73,6 +75,7 @@ class PytorchOptimizer(FlatOptimizer):
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
             has_exact_vectors=True,
+            progress_scale=progress_scale,
         )
         super().__init__(parameters, training, predictor, trained_state, create_updater)
         self._weight_average = (
@@ -87,7 +90,7 @@ class PytorchOptimizer(FlatOptimizer):
     def apply_update(self, step: int, progress: float) -> None:
         side_sums, self._side_sums = self._side_sums, SideSums()
         if isinstance(self._updater, TorchUpdater):
-            self._updater.advance_schedulers(progress)
+            self._updater.advance_schedulers(scale_progress(progress, self._stage.progress_scale))
         changes = side_sums.merge_changes()
         self._count_frozen_step(has_buffer_changes=bool(changes))
         super().apply_update(step, progress)

@@ -21,6 +21,10 @@ _PARAMETER_KEYS = ("params", "param_names")
 _OLD_RATE_KEY = "kinetic_own_lr"  # in format 4: the rate that the user's code had assigned to the group, or None
 
 
+def get_state_prefix(index: int) -> str:
+    return f"{_PREFIX}_{index}/" if index else f"{_PREFIX}/"
+
+
 def count_saved_optimizers(state: Tensors) -> int:
     return sum(name.startswith(_PREFIX) and name.endswith("/structure") for name in state)
 
@@ -37,7 +41,7 @@ class OptimizerState:
         self, optimizer: torch.optim.Optimizer, index: int, parameters: Mapping[str, nn.Parameter], source: RateSource
     ) -> None:
         self._rate_source, self._unsaved_keys = source, _PARAMETER_KEYS + (() if source == "user" else ("lr",))
-        self._optimizer, self._prefix = optimizer, f"{_PREFIX}_{index}/" if index else f"{_PREFIX}/"
+        self._optimizer, self._prefix = optimizer, get_state_prefix(index)
         self._parameters, names = parameters, {id(parameter): name for name, parameter in parameters.items()}
         if not _has_only_parameters(optimizer, names):
             raise ConfigError("the optimizer must be built on the parameters that are passed in, not on the model's")
@@ -96,7 +100,7 @@ class OptimizerState:
         if "names" not in content:  # releases 0.1.0 and 0.2.0 saved the whole `state_dict`
             content |= _migrate_groups(content["param_groups"], state_dict["param_groups"], self._names)
         entries, attributes = content.get("entries", {}), content.get("attributes", {})
-        unnamed = [key for key, value in (entries | attributes).items() if _has_arrays(value)]
+        unnamed = [key for key, value in (entries | attributes).items() if has_arrays(value)]
         if unnamed and content["names"] != self._names:
             raise DataError(
                 f"the parameters of {type(optimizer).__name__} have changed since its state was saved, and its entry "
@@ -148,7 +152,7 @@ class OptimizerState:
                 encoder = StateEncoder("", {})
                 encoded = encoder.encode_value(value)
                 scalars = (array.tobytes() for array in encoder.arrays.values())
-                snapshots[key] = None if _has_arrays(value) else b"".join([encoded, *scalars])
+                snapshots[key] = None if has_arrays(value) else b"".join([encoded, *scalars])
         return snapshots
 
     def _select_changes(
@@ -180,7 +184,7 @@ def _has_only_parameters(optimizer: torch.optim.Optimizer, ids: Container[int]) 
     return all(id(item) in ids for group in optimizer.param_groups for item in group["params"])
 
 
-def _has_arrays(value: Any) -> bool:
+def has_arrays(value: Any) -> bool:
     return any(isinstance(item, Tensor | np.ndarray) and item.ndim for item in tree_leaves(value))
 
 

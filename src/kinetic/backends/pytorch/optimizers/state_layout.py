@@ -10,24 +10,23 @@ from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 
-_LAYOUT_NAME = "optimizer/layout"
+LAYOUT_NAME = "optimizer/layout"
 _RULE_VECTOR_PATTERN = re.compile(r"predictor/[^/]+/[^/]+")  # those of float32; the rule's scalars are float64
 
 
-def dump_layouts(definition: StageDefinition) -> Tensors:
-    encoded = msgspec.msgpack.encode([definition.layout.shapes, definition.head_layout.shapes])
-    return {_LAYOUT_NAME: np.frombuffer(encoded, np.uint8)}
+def encode_layouts(layout: Layout, head_layout: Layout) -> Tensors:
+    return {LAYOUT_NAME: np.frombuffer(msgspec.msgpack.encode([layout.shapes, head_layout.shapes]), np.uint8)}
 
 
 def read_layouts(state: Tensors, definition: StageDefinition) -> list[Layout]:
     """Return the layouts of the stage's and the head's saved vectors. Format version 3 did not record them."""
-    if _LAYOUT_NAME not in state:
+    if LAYOUT_NAME not in state:
         return [definition.layout, definition.head_layout]
     return decode_layouts(state)
 
 
 def decode_layouts(state: Tensors) -> list[Layout]:
-    layouts = msgspec.msgpack.decode(state[_LAYOUT_NAME].tobytes(), type=list[dict[str, tuple[int, ...]]])
+    layouts = msgspec.msgpack.decode(state[LAYOUT_NAME].tobytes(), type=list[dict[str, tuple[int, ...]]])
     return list(map(Layout, layouts))
 
 
@@ -46,7 +45,7 @@ def convert_vectors(state: Tensors, definition: StageDefinition) -> Tensors:
     saved, saved_head = read_layouts(state, definition)
     layout, head_layout, state = definition.layout, definition.head_layout, dict(state)
     moments = state.get("optimizer/moments")
-    if _LAYOUT_NAME not in state and moments is not None and moments.shape[-1] != layout.size:
+    if LAYOUT_NAME not in state and moments is not None and moments.shape[-1] != layout.size:
         raise DataError(
             f"stage {definition.index} was saved by an earlier release with other trainable parameters. Resume or "
             "restore it and save one step with the unchanged model, and then freeze or unfreeze parameters"

@@ -125,9 +125,13 @@ def encode_payload(
 
 def _limit_range(tensor: Tensor, wire_dtype: torch.dtype) -> Tensor:
     """Keep a finite mask finite: the lowest float32 rounds to -inf in bfloat16."""
-    if tensor.dtype != torch.float32:
-        return tensor
     limit = torch.finfo(wire_dtype).max
+    if (
+        tensor.dtype != torch.float32
+        or not tensor.numel()
+        or all(abs(item) <= limit for item in tensor.detach().aminmax())
+    ):
+        return tensor
     return tensor.where(tensor.isinf(), tensor.clamp(-limit, limit))
 
 
@@ -199,7 +203,8 @@ def convert_outputs(result: Any) -> list[Tensor]:
 def check_outputs(tensors: Sequence[Tensor]) -> None:
     """An output after the first may be an additive mask, which holds -inf."""
     first, *others = (tensor.detach() for tensor in get_differentiable(tensors))
-    check_finite([first, *(tensor.clamp(min=0) for tensor in others)], "stage's output")
+    others = [tensor.clamp(min=0) for tensor in others if not tensor.sum(dtype=torch.float32).isfinite()]
+    check_finite([first, *others], "stage's output")
 
 
 def check_finite(tensors: Sequence[Tensor], description: str) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from kinetic.backends.pytorch.building.ties import TiedStage
 from kinetic.backends.pytorch.huggingface.stage import ModelStage
 from kinetic.backends.pytorch.passes.boundary import Targets, convert_batch
 from kinetic.backends.pytorch.pipeline import StageWithLoss
@@ -23,6 +24,10 @@ _LENGTHS_PATTERN = re.compile(r"len(s|gths?)?(?![a-z])")  # as in `seq_len` or `
 def get_signature(function: Callable[..., Any]) -> inspect.Signature:
     if isinstance(function, StageWithLoss):
         return get_signature(function.stage)
+    if isinstance(function, TiedStage):  # Its tied inputs bind none of the stage's parameters.
+        signature, kind = get_signature(function.stage), inspect.Parameter.POSITIONAL_ONLY
+        tied = [inspect.Parameter(f"_tied_{index}", kind) for index in range(function.received_count)]
+        return signature.replace(parameters=[*tied, *signature.parameters.values()])
     function = get_uncompiled(function)
     if isinstance(function, ModelStage):
         return function.forward_signature

@@ -19,6 +19,7 @@ from kinetic.backends.pytorch.building.factory import attach_loss, report_user_e
 from kinetic.backends.pytorch.building.naming import select_trainable
 from kinetic.backends.pytorch.building.parameters import create_layout
 from kinetic.backends.pytorch.building.splitting import split_by_time
+from kinetic.backends.pytorch.building.ties import connect_tied_stages, count_tied_outputs
 from kinetic.backends.pytorch.evaluation.metrics import MetricTotals
 from kinetic.backends.pytorch.evaluation.model_metrics import ModelMetrics
 from kinetic.backends.pytorch.heads.frame import compute_parameter_budget, find_head_inputs
@@ -167,7 +168,7 @@ class ModelValidator:
             )
         indices = split_by_time(get_layers(model), seconds, valid, len(pipeline.stages))
         self._builder.profile = replace(self._builder.profile, split_indices=indices)
-        return attach_loss(dataclasses.replace(pipeline, stages=split_sequential(model, indices)))
+        return connect_tied_stages(attach_loss(dataclasses.replace(pipeline, stages=split_sequential(model, indices))))
 
     def _check_loss(self, pipeline: Pipeline, batches: dict[range, Batch], runs: list[DryRun]) -> list[DryRun]:
         """Run the loss and the metrics, complete the chain's profile, and return `runs` with prepared targets."""
@@ -178,7 +179,10 @@ class ModelValidator:
             for ids, run in zip(batches, runs, strict=True)
         }
         chain = check_loss(pipeline, chain, samples, self._dataset.class_count, is_accumulated=is_accumulated)
-        stage_samples = [[(run.outputs[stage], run.targets) for run in runs] for stage in range(len(pipeline.stages))]
+        stage_samples = [
+            [(run.outputs[stage][: -count_tied_outputs(module) or None], run.targets) for run in runs]
+            for stage, module in enumerate(pipeline.stages)
+        ]
         budgets = self._builder.chain.head_budgets if self._builder.profile.chain else []
         if len(budgets) != len(pipeline.stages):
             budgets = list(map(compute_parameter_budget, pipeline.stages))
@@ -242,6 +246,7 @@ class ModelValidator:
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
                     updater = check_updater(create_updater, trainable, get_unsplit_model(pipeline))
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
+                signatures[stage] = replace(signatures[stage], is_scale_invariant=updater.is_scale_invariant)
                 has_hooks |= any(map(has_attached_code, updater.optimizers))
             signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())

@@ -13,7 +13,7 @@ from kinetic.data.factory.collation import TargetKind
 from kinetic.data.factory.sources import PROBE_EXAMPLES, Source
 from kinetic.data.factory.tar.archive import Sample, read_range, read_samples
 from kinetic.data.factory.tar.shards import WebDatasetShards
-from kinetic.data.schedules import Schedule
+from kinetic.data.schedules import Schedule, Span
 from kinetic.data.shuffle import Indices, Permutation, generate_integers
 from kinetic.errors import DataError
 
@@ -59,11 +59,12 @@ class TarSource(Source):
     def list_probe_indices(self) -> Sequence[int]:
         return list(self.probe_bytes) if self.name == "train" else super().list_probe_indices()
 
-    def list_positions(self, start: int, stop: int) -> list[int]:
-        """Read the samples of a range that may wrap around the end. If it has none, read the next sample."""
-        ranges = [(start, min(stop, self.byte_count)), (0, stop - self.byte_count)]
+    def list_positions(self, spans: list[Span]) -> list[int]:
+        """Read the samples of ranges that may wrap around the end. If they have none, read the next sample."""
+        ranges = [(start, min(stop, self.byte_count)) for start, stop in spans]
+        ranges += [(0, stop - self.byte_count) for _, stop in spans]
         self._samples = dict(item for bounds in ranges for item in self._iterate_range(*bounds))
-        for first in (start, 0):
+        for first in (spans[0][0], 0):
             self._samples = self._samples or dict(islice(self._iterate_range(first, self.byte_count), 1))
         return list(self._samples)
 
@@ -116,14 +117,17 @@ class TarSchedule(Schedule):
         self.epoch_microbatches = max(1, min(round(self._frame_count / microbatch_frames), count_max))
         self._get_permutation = lru_cache(4)(lambda epoch: Permutation(self.epoch_microbatches, "tar", seed, epoch))
         self.fingerprint_values = ("tar", self.epoch_microbatches, source.shards.sizes)
+        self.groups = [(source.byte_count, source.byte_count / self.epoch_microbatches)]
 
-    def _map_epoch_range(self, epoch: int, start: int, stop: int) -> Indices:
-        size, shift = self._source.byte_count, int(generate_integers(1, "tar shift", self._seed, epoch)[0])
-        positions: list[int] = []
-        for index in self._get_permutation(epoch).map_range(start, stop).tolist():
-            first, last = (size * bound // self.epoch_microbatches for bound in (index, index + 1))
-            positions += self._source.list_positions(shifted := (first + shift) % size, shifted + last - first)
-        return np.array(positions, np.int64)
+    def list_spans(self, epoch: int, start: int, stop: int) -> list[Span]:
+        size, count = self._source.byte_count, self.epoch_microbatches
+        indices = self._get_permutation(epoch).map_range(start, stop).tolist()
+        return [(size * index // count, size * (index + 1) // count) for index in indices]
+
+    def map_spans(self, epoch: int, spans: list[Span]) -> Indices:
+        shift = int(generate_integers(1, "tar shift", self._seed, epoch)[0])
+        shifted = [(first := (start + shift) % self._source.byte_count, first + stop - start) for start, stop in spans]
+        return np.array(self._source.list_positions(shifted), np.int64)
 
     def count_microbatches(self, total_frames: int) -> int:
         return -(-total_frames * self.epoch_microbatches // self._frame_count)
