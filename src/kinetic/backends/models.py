@@ -30,6 +30,8 @@ def create_model(
     With `saved_parameters`, the file `model.initial_weights` is not read. A PyTorch model loads those tensors instead,
     and all others keep the values of a model without that setting.
     """
+    if model.factory is None and training.global_clip_norm:
+        raise ConfigError("training.global_clip_norm needs model.factory; the built-in model has training.clip_norm.")
     if model.factory is None:
         return DenseModel(
             *(model, training, predictor, dataset),

@@ -107,10 +107,12 @@ class GradientAccumulator:
         needs_head, interim_trust = scalars.tolist()
         return Weights(items[: self._size], bool(needs_head), interim_trust, memoryview(data)[items.nbytes :])
 
-    def add_update(self, gradients: Gradients, row_count: float, loss: float) -> None:
+    def add_update(self, gradients: Gradients, row_count: float, loss: float, norm_share: float = 0.0) -> None:
         """Add the true gradient of a stage without a head. `loss` is the mean over rows."""
         self._operations.check_gradients(gradients)
-        self._update.add_gradients(gradients, Statistics(row_count, loss * row_count))
+        self._update.add_gradients(
+            gradients, Statistics(row_count, loss * row_count, norm_share=norm_share * row_count)
+        )
 
     def add_synthetic(
         self, gradients: Gradients, head_gradients: Gradients, row_count: float, head_loss: float, seed: int
@@ -132,11 +134,17 @@ class GradientAccumulator:
         self._interim.add_gradients(gradients, Statistics(trust * row_count, 0.0, 0.0, *comparison), trust)
 
     def add_feedback(
-        self, estimate: Estimate, gradients: Gradients, row_count: float, loss: float, weight_product: float
+        self,
+        estimate: Estimate,
+        gradients: Gradients,
+        row_count: float,
+        loss: float,
+        weight_product: float,
+        norm_share: float = 0.0,
     ) -> None:
         """`weight_product` is the inner product of `gradients` and the weights of the batch's forward pass."""
         comparison = self._compare_gradients(estimate, gradients, row_count)
-        statistics = Statistics(row_count, loss * row_count, 0.0, *comparison, weight_product)
+        statistics = Statistics(row_count, loss * row_count, 0.0, *comparison, weight_product, norm_share * row_count)
         self._feedback.add_gradients(gradients, statistics)
 
     def take_update(self, *, is_remote: bool, trailer: bytes = b"") -> bytes:

@@ -84,6 +84,8 @@ class _Averages:
     reference_norm: float = 1.0  # to which gradients are normalized; 0 until it is measured
     shed_step_count: float = 0.0  # the steps whose rows were all shed
     allows_normalization: float = 1.0  # 0 for pretrained weights; the moments of release 0.3.0 are always normalized
+    unclipped_norm: float = 0.0  # `gradient_norm` before clipping
+    norm_share: float = 0.0  # the newest true gradients' `Statistics.norm_share`, for one row
 
 
 class FlatOptimizer:
@@ -185,6 +187,7 @@ class FlatOptimizer:
         averages.real_loss += rate * (loss - averages.real_loss)
         self._limiter.observe_loss(loss, averages.real_loss)
         averages.delay_steps = get_delay_steps(arrival)
+        averages.norm_share = statistics.norm_share / statistics.row_count
 
     def add_interim(self, sums: bytes, arrival: Arrival) -> None:
         items, statistics, _ = _view_finite_sums(sums)
@@ -200,6 +203,7 @@ class FlatOptimizer:
         if self._detector:
             self._detector.observe_loss(statistics.loss_sum / statistics.row_count, statistics.row_count)
         averages.update_count += 1
+        averages.norm_share = statistics.norm_share / statistics.row_count or averages.norm_share
         averages.delay_steps += 1
         # Backpropagation divides by each step's own row count, as PyTorch does.
         rate = 1.0 if self._training.rule == "backprop" else max(_AVERAGE_RATE, 1 / averages.update_count)
@@ -235,7 +239,7 @@ class FlatOptimizer:
             is_current = not self._get_trust(rule) if rule else self._training.rule == "synthetic"
             row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
             scale, norm, averages.gradient_norm = self._scale_gradient(
-                self._gradient, row_count, averages.gradient_norm, averages.weight_step_count
+                self._gradient, row_count, averages.gradient_norm, averages.weight_step_count, is_head=False
             )
             # The other rules are references, and AdamW's second moment limits its steps.
             if self._training.rule == "synthetic" and not self._updater.is_scale_invariant and norm:
@@ -326,7 +330,7 @@ class FlatOptimizer:
     def _step_head(self, has_gradient: list[bool], step: int, progress: float) -> None:
         averages, step_count = self._averages, self._averages.update_count - self._averages.shed_step_count
         scale, _, averages.head_gradient_norm = self._scale_gradient(
-            self._head_gradient, averages.step_rows, averages.head_gradient_norm, step_count
+            self._head_gradient, averages.step_rows, averages.head_gradient_norm, step_count, is_head=True
         )
         scale *= self._compute_normalization_factor(self._head_updater, averages.head_gradient_norm)
         warmup_factor = compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress)
@@ -364,7 +368,7 @@ class FlatOptimizer:
         return USEFUL_TRUST if is_outage and self._covers_outage() else 0.0
 
     def _scale_gradient(
-        self, gradient: Array, row_count: float, usual_norm: float, step_count: float
+        self, gradient: Array, row_count: float, usual_norm: float, step_count: float, *, is_head: bool
     ) -> tuple[float, float, float]:
         """Return the factor on the summed `gradient`, the norm with that factor, and the norm's new moving average.
 
@@ -372,9 +376,15 @@ class FlatOptimizer:
         """
         scale, norm = 1 / row_count, math.sqrt(check_finite(gradient, "the gradient sum"))
         limit = min(self._training.clip_ratio * usual_norm or math.inf, self._training.clip_norm or math.inf)
+        averages, rate = self._averages, max(_AVERAGE_RATE, 1 / step_count)
+        if self._training.global_clip_norm and not is_head:
+            share = averages.norm_share or 1 / self._stage.stage_count
+            limit = min(limit, self._training.global_clip_norm * math.sqrt(share))
+            previous = averages.unclipped_norm or norm * scale
+            averages.unclipped_norm = previous + rate * (norm * scale - previous)
         if limit < norm * scale:
             scale = limit / norm
-        usual_norm += max(_AVERAGE_RATE, 1 / step_count) * (norm * scale - usual_norm)
+        usual_norm += rate * (norm * scale - usual_norm)
         return scale, norm * scale, usual_norm
 
     def _compute_normalization_factor(self, updater: Updater, usual_norm: float) -> float:

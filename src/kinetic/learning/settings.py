@@ -45,9 +45,10 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # compare rules (journal/one-learning-rule.md).
     whitening: bool | None = None
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
-    # An absolute limit on the norm of each stage's mean gradient, for recipes that call `clip_grad_norm_`. It is off
-    # because a useful value depends on the model.
+    # Absolute limits on the norm of the mean gradient: of each stage, and of a whole PyTorch model. They are off
+    # because a useful value depends on the model. Set the second for `clip_grad_norm_` (journal/global-clipping.md).
     clip_norm: Annotated[float, Meta(gt=0)] | None = None
+    global_clip_norm: Annotated[float, Meta(gt=0)] | None = None
     # Type of activations, gradients, replicas' weights and remote sums. The optimizer's state is always float32.
     # With "bfloat16", the built-in model sends activations as int16 and their gradients as int8.
     wire_dtype: Literal["bfloat16", "float32"] = "bfloat16"

@@ -30,6 +30,7 @@ class Statistics(NamedTuple):
     synthetic_square: float = 0.0  # <S, S>
     gradient_square: float = 0.0  # <G, G>
     weight_product: float = 0.0  # in feedback sums, <G, the weights of G's forward pass>
+    norm_share: float = 0.0  # `row_count` times the stage's share of the model's squared gradient norm, if it is known
 
     @property
     def has_vector(self) -> bool:

@@ -106,7 +106,8 @@ class PytorchOptimizer(FlatOptimizer):
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         values = [buffers.encode_values() for buffers in self._buffers]
-        return super().dump_weights(msgspec.msgpack.encode([*values, self._applied, self.encode_exact_values()]))
+        fields = [*values, self._applied, self._averages.unclipped_norm**2, self.encode_exact_values()]
+        return super().dump_weights(msgspec.msgpack.encode(fields))
 
     def dump_state(self) -> Tensors:
         state = super().dump_state() | (self._weight_average.dump_state() if self._weight_average else {})

@@ -13,7 +13,7 @@ from torch import Tensor
 from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 ALL_INPUTS = "*"  # among the names of requested inputs, it stands for every extra input
 _DTYPES = {
     name: getattr(torch, name)
@@ -32,6 +32,7 @@ class Targets:
     input_time: int  # the padded time dimension of the features
     extras: Mapping[str, Tensor] = field(default_factory=dict)
     label_count: float = math.nan  # the denominator of the batch's loss, which `Loss.prepare_targets` sets
+    square_norm: float = 0.0  # the sum of the squares of the usual gradient norms of the stages so far
     is_time_last: bool = False  # of the features; only the dry run reads it, so it does not travel
     collated_labels: Tensor | None = None  # see `Batch`; only metrics and the dry run read it, so it does not travel
 
@@ -57,10 +58,11 @@ class _Payload(msgspec.Struct, array_like=True):
     input_time: int
     extras: dict[str, EncodedTensor]
     label_count: float
+    square_norm: float
 
 
 _payload_decoder = msgspec.msgpack.Decoder(_Payload)
-_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor | None], float])
+_gradient_decoder = msgspec.msgpack.Decoder(tuple[float, list[EncodedTensor | None], float, float])
 
 
 def encode_tensor(tensor: Tensor, wire_dtype: torch.dtype | None = None, requires_grad: bool = False) -> EncodedTensor:
@@ -119,7 +121,9 @@ def encode_payload(
         for name, tensor in targets.extras.items()
         if name in extra_names or ALL_INPUTS in extra_names
     }
-    payload = _Payload(FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count)
+    payload = _Payload(
+        FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count, targets.square_norm
+    )
     return msgspec.msgpack.encode(payload)
 
 
@@ -144,24 +148,32 @@ def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Tar
         decode_tensor(payload.targets[0]),
         {key: decode_tensor(item) for key, item in payload.extras.items()},
     )
-    targets = Targets(labels, lengths, label_lengths, payload.input_time, extras, payload.label_count)
+    targets = Targets(
+        labels, lengths, label_lengths, payload.input_time, extras, payload.label_count, payload.square_norm
+    )
     return [decode_tensor(item, device) for item in payload.tensors], targets
 
 
 def encode_gradients(
-    loss_or_trust: float, gradients: Sequence[Tensor | None], wire_dtype: torch.dtype, count_ratio: float = 1.0
+    loss_or_trust: float,
+    gradients: Sequence[Tensor | None],
+    wire_dtype: torch.dtype,
+    count_ratio: float = 1.0,
+    square_norm: float = 0.0,
 ) -> bytes:
     """A true gradient carries the last stage's mean loss, and an interim gradient the trust of its sender.
 
-    `count_ratio` is the denominator that the last stage measured, over the batch's `label_count`.
+    `count_ratio` is the denominator that the last stage measured, over the batch's `label_count`, and
+    `square_norm` is that of its `Targets`.
     """
     encoded = [None if gradient is None else encode_tensor(gradient, wire_dtype) for gradient in gradients]
-    return msgspec.msgpack.encode((loss_or_trust, encoded, count_ratio))
+    return msgspec.msgpack.encode((loss_or_trust, encoded, count_ratio, square_norm))
 
 
-def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor | None], float]:
-    loss_or_trust, gradients, count_ratio = _gradient_decoder.decode(data)
-    return loss_or_trust, [None if item is None else decode_tensor(item, device) for item in gradients], count_ratio
+def decode_gradients(data: bytes, device: torch.device) -> tuple[float, list[Tensor | None], float, float]:
+    loss_or_trust, gradients, count_ratio, square_norm = _gradient_decoder.decode(data)
+    tensors = [None if item is None else decode_tensor(item, device) for item in gradients]
+    return loss_or_trust, tensors, count_ratio, square_norm
 
 
 def get_input_time(batch: Batch) -> int:

@@ -9,7 +9,7 @@ and custom backward functions need not be linear. The weight gradients are then 
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -60,8 +60,9 @@ from kinetic.learning.settings import TrainingSettings
 # A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
 # stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
 HEAD_SAMPLE_STEPS = 8
-# The buffers of the stage and of its head, the microbatches that they have counted, and the vectors of both in float32.
-_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview, AppliedIds | None, list[memoryview]])
+# The buffers of the stage and of its head, the microbatches that they have counted, the square of the stage's usual
+# gradient norm, and the vectors of both in float32.
+_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview, AppliedIds | None, float, list[memoryview]])
 
 
 class ForwardPass(NamedTuple):
@@ -139,6 +140,7 @@ class PytorchStage:
         self._head_buffers = ReplicaBuffers(definition.head_state, self._device, buffer_policy)
         self._has_custom_buffers = definition.fixed_state.has_custom_buffers or definition.head_state.has_custom_buffers
         self._applied: AppliedIds | None = None  # of the active weights
+        self._square_norm = 0.0  # likewise
         self._batch_microbatches = 1  # the job's last batch may have fewer
         self._is_on_host = self._device.type == "cpu"
         operations = None if self._is_on_host else DeviceOperations(self._size, self._device)
@@ -227,7 +229,7 @@ class PytorchStage:
     def backward(
         self, saved_context: PytorchSavedContext, gradient: bytes, *, accumulate: bool, is_interim: bool = False
     ) -> bytes:
-        loss_or_trust, gradients, count_ratio = boundary.decode_gradients(gradient, self._device)
+        loss_or_trust, gradients, count_ratio, square_norm = boundary.decode_gradients(gradient, self._device)
         forward_pass = saved_context.forward_pass
         if any(get_write_count(tensor) != version for tensor, version in saved_context.saved_versions):
             forward_pass = None  # a later pass has overwritten a tensor, which autograd does not check under hooks
@@ -246,15 +248,16 @@ class PytorchStage:
         outputs, row_count = get_differentiable(forward_pass.outputs), forward_pass.targets.label_count
         factor = self._get_sum_factor(saved_context.ids, count_ratio * row_count) if accumulate else None
         result, arrays = self._backpropagate(
-            forward_pass.inputs, outputs, gradients, loss_or_trust, count_ratio, factor
+            forward_pass.inputs, outputs, gradients, loss_or_trust, count_ratio, factor, square_norm
         )
+        norm_share = square_norm and self._square_norm / square_norm
         if accumulate and is_interim:
             self._sums.add_interim(saved_context.estimate, arrays, row_count, loss_or_trust)
         elif accumulate and self._head is not None:
             product = self._weights.multiply_gradients(arrays)
-            self._sums.add_feedback(saved_context.estimate, arrays, row_count, loss_or_trust, product)
+            self._sums.add_feedback(saved_context.estimate, arrays, row_count, loss_or_trust, product, norm_share)
         elif accumulate:
-            self._sums.add_update(arrays, count_ratio * row_count, loss_or_trust)
+            self._sums.add_update(arrays, count_ratio * row_count, loss_or_trust, norm_share)
             self._count_pass(saved_context.ids, self._buffers.confirm_effect(run_module, saved_context.buffer_effect))
         return result
 
@@ -263,7 +266,9 @@ class PytorchStage:
             if torch.get_num_threads() < self._thread_count:  # The setting belongs to the calling thread.
                 torch.set_num_threads(self._thread_count)
             self._write_checker.require_unchanged()
-            stage_values, head_values, self._applied, (exact_data, _) = _trailer_decoder.decode(weights.trailer)
+            stage_values, head_values, self._applied, self._square_norm, (exact_data, _) = _trailer_decoder.decode(
+                weights.trailer
+            )
             self._buffers.load_values(stage_values)
             self._head_buffers.load_values(head_values)
             self._weights.load_items(weights.items[: self._size], exact_data)
@@ -288,6 +293,7 @@ class PytorchStage:
                 batch = self._dataset.read_microbatches(ids)
             tensors, targets = convert_first_inputs(self._module, batch, self._device, pass_lengths=self._pass_lengths)
             targets = self._loss.prepare_targets(targets, self._device)
+        targets = replace(targets, square_norm=targets.square_norm + self._square_norm)
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
         seed = derive_seed(self._seed, self._index, ids.start)
@@ -330,12 +336,14 @@ class PytorchStage:
     def _backpropagate_loss(self, forward_pass: ForwardPass, loss_sum: Tensor, ids: range, accumulate: bool) -> bytes:
         row_count = forward_pass.count_ratio * forward_pass.targets.label_count
         loss, factor = loss_sum.item() / row_count, self._get_sum_factor(ids, row_count)
-        gradients = [torch.full_like(loss_sum, 1 / factor)]
+        gradients, square_norm = [torch.full_like(loss_sum, 1 / factor)], forward_pass.targets.square_norm
         result, arrays = self._backpropagate(
-            forward_pass.inputs, [loss_sum], gradients, loss, forward_pass.count_ratio, factor if accumulate else None
+            *(forward_pass.inputs, [loss_sum], gradients, loss, forward_pass.count_ratio),
+            sum_factor=factor if accumulate else None,
+            square_norm=square_norm,
         )
         if accumulate:
-            self._sums.add_update(arrays, row_count, loss)
+            self._sums.add_update(arrays, row_count, loss, square_norm and self._square_norm / square_norm)
             if self._loss.profile.uses_ctc:
                 self._record_skipped_clips(ids, forward_pass)
         return result
@@ -382,6 +390,7 @@ class PytorchStage:
         loss_or_trust: float,
         count_ratio: float,
         sum_factor: float | None,
+        square_norm: float = 0.0,
     ) -> tuple[bytes, Gradients]:
         """Return the encoded gradients of `inputs`, and the weight gradients times `sum_factor` unless that is None."""
         results = self._scaler.compute_gradients(
@@ -390,7 +399,9 @@ class PytorchStage:
         input_gradients = [None if result is None else result.to_dense() for result in results[: len(inputs)]]
         check_finite([item for item in input_gradients if item is not None], "gradient of the stage's input")
         encoded = (
-            boundary.encode_gradients(loss_or_trust, input_gradients, self._wire_dtype, count_ratio) if inputs else b""
+            boundary.encode_gradients(loss_or_trust, input_gradients, self._wire_dtype, count_ratio, square_norm)
+            if inputs
+            else b""
         )
         return encoded, self._convert_gradients(results[len(inputs) :], sum_factor or 1.0)
 
