@@ -83,3 +83,41 @@ A data directory from a backup counted as complete, and an etcd that was restore
 
 The first design had a leader fail the job when a trusted store went back, since a recovery might select the stale branch. The advice in that
 error was `kinetic recover --force`, which selects the same branch. Now the recovery starts at once, and waits if that branch is behind a step that a worker has seen.
+
+### Without a running witness
+
+Two cases remained, in which a disk still had the later commits but was late, or was present with only one more commit.
+
+| Case | Now |
+|---|---|
+| A cold start on a memory snapshot of etcd | A worker gets its epoch only once a commit record changes, a worker with that epoch answers, or the disks confirm the store. After about 2 F it starts a recovery. |
+| A volume snapshot, a store that lacks commits, and a silent holder | A disk is *current* only if its worker has run since it caught up. While any disk is silent, the others that are not current count as missing. |
+| A memory snapshot under a leader that has made no commit since | It compares the revision of its record, which every heartbeat raises. |
+
+A worker restarts for a recovery, so it passes "current" to its successor through its disk, with a random id from its supervisor's memory.
+A mark without that id would be restored by a snapshot that was taken during an earlier recovery.
+
+**What no protocol can detect.** Let history A end at time t with a power failure that destroys the domains S. In history B, snapshots of the store and of
+all other machines are taken at t, the job continues with copies in S, and then the snapshots are restored while S is late. Every message and file is the same in both
+until S returns, which has no deadline. So a job either waits for an operator in A or loses commits in B. The same holds if the other machines were off or paused from t on,
+instead of restored. If S is empty, waiting cannot help. For the rest, the line is drawn at the failures that P1 promises to survive:
+
+| The store agrees with every disk that answers, and | Result |
+|---|---|
+| A worker has run since t | It continues, whatever S is. Otherwise each election would need all but D - 1 of the job's disks, and a burst of preemptions would stop the job. |
+| No worker has, and S has fewer than D domains | It continues. B then needs a rolled-back holder, or holders that joined after t and of which no answering disk has heard. |
+| No worker has, and S has D or more | It waits. This is the cost: such a start, which used to continue if one copy of each version remained, needs `--accept-loss`. |
+
+The other cost is a recovery of an older or empty store with one dead machine and Q - 1 that were down when the store failed. It waits too.
+
+| Option | Why not |
+|---|---|
+| Q instead of D at a cold start | Q is 1 for 3 machines with D = 3, and after SIGTERM to all. A power failure with one lost disk would need the operator. |
+| Distrust every restarted disk even if the store agrees | The same, for any job whose etcd shares the power failure. |
+| Recover at every cold start, as on one machine | A finished job could not be exported from fewer than D domains, and a job of one worker would recover at each crash. |
+| Ask only the holders that the store lists | A later commit need not use any of them. |
+| Compare etcd's uptime with the worker's clock | It depends on what a hypervisor does to the guest's clocks, and misses old keys in a running etcd. |
+| Let a worker without an epoch pass every handshake | A link of an old epoch could outlast the recovery. The inspection dials as a client instead. |
+
+A cold start's recovery that misses Q or more domains still intersects every later one. It fences all but D - 1 domains of the store's active and pending roster together,
+and a later recovery hears at least D domains of the roster that it finds.

@@ -187,11 +187,30 @@ def test_former_spare_and_dead_follower_do_not_delay_a_recovery(create_cluster_j
     spare.kill_group()
     snapshot = etcd.save_data(tmp_path / "snapshot")
     saved_records = job.wait_for_progress()
-    kill_machines(machines, [leader_name, min(machines.keys() - {leader_name})])
+    kill_machines(machines, [min(machines.keys() - {leader_name})])
     etcd.replace_data(snapshot)
-    job.start_worker(leader_name)
     job.wait_for_commit_records(lambda records: records[0].commit.id.term > records[0].epoch > saved_records[0].term)
     job.assert_audit_passes()
+
+
+def test_cold_start_does_not_trust_old_records_in_a_running_etcd(create_cluster_job):
+    """Bug 501. Only the late machines have the later commits, and the other two are too few to confirm the store."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    workers, store, key = job.run.read_workers(), job.run.store, get_commit_record_key(0)
+    with stop_processes([worker.pid for worker in workers.values()]):
+        old_value, old_record = store.get_records([key])[key].value, job.run.read_commit_records()[0]
+        early_ids = old_record.leader.worker_id, min(workers.keys() - old_record.commit.locations)
+        kill_machines(machines, early_names := [workers[worker_id].member.host for worker_id in early_ids])
+    saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > old_record.term)
+    kill_machines(machines, late_names := sorted(machines))
+    wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
+    start_machines(job, early_names)
+    expected = tuple(f"failure domain {name} has a disk that has not reported" for name in late_names)
+    assert wait_for_risks(job).risks == expected
+    start_machines(job, late_names)
+    assert_job_continues(job, saved_records)
 
 
 def test_accepted_loss_continues_from_the_newest_remaining_versions(create_cluster_job, etcd):

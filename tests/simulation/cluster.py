@@ -46,6 +46,7 @@ class Machine:
     disk_slow_until: float = 0.0
     read_seconds: float = 0.002
     clock_rate: float = 1.0
+    start_id: str = "0"  # of its supervisor
     has_taken_slot: bool = False  # from the earlier machines with its stage and slot
     sending: dict = field(default_factory=dict)  # the link ends with a large transfer from this machine
     receiving: dict = field(default_factory=dict)
@@ -132,6 +133,7 @@ class Cluster:
 
     def stop_process(self, machine, *, is_power_loss):
         """A killed process resets its connections and its port refuses new ones. A power loss is silent."""
+        machine.start_id = str(int(machine.start_id) + 1)
         if not (process := machine.process):
             return
         self.print_trace(process.address, "loses power" if is_power_loss else "is killed")

@@ -150,7 +150,7 @@ class Disk:
         self.worker_id, self.host = worker_id, host
         self.files = {}  # version files by (stage, commit id)
         self.state = DiskState()
-        self.is_full = False
+        self.is_full, self.is_new = False, True
 
     def write_version(self, request, data):
         """Store the version, and return the keys of the files that this deletes."""

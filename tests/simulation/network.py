@@ -43,6 +43,8 @@ def _ignore_event(*_):
 class LinkEnd:
     """Implements `Link`. Heartbeats are not events: `Network.refresh_links` derives whether they would arrive."""
 
+    is_client = False  # Its handshake compares no epochs.
+
     def __init__(self, network, process, remote_address):
         self._network, self._scheduler = network, network.scheduler
         self.process, self.remote_address = process, remote_address
@@ -105,7 +107,8 @@ class LinkEnd:
         network, address = self._network, self.process.address
         is_blocked = network.is_blocked(self.remote_address, address)
         if not self.peer and not is_blocked and not network.is_blocked(address, self.remote_address):
-            if (remote := network.processes.get(self.remote_address)) and remote.epoch == self.process.epoch:
+            remote = network.processes.get(self.remote_address)
+            if remote and (self.is_client or remote.epoch == self.process.epoch):
                 self.peer = LinkEnd(network, remote, address)
                 self.peer.peer, self.peer.on_message = self, self.peer._accept_link
                 self._arrival_time = self._scheduler.now + 2 * network.draw_latency()
@@ -227,8 +230,9 @@ class Network:
     def is_blocked(self, sender, receiver):
         return sender != receiver and any(is_blocked(sender, receiver) for is_blocked in self.partitions)
 
-    def open_link(self, process, address):
+    def open_link(self, process, address, *, is_client=False):
         end = LinkEnd(self, process, address)
+        end.is_client = is_client
         end.refresh_state()
         return end
 

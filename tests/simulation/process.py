@@ -11,6 +11,7 @@ from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, Proces
 from kinetic.protocol.recovery.coordinator import Coordinator
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
+from kinetic.protocol.roster import ROSTER_KEY
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.group import NodeGroup
 from kinetic.protocol.standby.placement import Placement, place_spare_standbys, place_standbys
@@ -95,6 +96,8 @@ class Process:
         self._scenario = scenario = cluster.scenario
         self._random = cluster.random
         self.address, self.disk = machine.address, machine.disk
+        self.is_current = self.disk.is_new or self.disk.state.start_id == machine.start_id
+        self.disk.is_new = False
         self.is_alive = self._can_start_pass = True
         self.is_paused = self.is_blocked = self._is_scheduled = self._is_tick_queued = False
         self._paused_until = self.blocked_until = 0.0
@@ -118,18 +121,26 @@ class Process:
 
     def join_job(self):
         server = self._register_worker()
-        if server.state and server.serves_epoch(server.state.epoch):
+        has_roster = self.disk.state.roster is not None
+        if (
+            server.state
+            and server.serves_epoch(server.state.epoch)
+            and not (has_roster or ROSTER_KEY in server.records)
+        ):
             self._start_node(server.state.epoch)
         else:
             host, has_checkpoint = RecoveryHost(self._cluster, self), self._cluster.checkpoint is not None
-            coordinator = Coordinator(self._cluster.plan, host, self.address, has_checkpoint=has_checkpoint)
+            flags = {"has_checkpoint": has_checkpoint, "has_roster": has_roster}
+            coordinator = Coordinator(self._cluster.plan, host, self.address, **flags)
             Procedure(coordinator.await_epoch(), self._start_node)
 
     def restart(self):
         saved_steps = {host.stage: host.node.context.witness.progress.step for host in self.hosts}
-        if not self.disk.is_full:
-            self.disk.state = self.disk.state.add_saved_steps(self.epoch, saved_steps)
+        start_id = self.machine.start_id
+        if not self.disk.is_full and self.epoch is not None:
+            self.disk.state = self.disk.state.add_saved_steps(self.epoch, saved_steps, start_id * self.is_current)
         self._cluster.stop_process(self.machine, is_power_loss=False)
+        self.machine.start_id = start_id  # Its supervisor keeps running.
         self.scheduler.call_later(0.2 * self._random.random(), self._cluster.start_process, self.machine)
 
     def _register_worker(self):
@@ -298,9 +309,11 @@ class Process:
 
     def _catch_up_disk(self):
         server, disk = self._cluster.store.get_server(self.address), self.disk
-        if server.serves_epoch(self.epoch) and has_listed_versions(disk.worker_id, disk.files, server.commit_records):
+        is_ready = server.serves_epoch(self.epoch) and ROSTER_KEY in server.records and not disk.is_full
+        if is_ready and has_listed_versions(disk.worker_id, disk.files, server.commit_records):
             record = read_roster(server)
             disk.state = disk.state.add_roster(record.pending or record.active, is_caught_up=True) or disk.state
+            self.is_current = True
 
     def _tick(self):
         if self.is_alive:
@@ -315,7 +328,7 @@ class Process:
         if (seconds := self.scheduler.now - self._sampled[0]) >= self._cluster.plan.heartbeat_seconds:
             self._utilization = min(1.0, (self.passes.busy_seconds - self._sampled[1]) / seconds)
             self._sampled = self.scheduler.now, self.passes.busy_seconds
-        if self.disk.state.is_restored and self.epoch is not None:
+        if (self.disk.state.is_restored or not self.is_current) and self.epoch is not None:
             self._catch_up_disk()
         if not self._group:
             if self._cluster.store.is_reachable(self.address):

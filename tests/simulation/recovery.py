@@ -2,6 +2,7 @@
 
 import msgspec
 
+from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
@@ -19,11 +20,8 @@ from tests.simulation.model import Violation
 class RecoveryHost:
     def __init__(self, cluster, process):
         self._cluster, self._process, files = cluster, process, process.files
-        self.copy_version, self.survey_disk, self.write_roster = (
-            files.copy_version,
-            files.survey_disk,
-            files.write_roster,
-        )
+        self.copy_version, self.write_roster = files.copy_version, files.write_roster
+        self.survey_disk, self.inspect_disk = files.survey_disk, files.inspect_disk
 
     @property
     def now(self):
@@ -61,6 +59,15 @@ class RecoveryHost:
 
 def read_roster(server):
     return msgspec.json.decode(server.records.get(ROSTER_KEY, (b"{}",))[0], type=RosterRecord)
+
+
+def decode_commit_record(records, stage):
+    value = records.get(get_commit_record_key(stage))
+    return value and msgspec.msgpack.decode(value[0], type=CommitRecord)
+
+
+def get_saved_checksum(record):
+    return record and record.commit and record.commit.sha256
 
 
 def count_quorum(roster, copy_count):
@@ -162,4 +169,15 @@ class Operator:
             for name, host in roster.hosts.items()
             if name not in disks or is_damaged(disks[name]) or disks[name].state.is_restored
         }
+        stored = self._cluster.store.records
+        has_lost_record = any(
+            get_saved_checksum(record) != get_saved_checksum(decode_commit_record(stored, stage))
+            for stage, record in self._cluster.commit_records.items()
+        )
+        if has_lost_record and not roster.hosts.keys() <= disks.keys():  # The idle disks might be snapshots.
+            lost_hosts |= {
+                machine.disk.host
+                for machine in self._cluster.machines
+                if machine.disk.worker_id in roster.hosts and not machine.process.is_current
+            }
         return len(lost_hosts) >= count_quorum(roster, self._cluster.plan.durable_copies)

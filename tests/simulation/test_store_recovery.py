@@ -89,6 +89,9 @@ def test_recovery_waits_for_any_time_and_changes_no_disk():
     assert [risk.split()[2] for risk in domain_risks] == [machine.disk.host for machine in late_machines]
     assert "a worker has seen step" in witness_risk
     cluster.start_process(late_machines[0])
+    cluster.scheduler.run_for(10)
+    assert "may be snapshots" in read_risks(cluster)[-1]  # Only the other one could show that.
+    cluster.start_process(late_machines[1])
     await_commits(cluster)
 
 

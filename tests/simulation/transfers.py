@@ -57,6 +57,9 @@ class FileService:
     def survey_disk(self, address, epoch, lists_pins, on_result):
         self._call_service(address, ("serve_survey", epoch, lists_pins), on_result)
 
+    def inspect_disk(self, address, on_result):
+        self._call_service(address, ("serve_survey", 0, False), on_result, is_client=True)
+
     def serve_survey(self, epoch, lists_pins, on_result):
         disk, previous = self._process.disk, self._process.disk.state
         if disk.is_full and epoch > previous.epoch:
@@ -79,6 +82,9 @@ class FileService:
             *files,
             previous.is_restored,
             previous.saved_steps,
+            previous.ended_epoch,
+            self._process.is_current,
+            self._process.epoch,
         )
         self._call_later(self._process.machine.read_seconds, on_result, report)
 
@@ -143,7 +149,7 @@ class FileService:
         self._cluster.checkers.durability.record_write(disk, request, data, disk.write_version(request, data))
         on_result(CopyResult(disk.worker_id, disk.host))
 
-    def _call_service(self, address, message, on_reply):
+    def _call_service(self, address, message, on_reply, **options):
         """`on_reply` gets None if the link closes first."""
         if address == self._process.address:
             getattr(self, message[0])(*message[1:], on_reply)
@@ -153,7 +159,7 @@ class FileService:
             link.close()
             on_reply(reply.value)
 
-        link = self._process.open_link(address)
+        link = self._cluster.network.open_link(self._process, address, **options)
         link.on_message, link.on_close = handle_message, partial(on_reply, None)
         link.send(message)
 

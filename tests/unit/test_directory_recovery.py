@@ -283,6 +283,22 @@ def test_restored_directory_catches_up_with_a_running_store(run):
     assert not report.is_restored and report.roster == roster
 
 
+def test_disk_stays_current_only_across_a_restart_by_the_same_supervisor(run):
+    def open_disk(start_id):
+        return Disk(run.get_directory("a"), "a", NAMES["a"], 1 << 20, start_id)
+
+    run.write_record(0, commit := run.write_version(0, (1, 1), 10, "ab"))
+    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(1, Roster(0, 2, NAMES))))
+    disk = open_disk("first")
+    assert not disk.create_report(0).is_current
+    check_disk(disk, run.store, run.job.plan)
+    disk.record_saved_steps(0, {})
+    assert open_disk("first").create_report(0).is_current and not open_disk("second").create_report(0).is_current
+    disk.get_version_path(0, commit.id).unlink()  # The volume is rolled back under the running process.
+    disk.record_saved_steps(0, {})
+    assert not open_disk("first").create_report(0).is_current
+
+
 def test_disk_notices_a_trusted_store_that_lacks_an_acknowledged_commit(run):
     run.write_record(0, run.write_version(0, (1, 1), 10, "ab"))
     run.write_version(0, (1, 2), 20, "cd")

@@ -35,8 +35,8 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 class SocketLink(asyncio.BufferedProtocol):
     _handshake: Handshake
 
-    def __init__(self, network: "Network", dialed_address: str | None = None) -> None:
-        self._network = network
+    def __init__(self, network: "Network", dialed_address: str | None = None, *, is_client: bool = False) -> None:
+        self._network, self._is_client = network, is_client
         self.on_message: Callable[[Any], None] = ignore_event
         self.on_close: Callable[[], None] = ignore_event
         self.on_event = network.on_event  # follows the two callbacks above
@@ -236,7 +236,9 @@ class SocketLink(asyncio.BufferedProtocol):
         if self.is_closed or not acceptor_address or transport.is_closing():
             self.abort("the connection closed before the handshake")
             return
-        self._handshake = self._network.create_handshake(format_address(*acceptor_address[:2]), self._is_dialer)
+        self._handshake = self._network.create_handshake(
+            format_address(*acceptor_address[:2]), self._is_dialer, self._is_client
+        )
         if not self._is_dialer:
             self._peer_name = (transport.get_extra_info("peername") or [self._peer_name])[0]
             self.on_message = lambda message: self._network.route_link(self, message)

@@ -57,6 +57,7 @@ class Network:
             if field in _PAYLOAD_FIELDS
         }
         self._run_id, self._resume_id, self._secret, self._tls = run_id, resume_id, secret, tls
+        self.epoch: int | None = None
         self.failure_timeout_seconds = failure_timeout_seconds
         self.tick_seconds = failure_timeout_seconds / TICKS_PER_TIMEOUT
         self._on_link, self.on_event, self.on_error = on_link, on_event, on_error
@@ -90,13 +91,16 @@ class Network:
 
     def set_epoch(self, epoch: int | None) -> None:
         """From now on, open and accept links only with clients and with workers of the same `epoch`. None ends that."""
-        self._resume_id = self._resume_id.partition("/")[0] + ("" if epoch is None else f"/{epoch}")
+        self.epoch = epoch
 
-    def open_link(self, address: str) -> SocketLink:
-        """Return a link that accepts messages at once. If it cannot be established, it closes."""
+    def open_link(self, address: str, *, is_client: bool = False) -> SocketLink:
+        """Return a link that accepts messages at once. If it cannot be established, it closes.
+
+        With `is_client`, the handshake compares neither the resume ids nor the epochs.
+        """
         if self._listener and address == self.address:  # behind address translation, only other machines can dial that
             address = self._listener.bound_address
-        link = SocketLink(self, address)
+        link = SocketLink(self, address, is_client=is_client)
         if self.add_link(link):
             link.setup_task = self.loop.create_task(self._dial_link(link, address))
         return link
@@ -207,14 +211,14 @@ class Network:
         extra_seconds = _RETRANSMISSION_ROUND_TRIPS * max(0.0, round_trip_seconds - _DELAYED_ACK_SECONDS)
         return TICKS_PER_TIMEOUT * min(_TIMEOUT_FACTOR_MAX, 1 + extra_seconds / self.failure_timeout_seconds)
 
-    def create_handshake(self, acceptor_address: str, is_dialer: bool) -> Handshake:
+    def create_handshake(self, acceptor_address: str, is_dialer: bool, is_client: bool) -> Handshake:
         return Handshake(
             self._run_id,
             self._secret,
             acceptor_address,
             is_dialer=is_dialer,
-            own_address=self.address,
-            resume_id=self._resume_id,
+            own_address="" if is_client else self.address,
+            resume_id=self._resume_id + ("" if self.epoch is None else f"/{self.epoch}"),
         )
 
     def add_link(self, link: SocketLink) -> bool:

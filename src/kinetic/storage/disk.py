@@ -169,7 +169,7 @@ class DiskReader:
 class Disk(DiskReader):
     """Blocking and thread-safe. No file that has a second hard link is modified, so such a backup stays as it was."""
 
-    def __init__(self, directory: Path, worker_id: str, host: str, record_bytes: int) -> None:
+    def __init__(self, directory: Path, worker_id: str, host: str, record_bytes: int, start_id: str = "") -> None:
         super().__init__(directory)
         self.worker_id, self.host = worker_id, host
         self.space = SpaceMonitor(directory)
@@ -182,7 +182,8 @@ class Disk(DiskReader):
         self._epoch_lock = threading.Lock()  # so that no deletion of a fenced term follows the fence's report
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
-        self.state_file = DiskStateFile(directory)  # before any change of a stage's directory
+        self.state_file = DiskStateFile(directory, start_id)  # before any change of a stage's directory
+        self.state_file.is_current |= not any((directory / name).exists() for name in (IDENTITY_NAME, "versions"))
         for pattern in ("*", "records/*", "versions/*", "versions/*/*"):
             for path in directory.glob(pattern + PARTIAL_SUFFIX):
                 path.unlink()
@@ -212,16 +213,21 @@ class Disk(DiskReader):
                 "leader was replaced, or the store was rolled back"
             )
 
-    def create_report(self, epoch: int, lists_pins: bool = False) -> DiskReport:
+    def create_report(self, epoch: int, lists_pins: bool = False, *, reads_files: bool = True) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
         with self._epoch_lock:
             state, file_ids = self.state_file.raise_epoch(epoch), self.list_version_ids()
-        versions, is_damaged = read_newest_versions(file_ids, self.get_version_path), self.state_file.is_damaged
+        versions = read_newest_versions(file_ids, self.get_version_path) if reads_files else []
         pins = read_pins(file_ids, self.get_version_path) if lists_pins else ()
-        files = is_damaged, file_ids, versions, pins
-        return DiskReport(
-            self.worker_id, self.host, state.epoch, state.roster, *files, state.is_restored, state.saved_steps
-        )
+        files = self.state_file.is_damaged, file_ids, versions, pins
+        history = state.is_restored, state.saved_steps, state.ended_epoch, self.state_file.is_current
+        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, *files, *history)
+
+    def record_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> None:
+        """Call it when `epoch` has ended. Some file systems can be rolled back under a running process."""
+        paths = [self.get_version_path(*item) for item in self.get_newest_ids().items()]
+        self.state_file.is_current &= all(map(os.path.exists, paths))
+        self.state_file.record_saved_steps(epoch, saved_steps)
 
     def write_roster(self, roster: Roster) -> str:
         """Return the worker's id."""

@@ -23,9 +23,12 @@ class DiskStateFile:
 
     No program can set a change time. So a copy of the directory gives the empty file `origin` another one than the
     state records, and a restore in place, as by `rsync -a`, leaves a stage's directory with an earlier modify time.
+
+    A snapshot of a volume restores those times too. So the disk `is_current` only once it was new or has caught up
+    in this process, or in the previous one with the same `start_id`, which is in a supervisor's memory and thus in no snapshot.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, start_id: str = "") -> None:
         self._path, self._origin_path, self._lock = directory / "roster", directory / "origin", threading.Lock()
         self.state, self.is_damaged = DiskState(), False
         try:
@@ -42,6 +45,7 @@ class DiskStateFile:
                 self._save_state(self.state)
                 for path in restored_paths:
                     os.utime(path)
+        self._start_id, self.is_current = start_id, bool(start_id) and self.state.start_id == start_id
 
     @property
     def is_restored(self) -> bool:
@@ -66,10 +70,11 @@ class DiskStateFile:
                 raise OSError(f"the roster has epoch {roster.epoch}, but a recovery has set {self.state.epoch}")
             self.is_damaged = False
             self._write_state(state)
+            self.is_current |= is_caught_up
 
     def record_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> None:
         with self._lock, suppress(OSError):  # A full disk must not keep its worker from the recovery.
-            self._write_state(self.state.add_saved_steps(epoch, saved_steps))
+            self._write_state(self.state.add_saved_steps(epoch, saved_steps, self._start_id if self.is_current else ""))
 
     def _read_origin_time(self) -> int:
         return self._origin_path.stat().st_ctime_ns if self._origin_path.exists() else 0

@@ -58,6 +58,7 @@ class VersionsChecked(_Message):
 class SurveyDisk(_Message):
     epoch: int
     lists_pins: bool
+    reads_files: bool = True
 
 
 class DiskSurveyed(_Message):

@@ -13,6 +13,8 @@ from io import FileIO
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
+from msgspec.structs import replace
+
 from kinetic.interfaces import Tensors
 from kinetic.network.links import SocketLink
 from kinetic.network.network import Network
@@ -154,6 +156,15 @@ class VersionService:
     async def survey_disk(self, address: str, epoch: int, lists_pins: bool) -> DiskReport | None:
         with suppress(TransferError), open_channel(self._network, address) as channel:
             channel.send(transfer.SurveyDisk(epoch, lists_pins))
+            return (await channel.receive(transfer.DiskSurveyed)).report
+        return None
+
+    async def inspect_disk(self, address: str) -> DiskReport | None:
+        with (
+            suppress(TransferError),
+            Channel(self._network, self._network.open_link(address, is_client=True)) as channel,
+        ):
+            channel.send(transfer.SurveyDisk(0, False, reads_files=False))
             return (await channel.receive(transfer.DiskSurveyed)).report
         return None
 
@@ -309,8 +320,9 @@ class VersionService:
         elif isinstance(message, transfer.CheckVersions):
             channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
         elif isinstance(message, transfer.SurveyDisk):
-            report = await self._call_disk(self._disk.create_report, message.epoch, message.lists_pins)
-            channel.send(transfer.DiskSurveyed(report))
+            create_report = partial(self._disk.create_report, reads_files=message.reads_files)
+            report = await self._call_disk(create_report, message.epoch, message.lists_pins)
+            channel.send(transfer.DiskSurveyed(replace(report, served_epoch=self._network.epoch)))
         elif isinstance(message, transfer.WriteRoster):
             channel.send(transfer.RosterWritten(await self._call_disk(self._disk.write_roster, message.roster)))
         elif isinstance(message, transfer.OpenVersion):

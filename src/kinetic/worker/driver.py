@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -66,7 +67,8 @@ class Driver(ServiceHost):
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._deliver_event, self._handle_error)
         self.start_background_task(check_disk_periodically(disk, store, job.plan, self._handle_error))
-        self._space, self._state_file = disk.space, disk.state_file
+        self._space, self._disk = disk.space, disk
+        store.on_recovery = partial(disk.record_saved_steps, saved_steps={})
         self._tasks.add(self._loop.create_task(disk.space.measure_periodically(job.plan.heartbeat_seconds)))
         # A brief stage's jobs wait here and run between polls, since waking a thread would cost a tenth of a pass.
         self._passes: deque[job_thread.Job] = deque()
@@ -85,7 +87,7 @@ class Driver(ServiceHost):
             step_thread = JobThread(STEP_QUEUE, self._meter, self._activity, self._deliver_event, self._handle_error)
             self._step_thread, self._submit_step = step_thread, step_thread.submit_job
         self.group, self._is_brief = group, is_brief
-        self._store.on_recovery = lambda epoch: self._state_file.record_saved_steps(
+        self._store.on_recovery = lambda epoch: self._disk.record_saved_steps(
             epoch, {node.context.stage: node.context.witness.progress.step for node in group.nodes}
         )
         self._handle_tick()

@@ -5,6 +5,7 @@ import gc
 import itertools
 import logging
 import os
+import secrets
 import signal
 import time
 import traceback
@@ -17,7 +18,7 @@ from typing import TypeVar
 
 import msgspec
 import uvloop
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from kinetic.backends.probe_record import ModelChangedError
@@ -93,6 +94,7 @@ class WorkerSpec(Struct, frozen=True):
     can_train: bool = True  # if not, it claims no slot, has no standby, and only serves its disk
     is_leaving: bool = False  # its machine has had SIGTERM, so it only moves its copies
     started_at: float = 0.0  # the monotonic time at which the supervisor started or restarted this worker
+    start_id: str = field(default_factory=lambda: secrets.token_hex(8))  # a supervisor's restarts keep it
 
 
 def run_worker(access: Access, job: Job, spec: WorkerSpec, activity: Activity) -> ExitCode:
@@ -130,7 +132,9 @@ class Worker:
 
     async def run(self) -> ExitCode:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
-        disk = Disk(self._opened_directory, self._identity.worker_id, self._spec.host, record_bytes)
+        disk = Disk(
+            self._opened_directory, self._identity.worker_id, self._spec.host, record_bytes, self._spec.start_id
+        )
         driver = Driver(self._access, self._job, self._store, disk, self._activity)
         driver.versions.is_leading = lambda: bool(driver.group and any(node.leader for node in driver.group.nodes))
         await self._open_port(driver)
@@ -212,7 +216,7 @@ class Worker:
             f"of the other; {remedy}"
         )
 
-    async def _await_epoch(self, driver: Driver) -> int:
+    async def _await_epoch(self, driver: Driver, disk: Disk) -> int:
         """Serve only the disk until the store needs no recovery."""
 
         async def register_for_recovery() -> None:
@@ -223,8 +227,11 @@ class Worker:
                     raise JobEndedError(control)
 
         await self._call_store(partial(save_job_copy, self._store, self._opened_directory))
+        flags = {"is_verified": bool(self._access.run_directory), "has_roster": bool(disk.state_file.state.roster)}
+        if flags["has_roster"] and not flags["is_verified"]:  # `verify_store` needs the disk's present address.
+            await self._register_worker(driver)
         epoch = await await_epoch(
-            self._job, self._store, driver.versions, driver.network.address, register_for_recovery
+            self._job, self._store, driver.versions, driver.network.address, register_for_recovery, **flags
         )
         self._set_epoch(driver, epoch)
         return epoch
@@ -243,7 +250,7 @@ class Worker:
 
     async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
         try:
-            epoch = await self._await_epoch(driver)
+            epoch = await self._await_epoch(driver, disk)
         except JobEndedError as error:
             return _get_exit_code(error.control) or ExitCode.STOPPED
         if disk.epoch > epoch:
@@ -511,7 +518,7 @@ class Worker:
         """Get the store's epoch, which may take a recovery, and release the slot of this worker's earlier process."""
 
         async def rejoin_job() -> None:
-            if await self._await_epoch(driver) < disk.epoch:
+            if await self._await_epoch(driver, disk) < disk.epoch:
                 raise self._create_epoch_error()
             await self._register_worker(driver)
             await self._call_store(partial(self._slot_finder.announce_exit, is_released=True))

@@ -32,6 +32,9 @@ class _WorkerHost(ThreadedHost):
     ) -> None:
         self._call_disk(self._versions.survey_disk(address, epoch, lists_pins), on_result)
 
+    def inspect_disk(self, address: str, on_result: Callable[[DiskReport | None], None]) -> None:
+        self._call_disk(self._versions.inspect_disk(address), on_result)
+
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
         self._call_disk(self._versions.write_roster(address, roster), on_result)
 
@@ -43,12 +46,20 @@ class _WorkerHost(ThreadedHost):
 
 
 async def await_epoch(
-    job: Job, store: FencedStore, versions: VersionService, address: str, on_wait: Callable[[], Awaitable[None]]
+    job: Job,
+    store: FencedStore,
+    versions: VersionService,
+    address: str,
+    on_wait: Callable[[], Awaitable[None]],
+    **flags: bool,
 ) -> int:
-    """Take part in a recovery if the store needs one. Meanwhile `on_wait` is called periodically, and may raise."""
+    """Take part in a recovery if the store needs one. Meanwhile `on_wait` is called periodically, and may raise.
+
+    `flags` are those of `Coordinator`.
+    """
     host = _WorkerHost(store, versions)
     name = f"process {os.getpid()} of {address}"
-    coordinator = Coordinator(job.plan, host, name, has_checkpoint=bool(job.checkpoint_path))
+    coordinator = Coordinator(job.plan, host, name, has_checkpoint=bool(job.checkpoint_path), **flags)
     result = asyncio.create_task(asyncio.to_thread(host.run_procedure, coordinator.await_epoch()))
     try:
         while not result.done():

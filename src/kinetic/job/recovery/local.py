@@ -73,6 +73,9 @@ class _DirectoryHost(ThreadedHost):
 
         self._call_disk(create_report, on_result)
 
+    def inspect_disk(self, address: str, on_result: Callable[[DiskReport | None], None]) -> None:
+        self.survey_disk(address, 0, False, on_result)
+
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
         self._call_disk(partial(self._disks[address].write_roster, roster), on_result)
 

@@ -31,18 +31,19 @@ def read_commit_records(store: FencedStore, stages: list[int]) -> dict[int, Comm
 
 
 def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
-    """Require the commits that `disk` proves acknowledged, prune its idle stages, and end its `is_restored` state.
+    """Require the commits that `disk` proves acknowledged, prune its idle stages, and mark it as caught up.
 
     A stage that has written within a failure timeout is skipped, since its commits check and delete its files.
     """
     expected = {stage: disk.get_acknowledged_id(stage) for stage in disk.list_idle_stages(plan.failure_timeout_seconds)}
-    records = read_commit_records(store, list(range(plan.stage_count) if disk.state_file.is_restored else expected))
+    is_behind = disk.state_file.is_restored or not disk.state_file.is_current
+    records = read_commit_records(store, list(range(plan.stage_count) if is_behind else expected))
     for stage, commit_id in expected.items():
         if commit_id > (records[stage].commit_id if stage in records else NO_COMMIT_ID):
             raise StoreRollbackError(f"the store lacks commit {commit_id.term}-{commit_id.number} of stage {stage}")
     for stage in expected.keys() & records.keys():
         disk.delete_unlisted_files(stage, records[stage])
-    is_due = disk.state_file.is_restored and has_listed_versions(disk.worker_id, disk.list_version_ids(), records)
+    is_due = is_behind and has_listed_versions(disk.worker_id, disk.list_version_ids(), records)
     if is_due and (stored := store.get_records([ROSTER_KEY]).get(ROSTER_KEY)):
         record = msgspec.json.decode(stored.value, type=RosterRecord)
         disk.state_file.write_roster(record.pending or record.active, is_caught_up=True)

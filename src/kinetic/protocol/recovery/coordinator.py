@@ -34,18 +34,17 @@ from kinetic.protocol.procedures import (
 from kinetic.protocol.records import (
     TERM_MAX,
     UNCOMMITTED_TERMS_MAX,
-    WORKER_PREFIX,
     Commit,
     CommitId,
     CommitRecord,
     Member,
     RecordBlock,
     Roster,
-    WorkerRecord,
     get_commit_record_key,
 )
+from kinetic.protocol.recovery.cold_start import verify_store
 from kinetic.protocol.recovery.common_cut import set_common_cut
-from kinetic.protocol.recovery.selection import Selection, select_versions
+from kinetic.protocol.recovery.selection import Selection, continues_record, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -57,6 +56,7 @@ from kinetic.protocol.recovery.state import (
     RecoveryStatus,
     decode_state,
     decode_status,
+    list_workers,
 )
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, count_domains
 from kinetic.protocol.version_format import encode_block
@@ -78,9 +78,21 @@ class _Survey(NamedTuple):
 
 class Coordinator:
     def __init__(
-        self, plan: Plan, host: RecoveryHost, name: str, *, has_checkpoint: bool, is_exclusive: bool = False
+        self,
+        plan: Plan,
+        host: RecoveryHost,
+        name: str,
+        *,
+        has_checkpoint: bool,
+        is_exclusive: bool = False,
+        is_verified: bool = False,
+        has_roster: bool = False,
     ) -> None:
-        """`name` identifies this process. See `select_versions` for the flags."""
+        """`name` identifies this process. See `select_versions` and `verify_store` for the flags.
+
+        With `is_verified`, a launcher has just rebuilt the store.
+        """
+        self._is_verified, self._has_roster = is_verified, has_roster
         self._plan, self._host, self._name = plan, host, name
         self._select_versions = partial(select_versions, plan, is_exclusive=is_exclusive, has_checkpoint=has_checkpoint)
         self._is_exclusive = is_exclusive
@@ -108,10 +120,11 @@ class Coordinator:
             seconds = _SLOW_ATTEMPT_TIMEOUTS * plan.failure_timeout_seconds if is_slow else period_seconds
             await await_call(partial(self._host.call_later, seconds))
 
-    async def start_recovery(self, state: RecoveryState, revision: int) -> None:
+    async def start_recovery(self, state: RecoveryState, revision: int, *, is_cold_start: bool = False) -> None:
         """The trust follows the new name, so that an earlier coordinator never continues in a restored store."""
-        state = replace(state, coordinator=f"{self._name} at {self._host.now}")
-        await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state))
+        state = RecoveryState(state.epoch, f"{self._name} at {self._host.now}", is_cold_start)
+        guards = [TRUSTED_PROCESS] * is_cold_start
+        await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state), guards)
         self._state, self.status = state, RecoveryStatus(state.coordinator)
         if not await await_call(partial(self._host.add_trust, [state.guard])):
             raise StepError("the store did not answer")
@@ -149,9 +162,17 @@ class Coordinator:
         if is_trusted and not state.coordinator:
             if not revision:
                 await swap_record(self._host, STATE_KEY, 0, msgspec.json.encode(state), [TRUSTED_PROCESS])
-            elif decode_state(await read_records(self._host, [STATE_KEY]))[0] != state:
-                return None  # The trust is that of a recovery which has begun since the first read.
-            return state.epoch
+                return None
+            is_verified = self._is_verified or await verify_store(
+                self._plan, self._host, state.epoch, has_roster=self._has_roster
+            )
+            if decode_state(await read_records(self._host, [STATE_KEY]))[0] != state:
+                return None  # The trust may be that of a recovery which has begun since the first read.
+            if is_verified:
+                return state.epoch
+            self._host.log_event("no worker is running, so this one rebuilds the store from the disks")
+            await self.start_recovery(state, revision, is_cold_start=True)
+            return None
         is_own = self._state is not None and self._state.coordinator == state.coordinator
         if is_own and is_trusted:
             self._state = state
@@ -162,7 +183,7 @@ class Coordinator:
             self._host.log_event(
                 "the store may have lost records, so this worker rebuilds it from the disks", "warning"
             )
-            await self.start_recovery(state, revision)
+            await self.start_recovery(state, revision, is_cold_start=state.is_cold_start and is_trusted)
         return None
 
     def _is_coordinator_silent(self, records: Records) -> bool:
@@ -194,10 +215,7 @@ class Coordinator:
 
     async def _survey_disks(self, epoch: int, accepted_risks: Sequence[str]) -> _Survey | None:
         """Return None unless the recovery may continue. An `epoch` of 0 fences no disk."""
-        workers: Records | None = await await_call(partial(self._host.list_records, WORKER_PREFIX))
-        if workers is None:
-            raise StepError("the store did not answer")
-        members = [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in workers.values()]
+        members = await list_workers(self._host)
         keys = {get_commit_record_key(stage): stage for stage in range(self._plan.stage_count)}
         records = await read_records(self._host, [ROSTER_KEY, *keys])
         stored = {
@@ -213,7 +231,9 @@ class Coordinator:
             for address in addresses.values()
             if (report := answers[address]) and (not epoch or report.epoch < epoch)
         }
-        selection = self._select_versions(list(reports.values()), stored, _get_stored_roster(records, stored, members))
+        roster = _get_stored_roster(records, stored, members)
+        is_cold_start = self._state is not None and self._state.is_cold_start
+        selection = self._select_versions(list(reports.values()), stored, roster, is_cold_start=is_cold_start)
         steps = (version.state.step if version else None for version in map(selection.versions.get, keys.values()))
         self._set_status(RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps)))
         if selection.obstacles or not set(selection.risks) <= set(accepted_risks):
@@ -308,16 +328,15 @@ class Coordinator:
         return replace(version, id=commit_id, locations=tuple(copies.values()))
 
 
-def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> Roster:
+def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> RosterRecord:
     """Only a job from before format version 5 has commits without a roster. Its disks are those that they name."""
-    if (roster := msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord).active).hosts:
-        return roster
-    if not any(record.commit for record in stored.values()):
+    roster = msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord)
+    if roster.active.hosts or not any(record.commit for record in stored.values()):
         return roster
     hosts = {member.worker_id: member.host for member in members}
     worker_ids = [member.worker_id for item in stored.values() if not item.is_vacant for member in item.get_members()]
     worker_ids += [worker_id for item in stored.values() if item.commit for worker_id in item.commit.locations]
-    return Roster(hosts={worker_id: hosts.get(worker_id, worker_id) for worker_id in worker_ids})
+    return RosterRecord(active=Roster(hosts={worker_id: hosts.get(worker_id, worker_id) for worker_id in worker_ids}))
 
 
 def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commit | None) -> CommitRecord:
@@ -328,11 +347,8 @@ def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commi
     """
     record = survey.stored.get(stage) or CommitRecord(0, _NO_LEADER)
     version, pins = survey.selection.versions.get(stage), list[Commit]()
-    if version and record.commit:
-        successor_ids = record.commit.id._replace(number=record.commit.id.number + 1), CommitId(record.term, 1)
-        if version.sha256 == record.commit.sha256 or version.id in successor_ids:
-            for pin in record.pins:
-                if holders := [item.worker_id for item in survey.reports.values() if (stage, pin.id) in item.file_ids]:
-                    pins.append(replace(pin, locations=tuple(holders)))
+    for pin in record.pins if continues_record(version, record) else ():
+        if holders := [item.worker_id for item in survey.reports.values() if (stage, pin.id) in item.file_ids]:
+            pins.append(replace(pin, locations=tuple(holders)))
     restored_term = epoch if version and record.term < version.id.term else record.restored_term
     return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)

@@ -15,7 +15,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
-from kinetic.protocol.roster import compute_quorum
+from kinetic.protocol.roster import RosterRecord, compute_quorum, count_domains
 
 
 class Selection(NamedTuple):
@@ -31,28 +31,35 @@ def select_versions(
     plan: Plan,
     reports: Sequence[DiskReport],
     stored: Mapping[int, CommitRecord],
-    stored_roster: Roster,
+    stored_roster: RosterRecord,
     *,
+    is_cold_start: bool,
     is_exclusive: bool,
     has_checkpoint: bool,
 ) -> Selection:
-    """`stored` and `stored_roster` may be arbitrarily old, so they only ever prove that something is missing.
+    """`stored` and `stored_roster` may be arbitrarily old, so they are only one more witness beside the disks.
 
     With `is_exclusive`, no other process uses the disks, and those that have not reported are gone. `has_checkpoint`
     says that the job started from one, so that batches can be complete before a stage's first commit.
     """
     rosters = [report.roster for report in reports if report.roster]
-    roster = max(rosters, key=lambda roster: roster.id, default=stored_roster)
+    roster = max(rosters, key=lambda roster: roster.id, default=stored_roster.active)
     versions = _find_newest_versions(plan, reports, stored)
     quorum = plan.durable_copies if is_exclusive else compute_quorum(roster, plan.durable_copies)
-    risks = _describe_missing_domains(
-        roster, _trust_whole_copy(roster, reports, is_exclusive), versions, quorum, plan.durable_copies
-    )
+    store_agrees = all(continues_record(versions.get(stage), stored.get(stage)) for stage in range(plan.stage_count))
+    merged_roster = merge_rosters(stored_roster)
+    if is_cold_start and store_agrees and merged_roster.hosts and roster.id <= merged_roster.id:
+        # Nothing shows a rollback, so the job survives the same losses as a running one.
+        roster, quorum = merged_roster, plan.durable_copies
+    trusted_reports = _trust_whole_copy(roster, reports, is_exclusive)
+    risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
+    if not (risks or store_agrees or is_exclusive):
+        risks = _describe_unverified_domains(roster, trusted_reports, quorum)
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
     empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
     risks += [f"stage {stage} would start from its initial weights" for stage in empty_stages]
-    witnesses = [item for item in reports if item.saved_steps and item.roster and item.roster.epoch == roster.epoch]
+    witnesses = [item for item in reports if item.ended_epoch >= roster.epoch]
     lost_stages = []
     for stage, evidence in _find_lost_commits(plan, versions, stored, witnesses, has_checkpoint):
         if stage in versions:
@@ -67,6 +74,22 @@ def select_versions(
         accepted_cut = max((record.inexact_cut for record in stored.values()), default=0)  # by an earlier recovery
         risks += [INEXACT_RISK] if count_saved_batches_max(versions) > accepted_cut else []
     return Selection(roster, versions, quorum - 1, tuple(risks), tuple(obstacles), common)
+
+
+def merge_rosters(record: RosterRecord) -> Roster:
+    """Return the newer of the active and the pending roster, with the disks of both."""
+    active, pending = record.active, record.pending
+    return replace(pending, hosts=active.hosts | pending.hosts) if pending else active
+
+
+def continues_record(version: Commit | None, record: CommitRecord | None) -> bool:
+    """Return whether `version` is the commit of `record`, or may have been in flight when `record` was written."""
+    if not version:
+        return not (record and record.commit)
+    if not record:
+        return False
+    successor_ids = record.commit_id._replace(number=record.commit_id.number + 1), CommitId(record.term, 1)
+    return version.id in successor_ids or (record.commit is not None and version.sha256 == record.commit.sha256)
 
 
 def _find_newest_versions(
@@ -126,6 +149,19 @@ def _describe_missing_domains(
         return []
     reasons = dict.fromkeys(damaged, "has a damaged file") | reasons
     return [f"failure domain {host} {reason}" for host, reason in sorted(reasons.items())]
+
+
+def _describe_unverified_domains(roster: Roster, reports: Sequence[DiskReport], quorum: int) -> list[str]:
+    """A disk that is not `is_current` may be a snapshot of its volume. Then only a silent one has its later writes."""
+    silent_ids = roster.hosts.keys() - {report.worker_id for report in reports}
+    current_ids = {item.worker_id for item in reports if item.is_current and not (item.is_damaged or item.is_restored)}
+    if not silent_ids or count_domains(roster, roster.hosts.keys() - current_ids) < quorum:
+        return []
+    silent_hosts = sorted({roster.hosts[worker_id] for worker_id in silent_ids})
+    return [
+        *(f"failure domain {host} has a disk that has not reported" for host in silent_hosts),
+        "other disks were not in use until the store failed, so they may be snapshots that lack later steps",
+    ]
 
 
 def _find_lost_commits(

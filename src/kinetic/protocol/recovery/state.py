@@ -1,6 +1,7 @@
 """The store's records about recovery, and what a recovery needs from outside. The records are JSON, for `Guard`."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 import msgspec
@@ -9,7 +10,8 @@ from msgspec.structs import replace
 
 from kinetic.protocol.host import CopyRequest, Guard, Records, StoreHost
 from kinetic.protocol.ledger import contains_prefix, decode_ids
-from kinetic.protocol.records import NO_COMMIT_ID, CommitId, Roster, StageState
+from kinetic.protocol.procedures import StepError, await_call
+from kinetic.protocol.records import NO_COMMIT_ID, WORKER_PREFIX, CommitId, Member, Roster, StageState, WorkerRecord
 
 STATE_KEY = "recovery/state"
 STATUS_KEY = "recovery/status"
@@ -25,10 +27,11 @@ class RecoveryState(Struct, frozen=True):
 
     epoch: int = 0  # the term of the last recovery, or of its newest attempt
     coordinator: str = ""  # set while a recovery is in progress
+    is_cold_start: bool = False  # it began in a trusted store, only because no worker was running; see `cold_start`
 
     @property
     def guard(self) -> Guard:
-        return Guard(STATE_KEY, msgspec.json.encode(self)[:-1])
+        return Guard(STATE_KEY, msgspec.json.encode(self).rpartition(b',"is_cold_start"')[0])
 
 
 class RecoveryStatus(Struct, frozen=True):
@@ -46,8 +49,10 @@ class DiskState(Struct, frozen=True):
     epoch: int = 0  # the highest that it has seen
     roster: Roster | None = None  # the newest that it was sent
     is_restored: bool = False  # it is a copy that may lack later writes, and has not caught up since
-    saved_steps: dict[int, int] = {}  # by stage, what its worker knew to be saved when the roster's epoch ended
+    saved_steps: dict[int, int] = {}  # by stage, what its worker knew to be saved when `ended_epoch` ended
     origin_ns: int = 0  # see `DiskStateFile`
+    start_id: str = ""  # see `DiskStateFile`; it is set with `saved_steps`
+    ended_epoch: int = 0
 
     def raise_epoch(self, epoch: int) -> "DiskState":
         return replace(self, epoch=max(self.epoch, epoch))
@@ -57,21 +62,26 @@ class DiskState(Struct, frozen=True):
         if roster.epoch < self.epoch:
             return None
         previous = self.roster or roster
-        is_new_epoch = previous.epoch < roster.epoch
-        is_caught_up |= is_new_epoch and roster.id == (self.epoch, 0)  # It has taken part in that recovery.
+        is_new_epoch = self.ended_epoch < roster.epoch
+        is_caught_up |= previous.epoch < roster.epoch and roster.id == (
+            self.epoch,
+            0,
+        )  # It has taken part in that recovery.
         return replace(
             self,
             epoch=roster.epoch,
             roster=previous if previous.id > roster.id else roster,
             is_restored=self.is_restored and not is_caught_up,
             saved_steps={} if is_new_epoch else self.saved_steps,
+            start_id="" if is_new_epoch else self.start_id,
         )
 
-    def add_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> "DiskState":
-        """Only the roster's `epoch` counts, since a later recovery may have accepted the loss of those steps."""
-        if not (self.roster and self.roster.epoch == epoch):
+    def add_saved_steps(self, epoch: int, saved_steps: dict[int, int], start_id: str) -> "DiskState":
+        """Only the newest `epoch` counts, since a later recovery may have accepted the loss of those steps."""
+        if self.roster and self.roster.epoch > epoch:
             return self
-        return replace(self, saved_steps=self.saved_steps | saved_steps)
+        saved_steps = self.saved_steps | saved_steps if epoch == self.ended_epoch else saved_steps
+        return replace(self, saved_steps=saved_steps, start_id=start_id, ended_epoch=epoch)
 
     def is_fenced(self, request: CopyRequest) -> bool:
         """A disk also asks this after the write. So a file is either in its next report, or never acknowledged."""
@@ -101,8 +111,11 @@ class DiskReport(Struct, frozen=True, array_like=True):
     file_ids: list[tuple[int, CommitId]]  # the stage and id of every version file
     versions: list[VersionFile]  # each stage's readable files, down to the newest that is verified
     pins: tuple[VersionFile, ...] = ()  # with `lists_pins`, every file that `can_be_pin`
-    is_restored: bool = False  # see `DiskState` for these two
+    is_restored: bool = False  # see `DiskState` for these three
     saved_steps: dict[int, int] = {}
+    ended_epoch: int = 0
+    is_current: bool = False  # its worker has run since it caught up, so it is no snapshot of a volume
+    served_epoch: int | None = None  # the epoch in which its worker is running
 
 
 class RecoveryHost(StoreHost, Protocol):
@@ -123,6 +136,16 @@ class RecoveryHost(StoreHost, Protocol):
 
         With `lists_pins`, it reads all of its version files instead of the newest.
         """
+
+    def inspect_disk(self, address: str, on_result: Callable[[DiskReport | None], None]) -> None:
+        """Get a report without `versions`, which reads no version file, from a worker of any epoch."""
+
+
+async def list_workers(host: RecoveryHost) -> list[Member]:
+    records: Records | None = await await_call(partial(host.list_records, WORKER_PREFIX))
+    if records is None:
+        raise StepError("the store did not answer")
+    return [msgspec.msgpack.decode(value, type=WorkerRecord).member for value, _ in records.values()]
 
 
 def decode_state(records: Records) -> tuple[RecoveryState, int]:

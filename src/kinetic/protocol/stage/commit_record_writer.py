@@ -32,6 +32,7 @@ class CommitRecordWriter:
         self.confirmed = self.proposed = commit_record  # the newest that is known to be in the store, and the next
         self._stored = commit_record  # the store's record at `_revision`
         self._revision: int | None = revision
+        self._confirmed_revision = revision
         self._is_busy = self.is_fenced = False
         self.has_removed_disk = False  # it is fenced because a disk of its newest commit has left the roster
         self.swapped_at = float("-inf")
@@ -64,7 +65,7 @@ class CommitRecordWriter:
                 self.swapped_at = float("-inf")
             else:
                 previous, self.confirmed, self._silent_ticks = self.confirmed, commit_record, 0
-                self._stored = commit_record
+                self._stored, self._confirmed_revision = commit_record, revision
                 if commit_record.commit:
                     self._witness.record_progress(commit_record.term, commit_record.commit.state.step)
                 if commit_record.commit is not previous.commit and not self.is_fenced:
@@ -83,7 +84,8 @@ class CommitRecordWriter:
             return
         value, self._revision = records.get(self._key, (None, 0))
         stored = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
-        if not stored or stored.term < self.confirmed.term or stored.commit_id < self.confirmed.commit_id:
+        is_older = self._revision < self._confirmed_revision
+        if is_older or not stored or stored.term < self.confirmed.term or stored.commit_id < self.confirmed.commit_id:
             raise StoreRollbackError(
                 f"the store lacks the acknowledged record {self._key} of term {self.confirmed.term}"
             )
