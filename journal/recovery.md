@@ -90,7 +90,7 @@ Two cases remained, in which a disk still had the later commits but was late, or
 
 | Case | Now |
 |---|---|
-| A cold start on a memory snapshot of etcd | A worker gets its epoch only once a commit record changes, a worker with that epoch answers, or the disks confirm the store. After about 2 F it starts a recovery. |
+| A cold start on a memory snapshot of etcd | A worker gets its epoch only once a commit record changes, a worker with that epoch answers, or the disks confirm the store. After about 2 F it starts a recovery, which ends without a fence if the disks then confirm the store. |
 | A volume snapshot, a store that lacks commits, and a silent holder | A disk is *current* only if its worker has run since it caught up. While any disk is silent, the others that are not current count as missing. |
 | A memory snapshot under a leader that has made no commit since | It compares the revision of its record, which every heartbeat raises. |
 
@@ -114,7 +114,7 @@ The other cost is a recovery of an older or empty store with one dead machine an
 |---|---|
 | Q instead of D at a cold start | Q is 1 for 3 machines with D = 3, and after SIGTERM to all. A power failure with one lost disk would need the operator. |
 | Distrust every restarted disk even if the store agrees | The same, for any job whose etcd shares the power failure. |
-| Recover at every cold start, as on one machine | A finished job could not be exported from fewer than D domains, and a job of one worker would recover at each crash. |
+| Recover at every cold start, as on one machine | A finished job could not be exported from fewer than D domains, and a job of one worker would recover at each crash. Full disks cannot be fenced, so a simulated job never released the pins that had filled them. |
 | Ask only the holders that the store lists | A later commit need not use any of them. |
 | Compare etcd's uptime with the worker's clock | It depends on what a hypervisor does to the guest's clocks, and misses old keys in a running etcd. |
 | Let a worker without an epoch pass every handshake | A link of an old epoch could outlast the recovery. The inspection dials as a client instead. |

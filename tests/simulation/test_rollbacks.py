@@ -116,6 +116,17 @@ def test_job_without_a_running_witness_waits_for_the_late_holder(start_cold):
     await_commits(cluster)
 
 
+def test_cold_start_of_an_intact_store_changes_no_epoch_although_its_machines_are_late():
+    cluster = start_training(create_cluster(stage_count=1, replica_count=4))
+    run_until(cluster, cluster.is_finished)
+    stop_machines(cluster, cluster.machines)
+    for machine in cluster.machines:
+        cluster.start_process(machine)
+        cluster.scheduler.run_for(5)
+        processes = cluster.get_processes()
+        assert {process.epoch for process in processes} == {0 if len(processes) >= 3 else None}
+
+
 def test_cold_start_keeps_the_only_commit_that_the_store_lacks():
     await_commits(start_cold_one_commit_behind())
 

@@ -25,7 +25,7 @@ class DiskStateFile:
     state records, and a restore in place, as by `rsync -a`, leaves a stage's directory with an earlier modify time.
 
     A snapshot of a volume restores those times too. So the disk `is_current` only once it was new or has caught up
-    in this process, or in the previous one with the same `start_id`, which is in a supervisor's memory and thus in no snapshot.
+    in this process, or in the previous one with the same `start_id`, which only a supervisor's memory holds.
     """
 
     def __init__(self, directory: Path, start_id: str = "") -> None:

@@ -4,6 +4,7 @@ A snapshot with memory keeps the store's process id. Only a worker that has an e
 swap fails after a rollback. So a change of one shows that the store has been checked since the job last stood still.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
 
@@ -13,15 +14,15 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import await_call, gather_calls, read_records
 from kinetic.protocol.records import (
     CONTROL_KEY,
-    NO_COMMIT_ID,
+    CommitId,
     CommitRecord,
     Control,
     Roster,
     get_commit_record_key,
 )
-from kinetic.protocol.recovery.selection import merge_rosters
+from kinetic.protocol.recovery.selection import may_be_in_flight, merge_rosters
 from kinetic.protocol.recovery.state import DiskReport, RecoveryHost, list_workers
-from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, count_domains
+from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 
 _WATCHED_STAGE_COUNT, _INSPECTED_DISK_COUNT = 4, 64  # bound the requests of a large job's workers
 _POLL_COUNT = 4  # of the commit records before each inspection, half a heartbeat apart
@@ -61,17 +62,24 @@ async def _inspect_disks(plan: Plan, host: RecoveryHost, epoch: int, keys: list[
         if key in records
     }
     reports = list(filter(None, answers.values()))
-    return has_running_worker(answers) or _confirms_store(plan, reports, stored, roster, epoch)
+    return has_running_worker(answers) or confirms_store(plan, reports, stored, roster, epoch)
 
 
-def _confirms_store(
+def confirms_store(
     plan: Plan, reports: Sequence[DiskReport], stored: Mapping[int, CommitRecord], roster: Roster, epoch: int
 ) -> bool:
-    """A later commit is in `durable_copies` domains. Any later file counts, since it may have been acknowledged."""
+    """Return whether no write after `stored` can have reached `durable_copies` domains, as a commit must."""
+    intact_ids = {report.worker_id for report in reports if not (report.is_damaged or report.is_restored)}
+    missing_hosts = {host for worker_id, host in roster.hosts.items() if worker_id not in intact_ids}
+    holders: defaultdict[tuple[int, CommitId], set[str]] = defaultdict(set)  # of the files after the store's commits
     for report in reports:
         if report.epoch > epoch or (report.roster and report.roster.id > roster.id):
             return False
-        if any(file_id > (stored[i].commit_id if i in stored else NO_COMMIT_ID) for i, file_id in report.file_ids):
-            return False
-    intact_ids = {report.worker_id for report in reports if not (report.is_damaged or report.is_restored)}
-    return bool(roster.hosts) and count_domains(roster, roster.hosts.keys() - intact_ids) < plan.durable_copies
+        for stage, file_id in report.file_ids:
+            record = stored.get(stage)
+            if not record or file_id > record.commit_id:
+                if not (record and may_be_in_flight(file_id, record)):
+                    return False
+                holders[stage, file_id].add(report.host)
+    host_count = max(len(hosts | missing_hosts) for hosts in (set[str](), *holders.values()))
+    return bool(roster.hosts) and host_count < plan.durable_copies

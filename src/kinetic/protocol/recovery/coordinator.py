@@ -42,9 +42,9 @@ from kinetic.protocol.records import (
     Roster,
     get_commit_record_key,
 )
-from kinetic.protocol.recovery.cold_start import verify_store
+from kinetic.protocol.recovery.cold_start import confirms_store, verify_store
 from kinetic.protocol.recovery.common_cut import set_common_cut
-from kinetic.protocol.recovery.selection import Selection, continues_record, select_versions
+from kinetic.protocol.recovery.selection import Selection, continues_record, merge_rosters, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -74,6 +74,7 @@ class _Survey(NamedTuple):
     reports: dict[str, DiskReport]  # by address
     stored: dict[int, CommitRecord]
     term_max: int  # of everything that was seen
+    stored_roster: Roster
 
 
 class Coordinator:
@@ -134,6 +135,11 @@ class Coordinator:
         survey = await self._survey_disks(0, accepted_risks)
         if not survey:
             return None
+        if state.is_cold_start and self._is_store_intact(survey, state.epoch):  # Full disks could not be fenced.
+            value = msgspec.json.encode(RecoveryState(state.epoch))
+            await swap_record(self._host, STATE_KEY, revision, value, self._list_guards())
+            self._host.log_event(f"{len(survey.reports)} disks have confirmed the store")
+            return state.epoch
         # The second interval covers the commits that leaders of the old store make until the disks are fenced.
         epoch = (max(state.epoch, survey.term_max) // UNCOMMITTED_TERMS_MAX + 2) * UNCOMMITTED_TERMS_MAX
         if epoch + UNCOMMITTED_TERMS_MAX > TERM_MAX:
@@ -154,6 +160,14 @@ class Coordinator:
         self._host.log_event(f"the store was rebuilt from {len(survey.reports)} disks; the saved steps are {steps}")
         return epoch
 
+    def _is_store_intact(self, survey: _Survey, epoch: int) -> bool:
+        """An earlier attempt may have raised `epoch`, and then written the roster and some commit records."""
+        epochs = [survey.stored[i].epoch if i in survey.stored else 0 for i in range(self._plan.stage_count)]
+        reports = list(survey.reports.values())
+        return set(epochs) == {epoch} and confirms_store(
+            self._plan, reports, survey.stored, survey.stored_roster, epoch
+        )
+
     async def _run_round(self) -> int | None:
         records = await read_records(self._host, [STATE_KEY, STATUS_KEY, ACCEPTANCE_KEY])
         state, revision = decode_state(records)
@@ -170,7 +184,7 @@ class Coordinator:
                 return None  # The trust may be that of a recovery which has begun since the first read.
             if is_verified:
                 return state.epoch
-            self._host.log_event("no worker is running, so this one rebuilds the store from the disks")
+            self._host.log_event("no worker is running, so this one compares the store with the disks")
             await self.start_recovery(state, revision, is_cold_start=True)
             return None
         is_own = self._state is not None and self._state.coordinator == state.coordinator
@@ -240,7 +254,7 @@ class Coordinator:
             return None
         terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]
         terms += [commit_id.term for report in reports.values() for _, commit_id in report.file_ids]
-        return _Survey(selection, reports, stored, max(terms))
+        return _Survey(selection, reports, stored, max(terms), merge_rosters(roster))
 
     async def _rebuild_store(self, survey: _Survey, epoch: int) -> None:
         selection, reported_hosts = survey.selection, {item.worker_id: item.host for item in survey.reports.values()}

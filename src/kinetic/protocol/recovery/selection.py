@@ -82,14 +82,21 @@ def merge_rosters(record: RosterRecord) -> Roster:
     return replace(pending, hosts=active.hosts | pending.hosts) if pending else active
 
 
+def may_be_in_flight(commit_id: CommitId, record: CommitRecord) -> bool:
+    """Return whether a leader up to the term of `record` can have written `commit_id` as the child of its commit."""
+    term, number = record.commit_id
+    return commit_id == (term, number + 1) or (commit_id.number == 1 and term < commit_id.term <= record.term)
+
+
 def continues_record(version: Commit | None, record: CommitRecord | None) -> bool:
     """Return whether `version` is the commit of `record`, or may have been in flight when `record` was written."""
     if not version:
         return not (record and record.commit)
     if not record:
         return False
-    successor_ids = record.commit_id._replace(number=record.commit_id.number + 1), CommitId(record.term, 1)
-    return version.id in successor_ids or (record.commit is not None and version.sha256 == record.commit.sha256)
+    return may_be_in_flight(version.id, record) or (
+        record.commit is not None and version.sha256 == record.commit.sha256
+    )
 
 
 def _find_newest_versions(
