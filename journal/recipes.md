@@ -126,3 +126,10 @@ task, with at most 10 tokens a clip; long utterances and transducers are unmeasu
 After the heads got a look-ahead, one run at 2e-4 collapsed to blanks, as plain PyTorch does in one seed of three. One run cannot
 say whether that change matters. Halving the rate avoided a collapse in two seeds, but was worse under both rules and widened the
 gap, so the example keeps 2e-4. [Its README](../examples/wav2vec2/README.md#quality-against-backpropagation) has the losses.
+
+## Results of the examples, with release 0.3.0
+
+| Seeds 0, 1 and 2 | `train_plain.py` | Kinetic | Kinetic under `backprop` |
+|---|---|---|---|
+| `examples/recipe`, final word error rate | 3.0%, 9.7%, 5.0% | 2.3%, 2.7%, 3.0% | 2.7%, 6.0%, 4.7% |
+| `examples/attention`, held-out loss | 0.145, 0.142, 0.157 | 0.155, 0.154, 0.162; without buckets 0.139, 0.140, 0.151 | 0.160, 0.157, 0.160 |
