@@ -34,6 +34,7 @@ from kinetic.storage.versions import VersionService
 from kinetic.worker import job_thread
 from kinetic.worker.job_thread import JobThread
 from kinetic.worker.load_meter import LoadMeter
+from kinetic.worker.pass_errors import call_stage_job
 from kinetic.worker.service_host import ServiceHost
 from kinetic.worker.stall_meter import StallMeter
 from kinetic.worker.watchdog import PASS_QUEUE, STEP_QUEUE, Activity
@@ -125,6 +126,7 @@ class Driver(ServiceHost):
     def run_pass(
         self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
     ) -> None:
+        function = partial(call_stage_job, label[1], function) if label else function
         if self._tracer.is_active:
             function = self._tracer.wrap_job("passes", label, function)
             self._record_states()
@@ -136,6 +138,7 @@ class Driver(ServiceHost):
     def run_step(
         self, function: Callable[[], T], on_result: Callable[[T], None], label: JobLabel | None = None
     ) -> None:
+        function = partial(call_stage_job, label[1], function) if label else function
         if self._tracer.is_active:
             function = self._tracer.wrap_job("steps", label, function)
         self._submit_step((function, on_result))

@@ -1,10 +1,22 @@
-"""Names the examples on which a pass has failed. Names do not travel with a batch, so it is read again."""
+"""Names the stage and the examples on which a pass has failed. A batch has no names, so it is read again."""
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 from kinetic.data.descriptions import describe_microbatches
 from kinetic.errors import DataError, DeviceError, NonFiniteInputError
 from kinetic.interfaces import Dataset, StageModel
+
+T = TypeVar("T")
+
+
+def call_stage_job(stage: int, function: Callable[[], T]) -> T:
+    """A process runs the passes and steps of several stages, so an exception gets the attribute `failed_stage`."""
+    try:
+        return function()
+    except Exception as error:
+        vars(error)["failed_stage"] = stage
+        raise
 
 
 class ReportingStage:

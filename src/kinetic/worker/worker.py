@@ -418,7 +418,8 @@ class Worker:
 
     async def _report_node_failure(self, driver: Driver) -> ExitCode:
         nodes = self._group.list_working_nodes() if self._group else []
-        return await self._report_failure([node.context.stage for node in nodes], driver.error.result())
+        stage = getattr(error := driver.error.result(), "failed_stage", None)
+        return await self._report_failure([node.context.stage for node in nodes] if stage is None else [stage], error)
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
         """Stop the whole job, because the same input would raise the same error after a restart."""
