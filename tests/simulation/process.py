@@ -257,7 +257,9 @@ class Process:
         self._can_start_pass = False
         if self.is_blocked:
             return False
+        was_scheduled, self._is_scheduled = self._is_scheduled, True  # No event interrupts the control thread.
         is_ready = not self._group or self._group.prepare_exit()
+        self._is_scheduled = was_scheduled
         self.queue_event(int)
         return is_ready
 

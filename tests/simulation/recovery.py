@@ -66,8 +66,8 @@ def decode_commit_record(records, stage):
     return value and msgspec.msgpack.decode(value[0], type=CommitRecord)
 
 
-def get_saved_checksum(record):
-    return record and record.commit and record.commit.sha256
+def get_saved_position(record):
+    return record and (record.term, record.commit_id)
 
 
 def count_quorum(roster, copy_count):
@@ -171,7 +171,7 @@ class Operator:
         }
         stored = self._cluster.store.records
         has_lost_record = any(
-            get_saved_checksum(record) != get_saved_checksum(decode_commit_record(stored, stage))
+            get_saved_position(record) != get_saved_position(decode_commit_record(stored, stage))
             for stage, record in self._cluster.commit_records.items()
         )
         if has_lost_record and not roster.hosts.keys() <= disks.keys():  # The idle disks might be snapshots.

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.faults import Faults
 from tests.simulation.progress import run_until
-from tests.simulation.runs import finish_job, start_training
+from tests.simulation.runs import finish_despite_partition, finish_job, start_training
 from tests.simulation.scenario import create_cluster
 
 
@@ -64,6 +64,17 @@ def test_election_timeout_does_not_grow_over_partitions_with_progress_between_th
     for _ in range(5):
         assert measure_election_seconds(cluster) < 7 * cluster.plan.failure_timeout_seconds
         cluster.scheduler.run_for(6 * cluster.plan.failure_timeout_seconds)
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_replicas_that_cannot_reach_each_other_let_a_long_step_end(stage):
+    """Bug 660. Each term recomputes the saved step, and a step takes about a minute."""
+    changes = {"rule": "backprop", "pass_seconds": 1, "batches_per_step": 8, "microbatch_count": 48}
+    cluster = create_cluster(buffer_bytes=106_000, weights_bytes=100_000, **changes)
+    cluster.scheduler.run_for(1)
+    pair = tuple(machine.address for machine in cluster.get_machines(stage))
+    finish_despite_partition(cluster, lambda *addresses: addresses == pair)
+    assert cluster.commit_records[stage].term == 1
 
 
 def test_saved_update_counts_as_progress_while_a_later_stage_is_unreachable():

@@ -124,6 +124,29 @@ def test_stage_that_is_always_far_slower_than_the_others_gets_standbys():
     assert set(cluster.standby_pass_counts) == {1} and measure_goodput(cluster, 4) > 0.55 * expected
 
 
+def test_slower_stage_that_mostly_waits_for_its_links_gets_no_standby():
+    """Bug 697."""
+    cluster = start_chain(3, 1, activation_bytes=4_000_000, bytes_per_second=1e7)
+    cluster = Cluster(change_scenario(cluster.scenario, pass_seconds=0.002), Random(0))
+    cluster.get_machines(1)[0].slowdown = 4
+    run_for(cluster, 20)
+    assert not cluster.standby_pass_counts
+
+
+def test_standby_keeps_the_term_although_another_offers_somewhat_more_time():
+    """Bug 696."""
+    cluster = start_chain(5)
+    scale_slowdown(cluster, 2, 8)
+    run_for(cluster, 3)
+    record = cluster.commit_records[2]
+    for host in cluster.get_hosts(2):
+        if host.node.context.member.is_standby:
+            host.node.set_time_share(0.5 if host.node.leader else 0.9)
+            host.node.set_time_share = lambda _: None
+    run_for(cluster, 3)
+    assert record.leader.is_standby and cluster.commit_records[2].term == record.term
+
+
 def test_one_slow_replica_of_many_gets_no_standby_from_another_stage():
     cluster = start_chain(3, 8)
     machine = cluster.find_machine(1, is_leader=False)

@@ -170,6 +170,7 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     time_share: float = 1.0  # of its process, which it has or, as an idle standby, would get
     noise_seconds: float = 0.0  # see `LagDetector`
     is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
+    has_attempts: bool = False  # it has run batches that are incomplete, so the links to their senders are open
 
     @property
     def is_slow(self) -> bool:

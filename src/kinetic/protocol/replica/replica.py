@@ -229,6 +229,7 @@ class Replica:
             time_share=self.time_share,
             noise_seconds=self._host.detector.noise_seconds,
             is_full=self.is_full,
+            has_attempts=bool(self._attempts),
         )
 
     def get_wait_reason(self) -> str | None:

@@ -28,6 +28,7 @@ from kinetic.protocol.stage.leader_probe import LeaderProbe
 
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
+_WORKING_TIMEOUT_RATIO = 16  # bounds the extension of the isolation timeout, since a stall may have other causes
 OVERDUE_PASS_COUNT = 4  # a worker whose link is open may be silent for this many of the longest passes
 
 
@@ -57,7 +58,7 @@ class Election:
         self._polled_at = self._suspended_until = float("-inf")
         self._revision, self._unchanged_since = -1, context.host.now
         self._progress: tuple[int, int] | None = None  # the term and step of a leader that this replica cannot reach
-        self._progressed_at = context.host.now
+        self._progressed_at = self._worked_at = context.host.now
         self._isolation_timeout_min = STORE_SILENCE_TIMEOUTS * context.plan.failure_timeout_seconds
         self._isolation_timeout, self._saved_at = self._isolation_timeout_min, -math.inf
         self._synced_saved_step = -1  # the highest that a leader has announced
@@ -194,7 +195,10 @@ class Election:
         )
         if progress != self._progress or 2 * replica_count > self._plan.replica_count:
             self._progress, self._progressed_at = progress, now
-        if now - self._progressed_at <= self._isolation_timeout:
+        # A new term would repeat the passes of a long step, so a leader with links to both neighbours gets more time.
+        if any(report.has_attempts and not report.downstream_silence_seconds for report in commit_record.replicas):
+            self._worked_at = min(now, self._progressed_at + _WORKING_TIMEOUT_RATIO * self._isolation_timeout)
+        if now - max(self._progressed_at, self._worked_at) <= self._isolation_timeout:
             return False
         self._isolation_timeout *= 2  # the stall may have another cause, or a step may take longer than this
         return True

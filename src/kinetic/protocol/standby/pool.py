@@ -17,8 +17,10 @@ from kinetic.protocol.stage.followers import Follower, Followers
 OFFERED_SHARE_MIN = 0.2  # of its process's time, below which a standby would be as slow as the replica that it replaces
 _TOLERATED_DEFICIT_SHARE = 1 / 8  # of a stage's replicas; their work costs the others no more than it would a host
 _ACTIVE_PREFERENCE = 1.15  # an idle standby replaces an active one only if it offers this many times as much time
+_LEADER_PREFERENCE = 2  # a further factor for the leader, whose replacement costs a handover, and for a spare
 # A stage that always takes this many times as long as its neighbours gets standbys, until it is below the second.
 _BOTTLENECK_RATIOS = 2.5, 1.8
+_BOTTLENECK_PASS_SHARE = 0.4  # of the time; a stage whose passes take less waits for something else
 _RETIRED_PER_STANDBY = 2  # further slow replicas keep their batches
 _SPREAD_FACTOR = 2  # with several replicas, this many hosts share the work of one, so that each loses less time
 
@@ -78,6 +80,7 @@ class StandbyPool:
         capacity = min(plan.replica_count, plan.batches_per_step) * statistics.median(capacities or [math.inf])
         ratio = plan.batches_per_step / capacity / self._reference_seconds
         is_bottleneck = ratio > _BOTTLENECK_RATIOS[self._excess > 0]
+        is_bottleneck &= self._excess > 0 or any(report.pass_share > _BOTTLENECK_PASS_SHARE for report in own)
         self._bottleneck_since = min(self._bottleneck_since, now) if is_bottleneck else math.inf
         is_lasting = now - self._bottleneck_since > plan.failure_timeout_seconds
         self._excess = (self._excess or plan.replica_count * (ratio - 1)) if is_lasting else 0.0
@@ -142,10 +145,10 @@ class StandbyPool:
             candidates = [item for item in candidates if item.report.time_share == 1]
 
         def get_rank(item: Follower) -> tuple[float, bool]:
-            is_active = not item.is_retired or item.report.member == self._context.member
-            return item.report.time_share * (
-                _ACTIVE_PREFERENCE if is_active else 1
-            ), item.report.member.host not in hosts
+            share, is_leader = item.report.time_share, self._is_local(item)
+            share *= _LEADER_PREFERENCE if is_leader or share == 1 else 1
+            share *= _ACTIVE_PREFERENCE if is_leader or not item.is_retired else 1
+            return share, item.report.member.host not in hosts
 
         factor = _SPREAD_FACTOR if plan.replica_count > 1 else 1
         count_max = factor * (math.ceil(deficit) + max(0, plan.batches_per_step - plan.replica_count))
