@@ -41,7 +41,7 @@ from kinetic.storage.disk import DiskReader, read_identity
 from kinetic.storage.files import create_directory, lock_directory, write_file
 from kinetic.storage.store import GuardedStore, Store
 from kinetic.worker.slots import SlotFinder, renew_slots
-from kinetic.worker.supervisor import start_supervisor
+from kinetic.worker.supervisor import prepare_supervisor, start_supervisor
 from kinetic.worker.worker import ExitCode, WorkerSpec
 from kinetic.worker.worker_records import prune_worker_records
 
@@ -61,7 +61,17 @@ def launch_local_run(
     """Create or resume the run and start its workers. Yield it with a function that raises once the job has failed."""
     if config.cluster.store:
         raise ConfigError("the job sets cluster.store, so start `kinetic worker` on each machine instead")
-    run_directory = run_directory.absolute()
+    with prepare_supervisor(imports_torch=bool(config.model.factory)) as supervisor:
+        yield from _run_locally(supervisor, config, run_directory.absolute(), import_paths, checkpoint)
+
+
+def _run_locally(
+    supervisor: "subprocess.Popen[bytes]",
+    config: JobConfig,
+    run_directory: Path,
+    import_paths: list[str],
+    checkpoint: Checkpoint | None,
+) -> Iterator[tuple[Run, Callable[[], None]]]:
     stored, stop_count = read_stored_job(run_directory), 0
     if stored:
         with closing(Access(config.cluster, str(run_directory)).open_store()) as unfenced_store:
@@ -101,7 +111,7 @@ def launch_local_run(
             for path, slot in slots.items()
         ]
         try:
-            with Run(run_directory) as run, start_supervisor(access, job, specs) as supervisor:
+            with Run(run_directory) as run, start_supervisor(supervisor, access, job, specs):
 
                 def check_health() -> None:
                     exit_code = supervisor.poll()
@@ -148,7 +158,11 @@ class Machine:
         access = Access(config.cluster)
         access.load_tls()
         checkpoint = _retry_store(open_checkpoint)
-        with closing(access.open_store()) as unfenced_store, ExitStack() as startup:
+        with (
+            prepare_supervisor(imports_torch=bool(config.model.factory)) as supervisor,
+            closing(access.open_store()) as unfenced_store,
+            ExitStack() as startup,
+        ):
             had_outage = _wait_for_store(unfenced_store)
             _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
             if had_outage:
@@ -172,7 +186,7 @@ class Machine:
             if not all(map(read_identity, directories)):  # Each new directory adds a record.
                 with suppress(StoreUnavailableError):
                     prune_worker_records(store, job.plan)
-            with start_supervisor(access, job, self._create_specs(can_train=can_train)) as supervisor:
+            with start_supervisor(supervisor, access, job, self._create_specs(can_train=can_train)):
                 self._supervisor = supervisor
                 if user_process := get_user_process():
                     user_process.close()  # The workers need its memory.
@@ -218,7 +232,8 @@ class Machine:
         if not job:
             raise ConfigError("the store has no job")
         require_same_credentials(job, self.config)
-        with start_supervisor(access, job, self._create_specs(is_leaving=True)) as supervisor:
+        specs = self._create_specs(is_leaving=True)
+        with prepare_supervisor(imports_torch=False) as supervisor, start_supervisor(supervisor, access, job, specs):
             return supervisor.wait()
 
     def _list_directories(self) -> list[Path]:

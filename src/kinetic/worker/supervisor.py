@@ -10,7 +10,7 @@ in any other way, before or after it got the signal, is replaced by a process th
 
 import ctypes
 import gc
-import importlib
+import importlib.util
 import logging
 import mmap
 import os
@@ -68,7 +68,6 @@ class Assignment(Struct, frozen=True):
     access: Access
     job: Job
     workers: list[WorkerSpec]
-    launcher_pid: int
     sources: dict[str, bytes]  # by file, the user's modules with which the launcher has checked the job
     shared_modules: list[str]  # imported once, before the workers are forked
 
@@ -87,19 +86,13 @@ class _Child:
 
 
 @contextmanager
-def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator["subprocess.Popen[bytes]"]:
-    """Run the workers while the context is open. On exit they save their steps and stop."""
-    sources = user_process.sources if (user_process := get_user_process()) else {}
-    shared_modules = ["torch"] if job.config.model.factory and not workers[0].is_leaving else []
-    if shared_modules and job.config.model.device == "cpu" and user_process:  # An import might initialize CUDA.
-        shared_modules += [name for name in _SLOW_TORCH_MODULES if name in user_process.module_names]
-    threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
-    job = replace(job, spill_threshold_bytes=threshold_bytes)
+def prepare_supervisor(*, imports_torch: bool) -> Iterator["subprocess.Popen[bytes]"]:
+    """Yield a process for `start_supervisor`. It imports and compiles while the launcher checks the job."""
     # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     try:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__],
+            [sys.executable, "-P", "-m", __name__, str(os.getpid()), *["torch"] * imports_torch],
             stdin=subprocess.PIPE,
             # A file that a worker opens would take the descriptor of a closed stream.
             stdout=None if sys.__stdout__ else subprocess.DEVNULL,
@@ -108,13 +101,27 @@ def start_supervisor(access: Access, job: Job, workers: list[WorkerSpec]) -> Ite
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
+    with process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextmanager
+def start_supervisor(process: "subprocess.Popen[bytes]", access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator[None]:
+    """Run the workers while the context is open. On exit they save their steps and stop."""
+    sources, shared_modules = user_process.sources if (user_process := get_user_process()) else {}, []
+    # An import might initialize CUDA.
+    if job.config.model.factory and not workers[0].is_leaving and job.config.model.device == "cpu" and user_process:
+        shared_modules = [name for name in _SLOW_TORCH_MODULES if name in user_process.module_names]
+    threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
+    job = replace(job, spill_threshold_bytes=threshold_bytes)
     try:
         if process.stdin:
-            with process.stdin:
-                process.stdin.write(
-                    msgspec.json.encode(Assignment(access, job, workers, os.getpid(), sources, shared_modules))
-                )
-        yield process
+            with suppress(BrokenPipeError), process.stdin:  # The caller reports its exit code.
+                process.stdin.write(msgspec.json.encode(Assignment(access, job, workers, sources, shared_modules)))
+        yield
     finally:
         try:
             while process.poll() is None:  # The supervisor limits the time that its workers take to exit.
@@ -305,14 +312,17 @@ def main() -> ExitCode:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is inherited as ignored, the kernel discards exit codes.
     # The workers inherit these, so that a `print` in the user's code survives a logout.
     sys.stdout, sys.stderr = (stream and ignore_write_errors(stream) for stream in (sys.stdout, sys.stderr))
+    die_with_parent(int(sys.argv[1]))
+    load_kernels()  # once, so that no worker loads LLVM
+    for name in filter(importlib.util.find_spec, sys.argv[2:]):  # The launcher reports a missing one.
+        importlib.import_module(name)
+    del sys.argv[1:]
     assignment = msgspec.json.decode(sys.stdin.buffer.read(), type=Assignment)
-    die_with_parent(assignment.launcher_pid)
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     freeze_sources(assignment.sources)  # A worker that restarts must not import an edit.
     for name in assignment.shared_modules:
         importlib.import_module(name)
-    load_kernels()  # once, so that no worker loads LLVM
     # A full collection would touch every shared page, and later every buffered batch.
     gc.freeze()
     gc.set_threshold(20_000, 20, 100)
