@@ -109,7 +109,9 @@ def prepare_supervisor(*, imports_torch: bool) -> Iterator["subprocess.Popen[byt
 
 
 @contextmanager
-def start_supervisor(process: "subprocess.Popen[bytes]", access: Access, job: Job, workers: list[WorkerSpec]) -> Iterator[None]:
+def start_supervisor(
+    process: "subprocess.Popen[bytes]", access: Access, job: Job, workers: list[WorkerSpec]
+) -> Iterator[None]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
     sources, shared_modules = user_process.sources if (user_process := get_user_process()) else {}, []
     # An import might initialize CUDA.

@@ -46,6 +46,7 @@ from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 
 _SEARCHED_MICROBATCH_COUNT_MAX = 8
+_DRAWN_COUNT_MAX = 65_521  # a prime, so that rows differ
 
 
 class DryRun(NamedTuple):
@@ -61,10 +62,10 @@ class DryRun(NamedTuple):
 
 
 @contextmanager
-def limit_threads() -> Iterator[None]:
-    """Compute with one thread, as a worker does. Threads that wait for each other are very slow on a busy machine."""
+def limit_threads(limit: int = 1) -> Iterator[None]:
+    """A worker has one thread by default. Threads that wait for each other are very slow on a busy machine."""
     thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
+    torch.set_num_threads(limit)
     try:
         yield
     finally:
@@ -143,7 +144,7 @@ def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tenso
     leaves = [node.variable for node in nodes if hasattr(node, "variable")]  # with these, autograd runs every node
     module.zero_grad()
     with seed_generators(stage, outputs[0].device):
-        gradients = compute_gradients(outputs, [torch.randn_like(output) for output in outputs], sources + leaves)
+        gradients = compute_gradients(outputs, list(map(_draw_gradient, outputs)), sources + leaves)
     if names := [name for name, parameter in module.named_parameters() if parameter.grad is not None]:
         raise ConfigError(
             f"{names[0]!r} gets its gradient from a nested backward pass, so it would not be trained: "
@@ -151,6 +152,12 @@ def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tenso
         )
     norms = [0.0 if item is None else item.to_dense().float().norm().item() for item in gradients[: len(sources)]]
     run.gradient_norms.append(torch.tensor(norms))
+
+
+def _draw_gradient(output: Tensor) -> Tensor:
+    """Repeating the values is several times faster than drawing those of a large output."""
+    values = torch.randn(min(output.numel(), _DRAWN_COUNT_MAX), dtype=output.dtype, device=output.device)
+    return values.repeat(output.numel() // _DRAWN_COUNT_MAX + 1)[: output.numel()].view(output.shape)
 
 
 def _list_detached_outputs(run: DryRun, pipeline: Pipeline) -> list[list[int]]:

@@ -18,9 +18,9 @@ def compute_fingerprint(array: Array) -> list[float]:
         return [0.0, *[float(zlib.crc32(array.tobytes()))] * _PROJECTION_COUNT]
     flat, square_sum, projections = array.reshape(-1), 0.0, np.zeros(_PROJECTION_COUNT)
     for index, start in enumerate(range(0, len(flat), _CHUNK_SIZE)):
-        chunk = np.nan_to_num(
-            flat[start : start + _CHUNK_SIZE].astype(np.float64).clip(-_MAGNITUDE_MAX, _MAGNITUDE_MAX)
-        )
+        chunk = flat[start : start + _CHUNK_SIZE].astype(np.float64)
+        if not np.vdot(chunk, chunk) < _MAGNITUDE_MAX**2:
+            chunk = np.nan_to_num(chunk.clip(-_MAGNITUDE_MAX, _MAGNITUDE_MAX))
         square_sum += chunk @ chunk
         projections += _SIGNS[:, index % _CHUNK_SIZE] * (_SIGNS[:, : len(chunk)] @ chunk)
     return [square_sum**0.5, *projections]

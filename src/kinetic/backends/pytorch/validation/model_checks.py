@@ -39,6 +39,7 @@ from kinetic.backends.pytorch.pipeline import Pipeline, get_layers, get_unsplit_
 from kinetic.backends.pytorch.validation.dry_run import (
     DryRun,
     borrow_module,
+    limit_threads,
     measure_layers,
     read_sample_batches,
     run_chain,
@@ -49,7 +50,11 @@ from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_
 from kinetic.backends.signature import encode_signatures
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, ModelProfile
+from kinetic.job.user_process import count_threads
 from kinetic.learning.optimizer import estimate_state_bytes
+
+# The passes of a large model use several threads, because no worker runs yet (journal/first-step.md).
+_THREAD_PARAMETER_COUNT, _THREAD_COUNT_MAX = 4_000_000, 8
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +76,7 @@ class ModelValidator:
         self._first_layers = WeakSet[nn.Module]()
         self._state_checker: StateChecker | None = None
         self._optimizer_settings: list[str] = []
+        self._thread_count = 1  # The data is always read with one, as in a worker.
 
     def run_checks(self, result: Pipeline, *, is_trained: bool) -> None:
         """`is_trained` selects only those that an evaluation needs."""
@@ -81,10 +87,12 @@ class ModelValidator:
             self._dataset, needs_two_clips=callable(pipeline.loss) and not takes_batch(pipeline.loss)
         )
         reject_dropped_inputs(pipeline.stages[0], getattr(self._dataset, "dropped_keys", ()))
-        runs = [run_chain(pipeline, batch, devices) for batch in batches.values()]
+        size = sum(map(torch.numel, get_unsplit_model(pipeline).parameters()))
+        self._thread_count = min(1 + size // _THREAD_PARAMETER_COUNT, _THREAD_COUNT_MAX, count_threads())
+        runs = self._run_batches(pipeline, batches)
         if not (self._previous or is_trained or result.create_head) and isinstance(result.stages, nn.Sequential):
             pipeline = self._measure_split(pipeline, result.stages, list(batches.values()))
-            runs = [run_chain(pipeline, batch, devices) for batch in batches.values()]
+            runs = self._run_batches(pipeline, batches)
         if not (is_trained or any(item.requires_grad for stage in pipeline.stages for item in stage.parameters())):
             raise ConfigError(f"{builder.model.factory} returned a model without trainable parameters")
         with seed_generators(training.seed, CPU), borrow_module(collect_loss_modules(pipeline), devices[-1]):
@@ -97,19 +105,24 @@ class ModelValidator:
                     ModelMetrics(pipeline, devices[-1]).add_batch(batches[range(1)])
         if training.microbatches_per_step > 1:
             require_linear_hooks(get_unsplit_model(pipeline))
-        samples = list(zip(batches.values(), runs, strict=True))
-        self._measure_buffer_rules(pipeline, samples)
-        builder.update_chain(recomputed_stages=list_recomputed_stages(pipeline, samples, devices))
-        if pipeline.verify_passes:
-            self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
-            self._state_checker.record_baselines(
-                pipeline, decode_any_probes(self._previous or ModelProfile()), self._dataset.microbatch_count
-            )
-        has_hooks = self._check_optimizers(pipeline, head_sizes)
-        if self._state_checker:
-            self._optimizer_settings = self._describe_optimizers(pipeline)
-            if has_hooks:
-                self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
+        with limit_threads(self._thread_count):
+            samples = list(zip(batches.values(), runs, strict=True))
+            self._measure_buffer_rules(pipeline, samples)
+            builder.update_chain(recomputed_stages=list_recomputed_stages(pipeline, samples, devices))
+            if pipeline.verify_passes:
+                self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
+                self._state_checker.record_baselines(
+                    pipeline, decode_any_probes(self._previous or ModelProfile()), self._dataset.microbatch_count
+                )
+            has_hooks = self._check_optimizers(pipeline, head_sizes)
+            if self._state_checker:
+                self._optimizer_settings = self._describe_optimizers(pipeline)
+                if has_hooks:
+                    self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
+
+    def _run_batches(self, pipeline: Pipeline, batches: dict[range, Batch]) -> list[DryRun]:
+        with limit_threads(self._thread_count):
+            return [run_chain(pipeline, batch, self._devices) for batch in batches.values()]
 
     def check_new_build(self) -> Pipeline:
         """Return a model with the initial weights."""
@@ -134,7 +147,8 @@ class ModelValidator:
             has_cached_modules=any(layer in self._first_layers for layer in list_stateful_layers(model))
         )
         if self._state_checker:
-            records = self._state_checker.check_new_build(pipeline)
+            with limit_threads(self._thread_count):
+                records = self._state_checker.check_new_build(pipeline)
             if builder.saved_parameters is None:  # Otherwise the buffers and frozen parameters are not the job's.
                 builder.update_chain(probes=encode_probes(records))
             if builder.model.initial_weights is not None or None in records:

@@ -55,7 +55,8 @@ def describe_buffers(module: nn.Module) -> dict[str, InputSpec]:
 
 def _describe_input(tensor: Tensor, device: torch.device) -> InputSpec:
     values, data = tensor.detach().cpu(), b""
-    values = values[values.isfinite()].float() if values.is_floating_point() else values.long()
+    values = values.float() if values.is_floating_point() else values.long()
+    values = values if values.sum().isfinite() else values[values.isfinite()]
     low, high = (values.min().item(), values.max().item()) if values.numel() else (0, 0)
     if not tensor.is_floating_point():
         data = zlib.compress((values.numpy() if tensor.ndim < 2 else np.packbits(values.numpy() > low)).tobytes())
