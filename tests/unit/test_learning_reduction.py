@@ -11,7 +11,9 @@ from tests.learning_support import decode_sums
 
 
 def encode_sums(vector, row_count, wire_dtype, trailer=b""):
-    statistics = sums_module.Statistics(*(row_count * factor for factor in range(8, 0, -1)))
+    statistics = sums_module.Statistics(
+        *(row_count * factor for factor in range(len(sums_module.Statistics._fields), 0, -1))
+    )
     return sums_module.encode_sums(np.array(vector if row_count else [], np.float32), statistics, wire_dtype, trailer)
 
 
@@ -27,7 +29,9 @@ def test_vectors_and_statistics_are_summed(wire_dtype, size, row_counts):
     sums = [encode_sums(vector, count, wire_dtype) for vector, count in zip(vectors, row_counts, strict=True)]
     vector, statistics = decode_sums(reduce_sums(FlatReducer(wire_dtype), sums))
     assert vector.tolist() == vectors[np.nonzero(row_counts)].sum(axis=0).tolist()
-    assert list(statistics) == [sum(row_counts) * factor for factor in range(8, 0, -1)]
+    assert list(statistics) == [
+        sum(row_counts) * factor for factor in range(len(sums_module.Statistics._fields), 0, -1)
+    ]
 
 
 @pytest.mark.parametrize("wire_dtype", ["bfloat16", "float32"])

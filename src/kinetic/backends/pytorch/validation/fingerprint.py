@@ -21,7 +21,7 @@ def compute_fingerprint(array: Array) -> list[float]:
         chunk = flat[start : start + _CHUNK_SIZE].astype(np.float64)
         if not np.vdot(chunk, chunk) < _MAGNITUDE_MAX**2:
             chunk = np.nan_to_num(chunk.clip(-_MAGNITUDE_MAX, _MAGNITUDE_MAX))
-        square_sum += chunk @ chunk
+        square_sum += float(chunk @ chunk)
         projections += _SIGNS[:, index % _CHUNK_SIZE] * (_SIGNS[:, : len(chunk)] @ chunk)
     return [square_sum**0.5, *projections]
 
