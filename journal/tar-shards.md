@@ -16,3 +16,16 @@ has 8,200 ± 1,200 and takes 2.6 ms without decoding. **The cost is padding: 54%
 
 **A failed attempt.** A sample first belonged to the range with the second *sample file* before it. A reader that starts after a GNU long-name header sees a
 truncated name without an extension, skipped that file, and lost a sample. The test of arbitrary ranges found it. The first member is now skipped whatever its name.
+
+## Buckets
+
+Windows were rejected above for their reads. But padding doubles the passes of every stage, and reads cost only the first. A window is now sorted by sample size and cut into
+consecutive microbatches. These are 3,000 log-normal clips in one local shard, with microbatches of 8,000 frames, without decoding, on a busy machine.
+
+| Microbatches in a window | 1 | 4 | **8** | 16 | 32 |
+|---|---|---|---|---|---|
+| Padding | 56% | 23% | **14%** | 8% | 5% |
+| Milliseconds a microbatch: one replica; as many as the window's microbatches | 3.7 | 3.2; 12 | **2.9; 22** | 3.1; 41 | 2.9; 79 |
+
+Going from 8 to 16 saves 7% of the passes for twice the reads, and puts more neighbours in one step. Cutting by plain sizes repeated more samples than before, because one long sample
+covered several microbatches. Sizes are now limited to one microbatch's share.

@@ -32,7 +32,7 @@ def test_each_epoch_has_each_example_once_after_changes_of_size(open_corpus, tmp
         write_shards(tmp_path, CLIP_COUNT)
     examples = WebDatasetShards(tmp_path / "*.tar", decode_sample) if kind == "tar" else Clips(CLIP_COUNT)
     corpus = Corpus(examples, examples, class_count=8)
-    open_dataset = partial(open_corpus, corpus, epochs=EPOCH_COUNT, bucket_clips=kind == "bucketed")
+    open_dataset = partial(open_corpus, corpus, epochs=EPOCH_COUNT, bucket_clips=kind != "shuffled")
     dataset, earlier_sizes, stop_id = open_dataset(microbatch_frames=sizes[0]), [], 0
     for old_size, size in pairwise(sizes):
         stop_id += max(1, int(share * (dataset.microbatch_count - stop_id)))

@@ -72,6 +72,18 @@ def test_each_epoch_has_every_sample_once_in_other_microbatches(open_corpus, tmp
     assert open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=400).fingerprint != dataset.fingerprint
 
 
+def test_buckets_remove_most_padding(open_corpus, tmp_path):  # noqa: F811
+    write_shards(tmp_path, 300)
+    paddings = []
+    for bucket_clips in (True, False):
+        batches = read_all(
+            open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=400, bucket_clips=bucket_clips)
+        )
+        assert sorted(list_numbers(batches)) == list(range(300))
+        paddings.append(1 - sum(batch.lengths.sum() for batch in batches) / sum(batch.labels.size for batch in batches))
+    assert paddings[0] < 0.1 and paddings[1] > 0.3
+
+
 def test_microbatch_is_never_empty_and_no_sample_is_skipped(open_corpus, tmp_path):  # noqa: F811
     write_shards(tmp_path, 100, long_number=37)
     counts = Counter(list_numbers(read_all(open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=1))))

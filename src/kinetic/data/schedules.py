@@ -1,6 +1,6 @@
 """Map microbatch ids to example indices. Every epoch uses each example once.
 
-An epoch has an order of *positions* that does not depend on the microbatch size, and a microbatch is a *span* of them.
+An epoch has an order of *positions*, and a microbatch is a *span* of them.
 """
 
 from abc import ABC, abstractmethod
@@ -186,7 +186,7 @@ class ResizedSchedule(Schedule):
         return spans
 
     def map_spans(self, epoch: int, spans: list[Span]) -> Indices:
-        return self._base.map_spans(epoch, spans)
+        return (self._base if epoch > self._epoch else self._previous).map_spans(epoch, spans)
 
     def count_microbatches(self, total_frames: int) -> int:
         return max(self._first_id, self._base.count_microbatches(total_frames) - self.id_offset)

@@ -22,7 +22,7 @@ from kinetic.data.factory.measurement import (
 )
 from kinetic.data.factory.purity import require_equal_batches
 from kinetic.data.factory.reader import SplitReader, report_errors
-from kinetic.data.factory.tar.source import TarSchedule, TarSource
+from kinetic.data.factory.tar.source import WINDOW_MICROBATCHES, TarSchedule, TarSource
 from kinetic.data.sample import ReadWatcher, create_mismatch_error, read_unwatched
 from kinetic.data.schedules import (
     BucketedSchedule,
@@ -59,7 +59,8 @@ class FactoryDataset(CorpusLayout):
 
     def _create_schedule(self, microbatch_frames: int) -> Schedule:
         if isinstance(self._train.source, TarSource):
-            return TarSchedule(self._train.source, self._probe_frames, microbatch_frames, self._seed)
+            window_size = 1 if self._settings.bucket_clips is False else WINDOW_MICROBATCHES
+            return TarSchedule(self._train.source, self._probe_frames, microbatch_frames, self._seed, window_size)
         if self._lengths is None or self._settings.bucket_clips is False:
             return ShuffledSchedule(self._train.source.example_count, self._frame_count, microbatch_frames, self._seed)
         return BucketedSchedule(self._lengths, microbatch_frames, self._seed)

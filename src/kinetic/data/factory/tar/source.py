@@ -18,6 +18,7 @@ from kinetic.data.shuffle import Indices, Permutation, generate_integers
 from kinetic.errors import DataError
 
 _READ_AHEAD_SAMPLES = 3  # A range's last sample starts up to two members after its end.
+WINDOW_MICROBATCHES = 8  # that are bucketed together; each replica that gets one of them reads them all
 
 
 class TarSource(Source):
@@ -30,7 +31,8 @@ class TarSource(Source):
         self.shards, self.name, self._offsets = shards, name, [0, *accumulate(shards.sizes)]
         self.byte_count, self.sample_bytes_max = self._offsets[-1], 1 << 16
         self.examples = [shards.decode]  # all that the searches for generators and for `set_epoch` need
-        self._samples: dict[int, Sample] = {}  # those of the last range, by position
+        self._samples: dict[int, Sample] = {}  # those of the last microbatch, by position
+        self._get_window = lru_cache(2)(self._read_window)
         self.probe_bytes: dict[int, int] = {}  # by position
         start_count = PROBE_EXAMPLES if name == "train" else 1
         for start in (self.byte_count * index // start_count for index in range(start_count)):
@@ -59,14 +61,28 @@ class TarSource(Source):
     def list_probe_indices(self) -> Sequence[int]:
         return list(self.probe_bytes) if self.name == "train" else super().list_probe_indices()
 
-    def list_positions(self, spans: list[Span]) -> list[int]:
-        """Read the samples of ranges that may wrap around the end. If they have none, read the next sample."""
-        ranges = [(start, min(stop, self.byte_count)) for start, stop in spans]
-        ranges += [(0, stop - self.byte_count) for _, stop in spans]
-        self._samples = dict(item for bounds in ranges for item in self._iterate_range(*bounds))
-        for first in (spans[0][0], 0):
+    def list_positions(self, parts: list[tuple[Span, int, Span]]) -> list[int]:
+        """Read the samples of some parts of windows. If they have none, read the next sample.
+
+        A window is a range that may wrap around the end, and its number of microbatches. Its samples are laid out on it
+        in the order of their sizes, and a part has those whose middle it contains.
+        """
+        self._samples = {}
+        for (start, stop), microbatch_count, (first, last) in parts:
+            samples = self._get_window(start, stop)
+            sizes = _limit_sizes([sample.byte_count for _, sample in samples], microbatch_count)
+            scale = (stop - start) / max(1, sum(sizes))
+            for (position, sample), size, end in zip(samples, sizes, accumulate(sizes), strict=True):
+                if first <= (end - size / 2) * scale < last:
+                    self._samples[position] = sample
+        for first in (parts[0][0][0], 0):
             self._samples = self._samples or dict(islice(self._iterate_range(first, self.byte_count), 1))
         return list(self._samples)
+
+    def _read_window(self, start: int, stop: int) -> list[tuple[int, Sample]]:
+        ranges = [(start, min(stop, self.byte_count)), (0, stop - self.byte_count)]
+        items = (item for bounds in ranges for item in self._iterate_range(*bounds))
+        return sorted(items, key=lambda item: item[1].byte_count)
 
     def fetch_examples(self, indices: list[int]) -> Any:
         return self.shards.decode_samples(map(self._read_sample, indices))
@@ -107,27 +123,56 @@ class TarSource(Source):
             raise DataError(f"cannot read the shard {path}: {error}") from error
 
 
-class TarSchedule(Schedule):
-    """Cuts the joined shards into ranges of equal size. Each epoch shifts their bounds and permutes them."""
+def _limit_sizes(sizes: list[int], part_count: int) -> list[int]:
+    """Lower the largest of the sorted `sizes` to one part of their total, so that no part is empty if they suffice."""
+    count = min(part_count, len(sizes))
+    limit = min((sum(sizes[: len(sizes) - index]) // (count - index) for index in range(count)), default=0)
+    return [min(size, limit) for size in sizes]
 
-    def __init__(self, source: TarSource, probe_frames: int, microbatch_frames: int, seed: int) -> None:
-        self._source, self._seed = source, seed
+
+class TarSchedule(Schedule):
+    """Cuts the joined shards into windows of `window_size` equal spans. Each epoch shifts and permutes them.
+
+    The microbatches of a window have consecutive ids, so that a replica reads it once.
+    """
+
+    def __init__(
+        self, source: TarSource, probe_frames: int, microbatch_frames: int, seed: int, window_size: int
+    ) -> None:
+        self._source, self._seed, self._window_size = source, seed, window_size
         self._frame_count = max(1, source.byte_count * probe_frames // sum(source.probe_bytes.values()))
         count_max = source.byte_count // source.sample_bytes_max  # A range that is smaller than a sample may have none.
         self.epoch_microbatches = max(1, min(round(self._frame_count / microbatch_frames), count_max))
-        self._get_permutation = lru_cache(4)(lambda epoch: Permutation(self.epoch_microbatches, "tar", seed, epoch))
-        self.fingerprint_values = ("tar", self.epoch_microbatches, source.shards.sizes)
+        self._get_permutation = lru_cache(8)(lambda size, *key: Permutation(size, "tar", seed, *key))
+        self.fingerprint_values = ("tar", self.epoch_microbatches, window_size, source.shards.sizes)
         self.groups = [(source.byte_count, source.byte_count / self.epoch_microbatches)]
 
     def list_spans(self, epoch: int, start: int, stop: int) -> list[Span]:
-        size, count = self._source.byte_count, self.epoch_microbatches
-        indices = self._get_permutation(epoch).map_range(start, stop).tolist()
-        return [(size * index // count, size * (index + 1) // count) for index in indices]
+        spans, size = [], self._window_size
+        for number in range(start // size, -(-stop // size)):
+            count, full_count = min(size, self.epoch_microbatches - number * size), self.epoch_microbatches // size
+            window = (
+                number if count < size else self._get_permutation(full_count, epoch).map_range(number, number + 1)[0]
+            )
+            order = self._get_permutation(count, epoch, number).map_range(0, count) + window * size
+            indices = order[max(0, start - number * size) : stop - number * size].tolist()
+            spans += [(self._get_bound(index), self._get_bound(index + 1)) for index in indices]
+        return spans
 
     def map_spans(self, epoch: int, spans: list[Span]) -> Indices:
-        shift = int(generate_integers(1, "tar shift", self._seed, epoch)[0])
-        shifted = [(first := (start + shift) % self._source.byte_count, first + stop - start) for start, stop in spans]
-        return np.array(self._source.list_positions(shifted), np.int64)
+        shift, parts = int(generate_integers(1, "tar shift", self._seed, epoch)[0]), []
+        bounds = range(0, self.epoch_microbatches, self._window_size)
+        for start, stop in spans:
+            find_window = partial(bisect_right, bounds, key=self._get_bound)
+            for index in bounds[find_window(start) - 1 : find_window(stop - 1)]:
+                first, last = self._get_bound(index), self._get_bound(index + self._window_size)
+                shifted = (first + shift) % self._source.byte_count
+                count = min(self._window_size, self.epoch_microbatches - index)
+                parts.append(((shifted, shifted + last - first), count, (start - first, stop - first)))
+        return np.array(self._source.list_positions(parts), np.int64)
+
+    def _get_bound(self, index: int) -> int:
+        return self._source.byte_count * min(index, self.epoch_microbatches) // self.epoch_microbatches
 
     def count_microbatches(self, total_frames: int) -> int:
         return -(-total_frames * self.epoch_microbatches // self._frame_count)
