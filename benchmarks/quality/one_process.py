@@ -82,8 +82,10 @@ def train_model(arguments: argparse.Namespace) -> None:
         parameters = {name: tensor for block in blocks for name, tensor in block.copy_parameters().items()}
         save_file(parameters, arguments.output_directory / "model.safetensors")
         row = {"cpu_seconds": round(seconds, 1), "frames": step * pass_count * arguments.pass_frames}
+        line = json.dumps(row | model.evaluate(parameters, dataset.iterate_validation()))
+        print(line, flush=True)
         with (arguments.output_directory / "curve.jsonl").open("a") as file:
-            print(json.dumps(row | model.evaluate(parameters, dataset.iterate_validation())), file=file)
+            print(line, file=file)
 
 
 def main() -> None:

@@ -51,6 +51,11 @@ CASES = [
     create_case("quality.large_job", ["--width=16", "--steps=8"], r"held-out loss [\d.]+; audit passed"),
     create_case("quality.large_stage", ["--width=16"], r"saved state [\d.]+ copies"),
     create_case(
+        "quality.one_process",
+        ["--output-directory=run", "--seconds=0.1", "--evaluations=1", "--stages=2", "--eager", "--bfloat16"],
+        r'"frames": \d+, "loss": [\d.]+',
+    ),
+    create_case(
         "quality.suite", ["task=dense_regression length=0.02 lag=3,none"], r"dense_regression \| lag=none .*\| [\d.]+ "
     ),
     create_case("real_models", TINY_CONFORMER, r'"steps": 10, .*"frames_per_second"'),

@@ -57,8 +57,18 @@ def test_a_head_that_disagrees_leaves_the_late_gradient_at_a_rate_that_suits_its
     ("is_trusted", "delay_steps", "expected"), [(False, 3, False), (False, 100, False), (True, 3, True)]
 )
 def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_steps, expected):
-    rule = run_rule([0.1, 0.05, 0.8], delay_steps, step_count=300, is_trusted=is_trusted)[0]  # a cosine of 0.14
+    rule = run_rule([0.1, 0.05, 0.8], delay_steps, step_count=300, is_trusted=is_trusted, is_held=True)[
+        0
+    ]  # cosine 0.14
     assert rule.is_head_useful == expected
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_only_a_head_that_is_followed_from_the_first_step_is_fully_corrected_at_a_low_cosine(is_held):
+    true = [1, -1.8, 0]  # a cosine of 0.04
+    rule, gradient, _ = run_rule(true, 20, is_trusted=True, is_held=is_held)
+    assert rule.trust == rule.interim_trust == pytest.approx(0.217 if is_held else 1, abs=1e-3)
+    assert rule.is_head_useful == (compute_cosine(gradient, true) > 0.9999) == (not is_held)
 
 
 def test_late_gradients_have_a_higher_rate_beside_a_weak_head():

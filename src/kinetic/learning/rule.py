@@ -13,6 +13,9 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
 bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both. A stage that
 does not follow its head has a = 0, and c = 1 up to the delay that its `LeadController` allows.
+
+The built-in model from random weights counts every cosine as 1. Its early stages' cosines fall as the chain's loss gets
+far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md).
 """
 
 import math
@@ -86,7 +89,8 @@ class SyntheticRule:
     """The rule's state for a flat stage gradient of `size` values.
 
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
-    `is_held` lengthens the ramp of r, for a stage that ignores its head at first.
+    `is_held` lengthens the ramp of r, for a stage that ignores its head at first. A head that `is_trusted` and is
+    followed from the first step keeps its full trust.
     """
 
     def __init__(self, size: int, *, true_weight: float, is_trusted: bool, is_held: bool = False) -> None:
@@ -94,12 +98,12 @@ class SyntheticRule:
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
-        self._has_prior_trust = is_trusted
+        self._has_prior_trust, self._has_fixed_trust = is_trusted, (is_trusted and not is_held) or not true_weight
         self.first_agreement, self.true_agreement = Agreement(float(is_trusted)), Agreement(float(is_trusted))
 
     @property
     def trust(self) -> float:
-        return self.first_agreement.trust if self._true_weight and self._size else 1.0
+        return 1.0 if self._has_fixed_trust or not self._size else self.first_agreement.trust
 
     @property
     def has_waiting_gradients(self) -> bool:
@@ -108,12 +112,12 @@ class SyntheticRule:
     @property
     def interim_trust(self) -> float:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
-        return self.true_agreement.trust if self._true_weight else 1.0
+        return 1.0 if self._has_fixed_trust else self.true_agreement.trust
 
     @property
     def is_head_useful(self) -> bool:
         """Only arriving gradients change this. A weak head degrades pretrained weights, so they need more agreement."""
-        if self._has_prior_trust or not self._true_weight:
+        if self._has_prior_trust or self._has_fixed_trust:
             return self.trust >= USEFUL_TRUST
         return max(self.true_agreement.prior_trust, self.true_agreement.cosine) >= PRETRAINED_USEFUL_COSINE
 
@@ -172,7 +176,7 @@ class SyntheticRule:
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
         synthetic_factor = step_trust and trust * norm_ratio / total_weight
         ramp_factor = min(1.0, step / max(self._ramp_steps, BIAS_RAMP_DELAYS * delay_steps))
-        bias_factor = synthetic_factor * ramp_factor * agreement.measured_trust**2
+        bias_factor = synthetic_factor * ramp_factor * (1.0 if self._has_fixed_trust else agreement.measured_trust**2)
 
         # A shed row has no S to correct, so only the other rows' share of each arrival becomes a correction.
         shed_rows = arrivals.shed_share * first.estimate_rows + statistics.shed_rows
