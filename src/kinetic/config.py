@@ -61,13 +61,17 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    replicas: Annotated[int, Meta(gt=0, le=256)] = 1
+    replicas: Annotated[int, Meta(gt=0, le=256)] = 1  # of each stage; on a cluster, only until the pool changes
     batch_microbatches: PositiveInt | None = None  # None: a replica's share of a step, up to 1,024 frames
     # "tree" merges gradient sums and relays weights at some followers, which relieves the leader's link but adds a hop.
     # None: a reduce-scatter for large stages, and otherwise "tree" from 8 replicas (journal/reduction.md).
     reduction: Literal["leader", "tree"] | None = None
-    move_workers: bool = True  # keep standbys of each stage in other stages' workers and in spares
-    spares: Annotated[int, Meta(ge=0, le=256)] = 0  # of `kinetic train`; on a cluster, any further worker is a spare
+    # Keep standbys of each stage in other workers, and divide a cluster's workers among the stages by their costs.
+    move_workers: bool = True
+    # Further workers of `kinetic train` that only keep standbys. One cut the time of 24 x 1 under moving 4x lag from
+    # 17.7 to 11.1 s. It is off because each needs a core and the memory of the whole model; turn it on if those are
+    # free and stages lag (journal/standbys.md). On a cluster, any worker that would add no speed is a spare.
+    spares: Annotated[int, Meta(ge=0, le=256)] = 0
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     commit_seconds: Seconds | None = None  # None: 0.5 on one machine, 0.25 with etcd, or more for a large stage
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores

@@ -12,15 +12,15 @@ from tests.simulation.scenario import create_cluster
 _WARM_UP_SECONDS = 3
 
 
-def start_cluster(stage_count, replica_count, speed_spread=1.0, **changes):
-    """Return a running job whose machines differ in speed by up to a factor of `speed_spread`."""
+def start_cluster(stage_count, replica_count, speed_spread=1.0, costs=None, **changes):
+    """Return a running job whose machines differ in speed by up to `speed_spread`, and its stages by `costs`."""
     settings = {"pass_seconds": 0.0025, "step_seconds": 0.0003, "latency_seconds": 0.001, "commit_seconds": 0.1}
     settings |= {"microbatch_count": 10**8, "failure_timeout_seconds": 1.5, "max_staleness_steps": 2000}
     settings |= {"batches_per_step": 2 * replica_count, "reduction": "tree" if replica_count >= 8 else "leader"}
     settings |= {"stage_count": stage_count, "replica_count": replica_count, "has_standbys": True}
     cluster, random = create_cluster(**settings | changes), Random(0)
     for machine in cluster.machines:
-        machine.slowdown = speed_spread ** random.random()
+        machine.slowdown = speed_spread ** random.random() * (costs[machine.stage] if costs else 1)
     run_until(cluster, lambda: all(history.applied for history in cluster.checkers.histories))
     cluster.scheduler.run_for(_WARM_UP_SECONDS)
     return cluster

@@ -69,7 +69,7 @@ class SlotTable:
         for _ in range(timeout_count):
             self.now += PLAN.failure_timeout_seconds
             self.write_heartbeats(range(2))
-            if self.spare.is_move_check_due and self.spare.move_to_unserved_stage(slot):
+            if self.spare.is_move_check_due and self.spare.watch_job(slot):
                 return True
         return False
 
@@ -255,7 +255,7 @@ def test_one_worker_moves_to_a_dead_stage_but_only_after_a_spare_would_have(tabl
         for slot, finder in list(finders.items()):
             if not index:
                 assert finder.claim_slot("a") == slot
-            elif finder.is_move_check_due and finder.move_to_unserved_stage(slot):
+            elif finder.is_move_check_due and finder.watch_job(slot):
                 moves.append((index, finders.pop(slot).claim_slot("a")))
                 table.members[moves[-1][1]] = replace(table.members.pop(slot), slot=0)
     assert [slot for _, slot in moves] == [Slot(1, 0)] and moves[0][0] > 9

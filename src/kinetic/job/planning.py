@@ -148,6 +148,7 @@ def create_plan(
         workers_per_core=_count_workers_per_core(config),
         scatter_bytes_min=None if cluster.reduction or cluster.replicas < _SCATTER_REPLICAS_MIN else _SCATTER_BYTES_MIN,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
+        is_elastic=cluster.move_workers and not is_local,
         has_standbys=cluster.move_workers
         and config.training.rule == "synthetic"
         and stage_count > 1

@@ -19,6 +19,14 @@ def ignore_event(*_: object) -> None:
     pass
 
 
+@dataclass(slots=True)
+class Quota:
+    """The stage's part of the newest `PoolRecord` that the node knows."""
+
+    number: int = 0
+    replica_count: int = 0  # 0 until the leader has read the record
+
+
 @dataclass(frozen=True, slots=True)
 class Context:
     plan: Plan
@@ -28,6 +36,16 @@ class Context:
     open_link: Callable[[str], Link]  # also to `member.address`
     open_scatter_link: Callable[[str], Link]  # for a subscription; see `scatter`
     witness: Witness = field(default_factory=Witness)
+    quota: Quota = field(default_factory=Quota)
+
+    @property
+    def replica_count(self) -> int:
+        """The replicas that the stage should have. On a cluster it follows the number of workers."""
+        return self.quota.replica_count or self.plan.replica_count
+
+    def update_quota(self, number: int, replica_count: int) -> None:
+        if number >= self.quota.number and replica_count:
+            self.quota.number, self.quota.replica_count = number, replica_count
 
 
 class Alarm:

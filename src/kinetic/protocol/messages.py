@@ -105,6 +105,7 @@ class Sync(_Message):
     parent: str  # the address to which the receiver subscribes: the leader, or a relay
     children: list[Index]  # of that relay, as indices into `routing`
     reducers: list[Index] | None = None  # the fast followers, if the stage uses the reduce-scatter; see `scatter`
+    quota: tuple[int, int] = (0, 0)  # the fields of `context.Quota`
 
 
 class Assign(_Message):

@@ -206,7 +206,8 @@ class Node:
             self.leader.check_invariants()
 
     def _contests_slot(self, member: Member) -> bool:
-        return self.context.plan.replica_count == 1 and not (member.is_standby or self.context.member.is_standby)
+        is_same_slot = member.slot == self.context.member.slot and not member.is_standby
+        return self.context.plan.replica_count == 1 and is_same_slot
 
     def _update_share(self) -> None:
         address, sync = self.context.member.address, self._sync
@@ -318,6 +319,7 @@ class Node:
                 self._scatter.gatherer.handle_sync(message)
                 self._election.successor = None
                 self._election.record_sync(message)
+                self.context.update_quota(*message.quota)
                 replica.handle_sync(message, self._leader_address)
                 self._update_share()
                 self.send_due_report()

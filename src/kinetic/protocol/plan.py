@@ -14,6 +14,7 @@ from kinetic.protocol.routing import ROUND_PHASES
 LAG_LEAD_FRACTION, LASTING_LEAD_FRACTION = 1 / 128, 1 / 16
 _LONG_LEAD_END = 1 / 3  # the progress of the job at which any longer lead before a slow stage has ended
 ADVANCE_CUT_STEPS_MIN = 32  # between the cuts inside a backlog
+_REPLICA_COUNT_MAX = 256
 _CHUNK_COUNT_MIN = 8
 
 
@@ -37,6 +38,7 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     scatter_bytes_min: int | None = None  # the size of the weights from which a stage uses `scatter` instead
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     has_standbys: bool = False
+    is_elastic: bool = False  # whether a `PoolRecord` may give a stage another number of replicas than `replica_count`
     window_steps: int = 3  # the waiting work at a boundary, unless the receiving stage lags
     window_bytes: int = 1 << 20  # a link's credit; the message that crosses it may have any size
     lead_fraction_max: float | None = None  # of the job's remaining steps; see `get_staleness_limit`
@@ -76,6 +78,13 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     def has_handover(self) -> bool:
         """Whether a stage can have several replicas at once, and so a change of leader without a rollback."""
         return self.replica_count > 1 or self.has_standbys
+
+    @cached_property
+    def replica_count_max(self) -> int:
+        """Further replicas would have no batch. With overlap, two sets take turns. A sole replica stays alone."""
+        if not (self.is_elastic and self.has_handover):
+            return self.replica_count
+        return max(self.replica_count, min(_REPLICA_COUNT_MAX, self.batches_per_step * (2 if self.has_overlap else 1)))
 
     @cached_property
     def round_steps(self) -> int:

@@ -43,6 +43,7 @@ class Member(Struct, frozen=True, array_like=True):
     slot: int  # or `STANDBY_SLOT`
     can_lead: bool = True  # its process has the memory for the stage's optimizer
     stores_copies: bool = True  # False for a spare, whose disk stays out of the roster
+    is_pinned: bool = False  # It was started with `--stage`, so it never moves.
 
     @property
     def is_standby(self) -> bool:
@@ -226,6 +227,7 @@ class CommitRecord(Struct, frozen=True):
     metrics: dict[str, float] = {}
     is_lagging: bool = False
     step_seconds: float = 0.0  # of a step's passes at the stage's own replicas, and of the optimizer; 0 when unknown
+    optimizer_seconds: float = 0.0  # the optimizer's part of it
     shares: tuple[float, ...] = ()  # of the stage's batches, for each of `replicas`
     overdue: tuple[str, ...] = ()  # the addresses of the replicas whose batches run elsewhere
     copy_count: int | None = None  # the fewest failure domains that have confirmed a version; None until checked

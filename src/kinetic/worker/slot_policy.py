@@ -2,8 +2,8 @@
 
 A slot's holder is *present* while there is recent evidence of it: a heartbeat that lists it, a write of its slot, or a
 probe that finds it busy. A slot is *vacant* if it is free, released, or has been without evidence for the replacement
-timeout. A stage without a present holder is *unserved*. Spares go to the stage with the fewest workers, and a stage
-that stays unserved gets a worker of another stage.
+timeout. A stage without a present holder is *unserved*. Spares go to the stage with the smallest share of its slots
+held, and a stage that stays unserved gets a worker of another stage. The `balancer` sets each stage's number of slots.
 """
 
 import math
@@ -13,14 +13,16 @@ from functools import reduce
 from typing import NamedTuple
 
 from kinetic.protocol.plan import Plan
+from kinetic.protocol.pool_record import PoolRecord, decode_pool_record
 from kinetic.protocol.records import CommitRecord, Member
+from kinetic.protocol.zones import get_zone
 
 SLOT_PREFIX = "slots/"
 # Each is a number of failure timeouts.
 RENEWAL_TIMEOUTS = 2  # the period with which a starting worker renews its slot
 _PRESENCE_TIMEOUTS = 2 * RENEWAL_TIMEOUTS
-_REPLACEMENT_TIMEOUTS = 7  # outlasts a restart
-_MOVE_TIMEOUTS = _REPLACEMENT_TIMEOUTS + 3  # so that spares go first
+REPLACEMENT_TIMEOUTS = 7  # outlasts a restart
+_MOVE_TIMEOUTS = REPLACEMENT_TIMEOUTS + 3  # so that spares go first
 
 
 class Slot(NamedTuple):
@@ -40,11 +42,12 @@ class Holder(NamedTuple):
 
 class SlotPolicy:
     def __init__(self, plan: Plan, stages: Iterable[int]) -> None:
-        self._plan, self._now = plan, -math.inf
-        self._slots = {stage: [Slot(stage, number) for number in range(plan.replica_count)] for stage in stages}
+        self._plan, self._now, self._previous_time = plan, -math.inf, -math.inf
+        self.pool = decode_pool_record(plan, {})
+        self._slots: dict[int, list[Slot]] = {stage: [] for stage in stages}  # those that `pool` or a record names
         self._holders: Mapping[Slot, Holder] = {}
         self._records: Mapping[int, tuple[CommitRecord, int]] = {}  # with their revisions
-        self._listings: dict[Slot, Member] = {}  # the holders that their stages list
+        self.listings: dict[Slot, Member] = {}  # the holders that their stages list
         self._observed_at = math.inf  # the time of the first observation
         self._seen_at: dict[Slot, float] = {}  # the last evidence of each holder
         self._heard_at: dict[int, float] = {}  # the last evidence of each stage's leader
@@ -57,17 +60,21 @@ class SlotPolicy:
         holders: Mapping[Slot, Holder],
         records: Mapping[int, tuple[CommitRecord, int]],
         isolated_stages: Collection[int],
+        pool: PoolRecord,
     ) -> None:
         """The heartbeats of `isolated_stages` are no evidence, since their replicas cannot train."""
         previous_holders, previous_records, is_first = self._holders, self._records, self._observed_at == math.inf
-        self._now, self._holders, self._records = now, holders, records
+        self._previous_time, self._now, self._holders, self._records, self.pool = self._now, now, holders, records, pool
+        self._slots = {stage: [Slot(stage, n) for n in range(pool.slot_counts[stage])] for stage in self._slots}
+        for slot in sorted(slot for slot in holders if slot.number >= pool.slot_counts[slot.stage]):
+            self._slots[slot.stage].append(slot)
         self._observed_at = min(self._observed_at, now)
-        self._listings = {}
+        self.listings = {}
         for stage, (record, _) in records.items():
             for member in record.get_members():
                 holder = holders.get(slot := Slot(stage, member.slot))
                 if holder and holder.worker_id == member.worker_id:
-                    self._listings[slot] = member
+                    self.listings[slot] = member
         if not is_first:
             self.mark_present(slot for slot, holder in holders.items() if holder != previous_holders.get(slot))
             for stage in records.keys() - isolated_stages:
@@ -78,6 +85,17 @@ class SlotPolicy:
     def has_seen_every_stage(self) -> bool:
         return self._slots.keys() <= self._served_at.keys()
 
+    @property
+    def has_silent_holder(self) -> bool:
+        """Whether a holder that no stage lists may be dead or restarting."""
+        return any(not (slot in self.listings or holder.is_released) for slot, holder in self._holders.items())
+
+    def get_revision(self, slot: Slot) -> int:
+        return self._holders[slot].revision if slot in self._holders else 0
+
+    def list_holder_ids(self) -> set[str]:
+        return {holder.worker_id for holder in self._holders.values() if not holder.is_released}
+
     def mark_present(self, slots: Iterable[Slot]) -> None:
         for slot in slots:
             self._seen_at[slot] = self._served_at[slot.stage] = self._now
@@ -85,7 +103,7 @@ class SlotPolicy:
     def mark_heard(self, stage: int) -> None:
         """Record that the leader of `stage` is running, and with it the replicas that it lists."""
         self._heard_at[stage] = self._now
-        self.mark_present(slot for slot in self._listings if slot.stage == stage)
+        self.mark_present(slot for slot in self.listings if slot.stage == stage)
 
     def list_silent_stages(self) -> list[int]:
         """Return the stages without a new heartbeat. A pass that holds the interpreter lock may have stopped it."""
@@ -94,10 +112,12 @@ class SlotPolicy:
 
     def list_silent_holders(self) -> list[Slot]:
         """Return the unlisted holders that have stopped renewing. A build may be holding the interpreter lock."""
+        limit = REPLACEMENT_TIMEOUTS + (self._now - self._previous_time) / self._plan.failure_timeout_seconds
         return [
             slot
             for slot, holder in self._holders.items()
-            if not (slot in self._listings or holder.is_released) and self._count_timeouts(slot) > _PRESENCE_TIMEOUTS
+            if not (slot in self.listings or holder.is_released)
+            and _PRESENCE_TIMEOUTS < self._count_timeouts(slot) <= limit
         ]
 
     def count_present_holders(self) -> Counter[int]:
@@ -108,38 +128,47 @@ class SlotPolicy:
             for slot, holder in self._holders.items()
             if not holder.is_released
             and (slot in self._seen_at or not is_running)
-            and self._count_timeouts(slot) <= (_PRESENCE_TIMEOUTS if is_running else _REPLACEMENT_TIMEOUTS)
+            and self._count_timeouts(slot) <= (_PRESENCE_TIMEOUTS if is_running else REPLACEMENT_TIMEOUTS)
         )
 
     def list_unserved_stages(self) -> list[int]:
         counts = self.count_present_holders()
         return [stage for stage in self._slots if not counts[stage]]
 
-    def rank_slots(self, host: str) -> list[tuple[int, Slot]]:
-        """Return the slots that a spare in the failure domain `host` may take now, each after its stage's worker count.
+    def rank_slots(self, host: str) -> list[tuple[float, Slot]]:
+        """Return the slots that a spare in the failure domain `host` may take now, like `rank_vacant_slots`."""
+        surplus_slot, ranked_slots = self._update_surplus_slot(host), self.rank_vacant_slots(get_zone(host))
+        is_needed = surplus_slot and not (ranked_slots or self.list_unserved_stages())
+        return [(0, surplus_slot)] if surplus_slot and is_needed else ranked_slots
 
-        While several stages are unserved, it takes only a slot of one whose own machines cannot be about to start.
+    def rank_vacant_slots(self, zone: str) -> list[tuple[float, Slot]]:
+        """Return the slots for spares in `zone`, each after the share of its stage's slots that is held before it.
+
+        While several stages are unserved, a spare goes only to one whose own machines cannot be about to start.
         """
         counts, unserved_stages = self.count_present_holders(), self.list_unserved_stages()
-        surplus_slot = self._update_surplus_slot(host)
         stages = unserved_stages or list(self._slots)
         if len(unserved_stages) > 1:
             stages = [stage for stage in unserved_stages if self._is_abandoned(stage)]
-        ranked_slots = sorted(
-            (counts[stage] + index, slot)
+        return sorted(
+            ((counts[stage] + index) / self.pool.slot_counts[stage], slot)
             for stage in stages
             for index, slot in enumerate(self._list_vacant_slots(stage))
         )
-        return [(0, surplus_slot)] if surplus_slot and not (ranked_slots or unserved_stages) else ranked_slots
+
+    def list_open_slots(self, stage: int) -> list[Slot]:
+        """Return the slots without a live holder, also beyond the stage's present number of slots."""
+        slots = (Slot(stage, number) for number in range(self._plan.replica_count_max))
+        return [slot for slot in slots if self._is_vacant(slot)]
 
     def select_move(self, own_slot: Slot) -> Slot | None:
         """Return the slot of an unserved stage for which the holder of `own_slot` leaves its own.
 
         All workers choose the same slot, so that only one moves. The followers of the largest stages try first.
         """
-        if own_slot not in self._listings or (counts := self.count_present_holders())[own_slot.stage] < 2:
+        if own_slot not in self.listings or (counts := self.count_present_holders())[own_slot.stage] < 2:
             return None
-        is_leader = self._records[own_slot.stage][0].leader == self._listings[own_slot]
+        is_leader = self._records[own_slot.stage][0].leader == self.listings[own_slot]
         timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
         timeout_count += RENEWAL_TIMEOUTS * is_leader
         limit = self._now - timeout_count * self._plan.failure_timeout_seconds
@@ -150,10 +179,14 @@ class SlotPolicy:
         """Return for how many failure timeouts there has been no evidence of the holder of `slot`."""
         return (self._now - self._seen_at.get(slot, self._observed_at)) / self._plan.failure_timeout_seconds
 
+    def _is_vacant(self, slot: Slot) -> bool:
+        holder = self._holders.get(slot)
+        return not holder or holder.is_released or self._count_timeouts(slot) > REPLACEMENT_TIMEOUTS
+
     def _is_abandoned(self, stage: int) -> bool:
         """Return whether each holder of `stage` has timed out, or has released its slot since the first observation."""
         return all(
-            self._count_timeouts(slot) > _REPLACEMENT_TIMEOUTS or (holder.is_released and slot in self._seen_at)
+            self._count_timeouts(slot) > REPLACEMENT_TIMEOUTS or (holder.is_released and slot in self._seen_at)
             for slot in self._slots[stage]
             if (holder := self._holders.get(slot))
         )
@@ -163,16 +196,24 @@ class SlotPolicy:
         holders = {slot: self._holders[slot] for slot in self._slots[stage] if slot in self._holders}
         slots = [slot for slot in self._slots[stage] if slot not in holders]
         slots += [slot for slot, holder in holders.items() if holder.is_released]
-        expired = [slot for slot in holders if slot not in slots and self._count_timeouts(slot) > _REPLACEMENT_TIMEOUTS]
-        timeout_seconds = _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
-        if self._now - self._heard_at.get(stage, -math.inf) <= timeout_seconds:
-            return slots + expired
-        return slots or (expired[:1] if len(expired) == len(holders) else [])
+        expired = [slot for slot in holders if slot not in slots and self._count_timeouts(slot) > REPLACEMENT_TIMEOUTS]
+        timeout_seconds = REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds
+        is_heard = self._now - self._heard_at.get(stage, -math.inf) <= timeout_seconds
+        slot_count = self.pool.slot_counts[stage]
+        # A dead worker's record may remain beyond `slot_count`, and must not make each new spare wait for its timeout.
+        held_slots = [
+            slot for slot in holders if slot.number < slot_count or slot in self.listings or slot in self._seen_at
+        ]
+        vacant_count = max(0, slot_count - sum(not self._is_vacant(slot) for slot in held_slots))
+        if is_heard:
+            return (slots + expired)[:vacant_count]
+        return (slots or (expired[:1] if len(expired) == len(holders) else []))[:vacant_count]
 
     def _update_surplus_slot(self, host: str) -> Slot | None:
         """Return a slot whose disk is failing or redundant, once the job has long needed the failure domain `host`."""
         records, slot = [record for record, _ in self._records.values()], None
-        if self._listings.keys() == self._holders.keys() and len(records) == self._plan.stage_count:
+        is_listed = all(slot in self.listings or self._is_vacant(slot) for slot in self._holders)
+        if is_listed and len(records) == self._plan.stage_count:
             failed_ids = set.intersection(*(set(record.failed_disks) for record in records))
             hosts = {
                 member.worker_id: member.host
@@ -182,7 +223,7 @@ class SlotPolicy:
             }
             counts = Counter(other_host for worker_id, other_host in hosts.items() if worker_id not in failed_ids)
             if host not in counts and len(counts) < self._plan.durable_copies:
-                members = self._listings
+                members = self.listings
                 failed_slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
                 slot = max(failed_slots or [slot for slot in members if counts[members[slot].host] > 1], default=None)
         if not slot:
@@ -191,7 +232,7 @@ class SlotPolicy:
         if not self._surplus or self._surplus[:2] != (slot, self._holders[slot].revision):
             self._surplus = slot, self._holders[slot].revision, self._now
         return (
-            slot if self._now - self._surplus[2] > _REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds else None
+            slot if self._now - self._surplus[2] > REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds else None
         )
 
 

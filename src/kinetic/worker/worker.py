@@ -190,6 +190,7 @@ class Worker:
         """Write this worker's record, unless it names another process that is running with the same worker id."""
         slot, worker_id = self._slot, self._identity.worker_id
         member = Member(worker_id, driver.network.address, self._spec.host, slot.number if slot else 0)
+        member = replace(member, is_pinned=self._spec.stage is not None)
         record = WorkerRecord(member, slot.stage if slot else None, os.getpid(), str(self._directory))
         while True:
             previous, revision = await self._call_store(self._read_worker_record)
@@ -262,6 +263,7 @@ class Worker:
     async def _wait_for_slot(self, driver: Driver) -> ExitCode | None:
         """Serve as a spare until this worker has a slot, and return None, or until it must exit."""
         member, is_local = await self._register_worker(driver), bool(self._access.run_directory)
+        standby_poll_count = 0 if is_local else 1  # The first claim may be too early.
         for poll_count in itertools.count():
             if not (self._slot or is_local) and self._spec.can_train:
                 self._slot = await self._call_store(partial(self._slot_finder.claim_slot, self._spec.host))
@@ -276,7 +278,10 @@ class Worker:
             control, _ = await self._call_store(partial(read_control, self._store))
             if (exit_code := _get_exit_code(control)) is not None:
                 return exit_code
-            if poll_count == (0 if is_local else 1) and self._spec.can_train:  # The first claim may be too early.
+            standby_poll_count += (
+                poll_count == standby_poll_count and not self._slot_finder.spare_queue.may_keep_standbys
+            )
+            if poll_count == standby_poll_count and self._spec.can_train:
                 await self._start_spare_standbys(driver, member)
             await asyncio.wait([driver.error], timeout=self._plan.failure_timeout_seconds)
             if driver.error.done():
@@ -380,7 +385,7 @@ class Worker:
         return node, is_brief and not job.config.data.factory  # A corpus may be bound to the pass thread.
 
     async def _supervise_nodes(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
-        verified_at = time.monotonic()
+        verified_at, pool_number = time.monotonic(), 0
         while True:
             checked_at, term = time.monotonic(), node.replica.term
             await asyncio.wait([driver.error], timeout=self._plan.heartbeat_seconds)
@@ -404,7 +409,11 @@ class Worker:
                     logger.warning("a spare has taken stage %d, slot %d", *slot)
                     return ExitCode.EVICTED
             finder = self._slot_finder
-            if finder.is_move_check_due and await self._call_store(partial(finder.move_to_unserved_stage, slot)):
+            is_pool_new, pool_number = pool_number != node.context.quota.number, node.context.quota.number
+            if is_pool_new and await self._call_store(partial(finder.follow_move, slot)):
+                logger.info("leaving stage %d for a stage that needs this worker more", slot.stage)
+                return ExitCode.EVICTED
+            if finder.is_move_check_due and await self._call_store(partial(finder.watch_job, slot)):
                 logger.info("leaving stage %d for a stage that has no worker", slot.stage)
                 return ExitCode.EVICTED
 

@@ -289,7 +289,7 @@ class Replica:
     def _announce_route(self) -> None:
         if self._has_started and self._sync and isinstance(self.inbox, HopInbox):
             is_waiting = self._get_pause(self._contributor.version) == "window"  # so its speed is not the limit
-            is_waiting &= len(self._sync.routing.addresses) <= self._plan.replica_count  # or for a standby's host
+            is_waiting &= len(self._sync.routing.addresses) <= self._context.replica_count  # or for a standby's host
             is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
             self._had_lag_downstream = self._outbox.has_lag_downstream
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last

@@ -104,7 +104,7 @@ class Election:
             return
         is_slow = self._host.detector.is_slow  # then it lets the others claim the term first
         timeout = MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds * (2 if is_slow else 1)
-        if self._context.member.is_standby and plan.replica_count > 1:  # the stage's own replicas go first
+        if self._context.member.is_standby and self._context.replica_count > 1:  # the stage's own replicas go first
             timeout += plan.failure_timeout_seconds
         if is_leader_heard:
             timeout = STORE_SILENCE_TIMEOUTS * plan.failure_timeout_seconds
@@ -193,7 +193,7 @@ class Election:
             for report in commit_record.replicas
             if not report.member.is_standby
         )
-        if progress != self._progress or 2 * replica_count > self._plan.replica_count:
+        if progress != self._progress or 2 * replica_count > self._context.replica_count:
             self._progress, self._progressed_at = progress, now
         # A new term would repeat the passes of a long step, so a leader with links to both neighbours gets more time.
         if any(report.has_attempts and not report.downstream_silence_seconds for report in commit_record.replicas):

@@ -644,6 +644,7 @@ class Leader:
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             parent=self._context.member.address,
             children=[],
+            quota=(self._context.quota.number, self._context.quota.replica_count),
         )
         self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)
         if self._is_scattered:
@@ -684,6 +685,7 @@ class Leader:
         feedback_step = stepper.step - stepper.staleness_steps
         commit_record = replace(commit_record, step=stepper.step, feedback_step=feedback_step, pause_reason=reason)
         failed_disks = self._committer.list_failed_disks()
+        commit_record = replace(commit_record, optimizer_seconds=stepper.optimizer_seconds)
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning, failed_disks=failed_disks)
 
     def _handle_poll(self, records: Iterable[CommitRecord]) -> None:

@@ -21,7 +21,7 @@ _UPSTREAM_SLOWDOWN = 0.9 * LAG_SLOWDOWN  # the times of both stages are rounded,
 
 class Router:
     def __init__(self, context: Context, term: int) -> None:
-        self._plan, self._host, self._divider = context.plan, context.host, Divider(context)
+        self._context, self._plan, self._host, self._divider = context, context.plan, context.host, Divider(context)
         cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (cycle_batches,), self._plan.cycle_steps, ())
         self._term = term
@@ -62,7 +62,7 @@ class Router:
     def _update_lag(self, reports: list[ReplicaReport], optimizer_seconds: float, *, has_replaced: bool) -> None:
         """Standbys end the lag, unless the user's limits ask the earlier stages to run ahead of any slower stage."""
         plan, speed = self._plan, sum(1 / report.slowdown for report in reports)
-        self.lacks_capacity = LAG_SLOWDOWN * speed <= max(plan.replica_count, len(reports))
+        self.lacks_capacity = LAG_SLOWDOWN * speed <= max(self._context.replica_count, len(reports))
         capacities = [report.capacity for report in reports if report.capacity]
         busy_count = min(sum(report.time_share for report in reports), plan.batches_per_step)
         if capacities and busy_count:

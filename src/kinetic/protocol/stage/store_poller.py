@@ -10,6 +10,7 @@ import msgspec
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Records
 from kinetic.protocol.plan import Plan
+from kinetic.protocol.pool_record import POOL_KEY, decode_pool_record
 from kinetic.protocol.records import (
     CONTROL_KEY,
     LAG_SLOWDOWN,
@@ -77,7 +78,8 @@ class StorePoller:
             self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count
         stages = {(stage + offset) % plan.stage_count for offset in offsets} - {stage}
         keys = map(get_commit_record_key, sorted(stages | {0, stage - 1} if stage else stages))
-        self._host.read_records([CONTROL_KEY, *keys], partial(self._handle_records, stages, pinned_cut))
+        other_keys = [CONTROL_KEY, POOL_KEY] if plan.is_elastic else [CONTROL_KEY]
+        self._host.read_records([*other_keys, *keys], partial(self._handle_records, stages, pinned_cut))
 
     def _handle_records(self, stages: Iterable[int], pinned_cut: int, records: Records | None) -> None:
         self._is_polling = False
@@ -87,6 +89,8 @@ class StorePoller:
         self.polled_cut = pinned_cut
         if CONTROL_KEY in records:
             self.control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control)
+        pool = decode_pool_record(self._plan, records)
+        self._context.update_quota(pool.number, pool.replica_counts[self._context.stage])
         polled_records = {
             stage: msgspec.msgpack.decode(record[0], type=CommitRecord)
             for stage in stages

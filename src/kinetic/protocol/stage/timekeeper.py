@@ -107,11 +107,14 @@ class Timekeeper:
             account.lag_idle_time = idle_seconds + seconds * (1 - utilization), count + batch_count
             return
         if state == "shared":  # The utilization includes other stages' passes.
-            utilization = sum(report.pass_share for report in reports) / min(plan.replica_count, plan.batches_per_step)
+            busy_count = min(self._context.replica_count, plan.batches_per_step)
+            utilization = sum(report.pass_share for report in reports) / busy_count
         account.usual_work = account.usual_work[0] + seconds * utilization, account.usual_work[1] + batch_count
 
     def _find_fault(self, followers: list[Follower]) -> Fault | None:
         slots = {item.report.member.slot for item in followers if item.is_present}
+        if len(slots - {STANDBY_SLOT}) >= self._context.replica_count:  # The pool has shrunk, or a worker has moved.
+            self._hosts = {slot: host for slot, host in self._hosts.items() if slot in slots}
         for slot, host in self._hosts.items():
             if slot not in slots and slot != STANDBY_SLOT:
                 return "failure", host

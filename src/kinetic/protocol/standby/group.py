@@ -123,9 +123,10 @@ class NodeGroup:
 
     def _update_time_shares(self) -> None:
         """A standby offers the time that the own stage's other replicas can make up for, less other standbys' part."""
-        replica_count, standbys = self._plan.replica_count, [node for node in self.nodes if node is not self.home]
+        replica_count = self.nodes[0].context.replica_count
+        standbys = [node for node in self.nodes if node is not self.home]
         offered_share = replica_count / (replica_count + self._utilization) if self.home else 1.0
-        loads = [min(1.0, replica_count * node.batch_share) for node in standbys]  # in units of one replica's work
+        loads = [min(1.0, node.context.replica_count * node.batch_share) for node in standbys]  # in replicas
         total_load = sum(loads)
         share_max = OFFERED_SHARE_MIN / 2 if self._host.now < self._withheld_until else 1.0
         for node, load in zip(standbys, loads, strict=True):

@@ -72,18 +72,18 @@ class StandbyPool:
 
     def compare_stages(self, step_seconds: list[float]) -> None:
         """Find out whether this stage is a bottleneck without lag. `step_seconds` are other stages', 0 if unknown."""
-        plan, now = self._context.plan, self._context.host.now
+        plan, now, replica_count = self._context.plan, self._context.host.now, self._context.replica_count
         if not self._excess:  # Afterwards their times include the work of this stage's standbys.
             self._reference_seconds = max((seconds or math.inf for seconds in step_seconds), default=math.inf)
         own = [item.report for item in self._followers.members if not item.report.member.is_standby]
         capacities = [report.capacity * report.slowdown for report in own if report.capacity]
-        capacity = min(plan.replica_count, plan.batches_per_step) * statistics.median(capacities or [math.inf])
+        capacity = min(replica_count, plan.batches_per_step) * statistics.median(capacities or [math.inf])
         ratio = plan.batches_per_step / capacity / self._reference_seconds
         is_bottleneck = ratio > _BOTTLENECK_RATIOS[self._excess > 0]
         is_bottleneck &= self._excess > 0 or any(report.pass_share > _BOTTLENECK_PASS_SHARE for report in own)
         self._bottleneck_since = min(self._bottleneck_since, now) if is_bottleneck else math.inf
         is_lasting = now - self._bottleneck_since > plan.failure_timeout_seconds
-        self._excess = (self._excess or plan.replica_count * (ratio - 1)) if is_lasting else 0.0
+        self._excess = (self._excess or replica_count * (ratio - 1)) if is_lasting else 0.0
 
     def update_members(self, *, is_complete: bool) -> bool:
         """Return whether anything has changed. Until `is_complete`, an absent replica may still be joining."""
@@ -94,7 +94,7 @@ class StandbyPool:
         own = [item for item in members if not item.report.member.is_standby]
         impaired = [item for item in own if not self._is_healthy(item)]
         counts_absent = is_complete or self._context.member.is_standby
-        absent_count = max(0, self._context.plan.replica_count - len(own)) if counts_absent else 0
+        absent_count = max(0, self._context.replica_count - len(own)) if counts_absent else 0
         selected = self._select_standbys(impaired, absent_count)
         impaired.sort(key=lambda item: item.report.member != self._context.member)
         retired = impaired[: _RETIRED_PER_STANDBY * len(selected)]
@@ -135,13 +135,13 @@ class StandbyPool:
 
     def _select_standbys(self, impaired: list[Follower], absent_count: int) -> list[Follower]:
         """Take the best ones until they offer the missing time, or a step has too few batches for more."""
-        plan = self._context.plan
+        plan, replica_count = self._context.plan, self._context.replica_count
         if not (deficit := len(impaired) + absent_count + self._excess):
             return []
         hosts, candidates = {item.report.member.host for item in impaired}, self._list_available()
         if not absent_count and all(item.is_present and item.is_slow for item in impaired):
             candidates = [item for item in candidates if item.report.time_share >= OFFERED_SHARE_MIN]
-        if deficit <= _TOLERATED_DEFICIT_SHARE * plan.replica_count:
+        if deficit <= _TOLERATED_DEFICIT_SHARE * replica_count:
             candidates = [item for item in candidates if item.report.time_share == 1]
 
         def get_rank(item: Follower) -> tuple[float, bool]:
@@ -150,8 +150,8 @@ class StandbyPool:
             share *= _ACTIVE_PREFERENCE if is_leader or not item.is_retired else 1
             return share, item.report.member.host not in hosts
 
-        factor = _SPREAD_FACTOR if plan.replica_count > 1 else 1
-        count_max = factor * (math.ceil(deficit) + max(0, plan.batches_per_step - plan.replica_count))
+        factor = _SPREAD_FACTOR if replica_count > 1 else 1
+        count_max = factor * (math.ceil(deficit) + max(0, plan.batches_per_step - replica_count))
         selected: list[Follower] = []
         for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
             shares = (item.report.time_share for item in selected)
