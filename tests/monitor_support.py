@@ -198,11 +198,11 @@ class SyntheticRun:
         self.change_state(stage, applied=applied, pinned_cut=batch_count, checkpoint_request=1)
         self.change_commit_record(stage, pins=(self._commit_records[stage].commit,))
 
-    def lend_follower(self, lender, borrower):
-        self.change_replicas(lender, [1], time_share=0.5)
-        follower = self.get_reports(lender)[1]
+    def activate_standby(self, own_stage, stage):
+        self.change_replicas(own_stage, [1], time_share=0.5)
+        follower = self.get_reports(own_stage)[1]
         guest = replace(follower, member=replace(follower.member, slot=STANDBY_SLOT))
-        self.change_commit_record(borrower, replicas=(*self.get_reports(borrower), guest))
+        self.change_commit_record(stage, replicas=(*self.get_reports(stage), guest))
 
     def get_reports(self, stage):
         return self._commit_records[stage].replicas

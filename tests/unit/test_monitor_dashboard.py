@@ -197,17 +197,19 @@ def test_bottleneck_and_slow_replica_are_found_among_48_stages_on_a_phone(tmp_pa
             assert page.inner_text("#heat-map [title^='Stage 44, trust']") == "0.25"
 
 
-def test_loan_is_shown_and_makes_one_event_at_each_end(run, url, page):
+def test_active_standby_is_shown_and_makes_one_event_at_each_end(run, url, page):
     own_reports = run.get_reports(3)
     page.goto(url)
-    for lender in (0, 1):
-        run.lend_follower(lender, 3)
-    page.wait_for_selector("#events td:text-is('Stage 3 borrows 2 workers from stages 0-1')")
+    for own_stage in (0, 1):
+        run.activate_standby(own_stage, 3)
+    page.wait_for_selector("#events td:text-is('Stage 3 uses 2 standbys on workers of stages 0-1')")
     page.click("#heat-map button[data-stage='3']")
-    assert "50% on loan from stage 1" in page.inner_text("#replicas") and "borrows" in page.inner_text("#reasons")
+    assert "standby with 50% of a stage 1 worker" in page.inner_text(
+        "#replicas"
+    ) and "uses 2 standbys" in page.inner_text("#reasons")
     assert page.locator("#heat-map [title*=', replicas:']").all_inner_texts() == ["1.5", "1.5", "2", "3"]
     run.change_commit_record(3, replicas=own_reports)
-    page.wait_for_selector("#events td:has-text('Stage 3 has returned')")
+    page.wait_for_selector("#events td:has-text('Stage 3 no longer uses standbys')")
     assert page.locator("#events tr").count() == 2
 
 
@@ -318,12 +320,12 @@ def test_requested_checkpoint_is_pending_until_every_stage_has_reached_it(run, u
     assert "pending" not in page.inner_text("#checkpoints")
 
 
-def test_outage_stays_listed_among_many_checkpoints_and_loans(run, page):
+def test_outage_stays_listed_among_many_checkpoints_and_standby_events(run, page):
     entries = [create_logged_entry(0, "transition", message="Stage 2 unresponsive: no heartbeat")]
     for seconds in range(1, 400, 4):
         entries += [
-            create_logged_entry(seconds, "transition", message="Stage 1 borrows 1 worker from stage 0"),
-            create_logged_entry(seconds + 1, "transition", message="Stage 1 has returned the workers that it borrowed"),
+            create_logged_entry(seconds, "transition", message="Stage 1 uses 1 standby on workers of stage 0"),
+            create_logged_entry(seconds + 1, "transition", message="Stage 1 no longer uses standbys"),
             create_logged_entry(seconds + 2, "transition", message="Checkpoint requested"),
             create_logged_entry(seconds + 3, "checkpoint", message=f"Checkpoint periodic-{seconds:06}"),
         ]

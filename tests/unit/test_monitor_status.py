@@ -87,7 +87,7 @@ def test_pushback_is_attributed_to_the_slow_stage_and_not_to_a_paused_one(run):
 def test_one_full_buffer_pauses_its_stage(run):
     run.change_replicas(0, [0], pause="window")
     run.change_replicas(0, [1], pause="buffer")
-    run.lend_follower(2, 0)
+    run.activate_standby(2, 0)
     assert read_status(run).stages[0].limit == "limits.buffer_bytes"
 
 

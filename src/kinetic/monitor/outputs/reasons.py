@@ -70,7 +70,9 @@ def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
         if others := affected[NAMED_REPLICA_COUNT_MAX:]:
             reasons.append((state, f"{name_stages(stage for stage, _ in others)}: {len(others):,} more {state}"))
     if status.is_training:
-        reasons += [("loan", text) for stage in status.stages if (text := describe_loan(stage))]
+        reasons += [("standby", text) for stage in status.stages if (text := describe_standbys(stage))]
+        if count := status.moving_worker_count:
+            reasons.append(("standby", f"{count:,} {'worker is' if count == 1 else 'workers are'} moving to new slots"))
         if backlogs := {stage.stage: stage.backlog_steps for stage in status.stages if stage.backlog_steps}:
             reasons.append(("backlog", f"{name_stages(backlogs)}: a backlog of {sum(backlogs.values()):,} steps"))
     reasons += [("waiting", describe_state(name, stage)) for name, stage in groups if stage.state == "waiting"]
@@ -92,9 +94,10 @@ def describe_lag(stages: Sequence[StageStatus]) -> str:
     return f"{name_stages(stage.stage for stage in stages)} lagging: far slower than usual{shedding}"
 
 
-def describe_loan(stage: StageStatus) -> str | None:
+def describe_standbys(stage: StageStatus) -> str | None:
     stages = [replica.lent_by_stage for replica in stage.replicas if replica.is_standby]
-    lenders = [index for index in stages if index is not None]
-    workers = "1 worker" if len(stages) == 1 else f"{len(stages):,} workers"
-    sources = ([name_stages(lenders).lower()] if lenders else []) + ["the spares"] * (None in stages)
-    return f"Stage {stage.stage} borrows {workers} from {' and '.join(sources)}" if stages else None
+    own_stages = [index for index in stages if index is not None]
+    standbys = "1 standby" if len(stages) == 1 else f"{len(stages):,} standbys"
+    hosts = [f"workers of {name_stages(own_stages).lower()}"] if own_stages else []
+    hosts += ["spares"] * (None in stages)
+    return f"Stage {stage.stage} uses {standbys} on {' and '.join(hosts)}" if stages else None

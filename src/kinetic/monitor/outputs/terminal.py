@@ -14,7 +14,7 @@ from kinetic.monitor.status.summary import describe_loss, describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.text import escape_text
 
-_STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green", "starting": "cyan", "loan": "cyan"}
+_STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green", "starting": "cyan", "standby": "cyan"}
 _STATE_STYLES |= dict.fromkeys(
     ("paused", "stopped", "slow", "stranded", "missing", "overdue", "lagging", "shedding", "backlog"), "yellow"
 )
@@ -86,6 +86,11 @@ def _get_style(state: str) -> str:
     return _STATE_STYLES.get(state, "bold red")
 
 
+def _format_replica_counts(status: RunStatus) -> str:
+    counts = sorted({stage.expected_replica_count or status.replica_count for stage in status.stages})
+    return f"{counts[0]}-{counts[-1]}" if len(counts) > 1 else str(counts[0])
+
+
 def _summarize_run(status: RunStatus) -> list[Text]:
     figures = [
         f"{status.saved_microbatches:,} of {status.total_microbatches:,} microbatches saved",
@@ -94,7 +99,7 @@ def _summarize_run(status: RunStatus) -> list[Text]:
         *([f"{format_duration(status.remaining_seconds)} left"] if status.remaining_seconds else []),
     ]
     limits = [
-        f"{len(status.stages)} x {status.replica_count} {status.rule}",
+        f"{len(status.stages)} x {_format_replica_counts(status)} {status.rule}",
         f"K={status.max_staleness_steps}",
         f"buffer {format_bytes(status.buffer_bytes_max)}",
         *([f"spares {len(status.spares)}"] if status.spares else []),
@@ -148,6 +153,7 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
         state: str = stage.state
         if state in ("running", "waiting") and stage.is_lagging:
             state = "shedding" if stage.is_shedding else "lagging"
+        listed_count = len(stage.replicas) + stage.missing_replica_count
         table.add_row(
             str(stage.stage),
             Text(state, _get_style(state)),
@@ -158,7 +164,7 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
             str(stage.waiting_batches),
             f"{stage.utilization:.0%}",
             f"{stage.metrics['trust']:.2f}" if "trust" in stage.metrics else "-",
-            f"{len(stage.replicas)}/{max(status.replica_count, len(stage.replicas) + stage.missing_replica_count)}",
+            f"{len(stage.replicas)}/{max(stage.expected_replica_count, listed_count)}",
             style="bold" if stage.stage == status.bottleneck_stage else None,
         )
     return table

@@ -1,4 +1,4 @@
-"""Turns successive statuses into events: changes of state, leader and replicas, lag, loans and checkpoints."""
+"""Turns successive statuses into events: changes of state, leader and replicas, lag, standbys and checkpoints."""
 
 import re
 from collections.abc import Iterator, Sequence
@@ -9,8 +9,8 @@ from kinetic.monitor.outputs.log import Entry, create_entry
 from kinetic.monitor.outputs.reasons import (
     NAMED_REPLICA_COUNT_MAX,
     describe_lag,
-    describe_loan,
     describe_stages,
+    describe_standbys,
     describe_state,
     is_slow,
     name_replica,
@@ -22,7 +22,7 @@ from kinetic.monitor.status.summary import describe_loss
 
 # Sustained pushback pauses and resumes a stage every few steps, which is one event and not many.
 _PUSHBACK_END_READ_COUNT = 30
-_CONDITION_READ_COUNT = 3  # successive reads that begin or end a lag or a loan
+_CONDITION_READ_COUNT = 3  # successive reads that begin or end a lag or the use of standbys
 
 _Assignment = tuple[int, ReplicaStatus]  # a replica and its stage
 
@@ -47,8 +47,8 @@ def is_detectable(entry: Entry) -> bool:
 
 
 def is_routine(entry: Entry) -> bool:
-    """Return whether a healthy run keeps making such entries: those of checkpoints, scores, lag and loans."""
-    pattern = r"Checkpoint |Stage \d+ (borrows |has returned |lagging: |is no longer )"
+    """Return whether a healthy run keeps making such entries: those of checkpoints, scores, lag and standbys."""
+    pattern = r"Checkpoint |Stage \d+ (uses |no longer uses |borrows |has returned |lagging: |is no longer )"
     return entry.type in ("checkpoint", "held_out") or (
         entry.type == "transition" and bool(re.match(pattern, entry.message or ""))
     )
@@ -75,7 +75,7 @@ class TransitionDetector:
     def __init__(self) -> None:
         self._previous: RunStatus | None = None
         self._lags = _Condition("Stage {} is no longer the lagging bottleneck")
-        self._loans = _Condition("Stage {} has returned the workers that it borrowed")
+        self._standbys = _Condition("Stage {} no longer uses standbys")
         self._has_reported_stall = self._has_reported_excess = False
         self._reported: dict[int, StageStatus] = {}
         self._read_counts: dict[int, int] = {}  # successive reads in which each stage has had its current state
@@ -144,7 +144,7 @@ class TransitionDetector:
                 # On a busy machine many stages lag briefly, so only lag that holds the chain back is an event.
                 is_limiting = is_slow(stage) and stage.backlog_steps and stage.stage == status.bottleneck_stage
                 yield from self._lags.describe_change(stage.stage, describe_lag([stage]) if is_limiting else None)
-            yield from self._loans.describe_change(stage.stage, describe_loan(stage))
+            yield from self._standbys.describe_change(stage.stage, describe_standbys(stage))
         if bool(status.loss_excess) != self._has_reported_excess and status.best_loss is not None:
             self._has_reported_excess = bool(status.loss_excess)
             yield f"Run {'degraded' if status.loss_excess else 'recovered'}. {describe_loss(status)}"

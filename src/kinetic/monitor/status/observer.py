@@ -23,6 +23,7 @@ from kinetic.monitor.status.heartbeats import HeartbeatMeter
 from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.monitor.status.meters import IdleMeter, RateMeter, RoundTripMeter, compute_percentile
 from kinetic.monitor.status.reports import (
+    count_moving_workers,
     create_stage_status,
     create_worker_status,
     describe_missing_copies,
@@ -33,6 +34,7 @@ from kinetic.monitor.status.reports import (
 from kinetic.monitor.status.schema import RunStatus, StageStatus
 from kinetic.monitor.status.spares import SpareProber
 from kinetic.protocol.ledger import count_microbatches, decode_ids
+from kinetic.protocol.pool_record import POOL_KEY, decode_pool_record
 from kinetic.protocol.records import CommitRecord, Control, WorkerRecord, get_commit_record_key
 from kinetic.storage.files import is_directory_locked
 
@@ -93,6 +95,7 @@ class Observer:
             # A recovery may end during this call, and leave the records that were read before it unexplained.
             recovery_reason = None if self._run.access.run_directory else describe_recovery(self._run.store)
             records, control = self._run.read_commit_revisions(), self._run.read_control()
+            pool_records = self._run.store.get_records([POOL_KEY]) if self._job.plan.is_elastic else {}
         except StoreUnavailableError:
             self._heartbeats.clear_revisions()  # The leaders could not write heartbeats either.
             raise
@@ -110,7 +113,10 @@ class Observer:
         )
         self._refresh_workers(commit_records)
         plan = self._job.plan
-        stages = [create_stage_status(plan, stage, commit_records, self._workers) for stage in range(plan.stage_count)]
+        pool = decode_pool_record(plan, pool_records)
+        stages = [
+            create_stage_status(plan, stage, commit_records, self._workers, pool) for stage in range(plan.stage_count)
+        ]
         states = [get_saved_state(commit_records.get(stage)) for stage in range(plan.stage_count)]
         saved_count = count_microbatches(plan, BitMap.intersection(*(decode_ids(state.applied) for state in states)))
         complete_count = count_microbatches(plan, decode_ids(states[0].complete))
@@ -208,6 +214,7 @@ class Observer:
             round_trip_p99_ms=compute_percentile(round_trips, 0.99),
             stages=stages,
             spares=list(map(create_worker_status, spares)),
+            moving_worker_count=count_moving_workers(pool, commit_records) if is_live else 0,
             copy_warning=copy_warning,
             lost_time=compute_lost_time(plan, commit_records, stale_commit_records if is_live else ()),
         )

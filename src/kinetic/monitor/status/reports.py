@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from kinetic.monitor.status.schema import ReplicaStatus, StageStatus, WorkerStatus
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
+from kinetic.protocol.pool_record import PoolRecord
 from kinetic.protocol.records import Commit, CommitRecord, Control, ReplicaReport, StageState, WorkerRecord
 
 _PREFETCH_BATCHES = 32
@@ -15,10 +16,14 @@ def get_saved_state(commit_record: CommitRecord | None) -> StageState:
 
 
 def create_stage_status(
-    plan: Plan, stage: int, commit_records: Mapping[int, CommitRecord], workers: Mapping[str, WorkerRecord]
+    plan: Plan,
+    stage: int,
+    commit_records: Mapping[int, CommitRecord],
+    workers: Mapping[str, WorkerRecord],
+    pool: PoolRecord,
 ) -> StageStatus:
     if stage not in commit_records:
-        return StageStatus(stage=stage)
+        return StageStatus(stage=stage, expected_replica_count=pool.replica_counts[stage])
     commit_record = commit_records[stage]
     saved, reports = get_saved_state(commit_record), commit_record.replicas
     upstream_reports = commit_records[stage - 1].replicas if stage - 1 in commit_records else ()
@@ -26,7 +31,9 @@ def create_stage_status(
     waiting_batches = sum(r.inbox_batches for r in reports) + sum(r.outbox_batches for r in upstream_reports)
     has_backlog = waiting_batches > _PREFETCH_BATCHES + 2 * plan.window_steps * plan.batches_per_step
     capacity = sum(report.capacity * report.time_share for report in reports)
-    free_slots = set(range(plan.replica_count)) - {member.slot for member in commit_record.get_members()}
+    held_slots = {member.slot for member in commit_record.get_members() if not member.is_standby}
+    missing_count = max(0, pool.replica_counts[stage] - len(held_slots))
+    free_slots = set(range(plan.replica_count_max if missing_count else 0)) - held_slots
     return StageStatus(
         stage=stage,
         term=commit_record.term,
@@ -47,10 +54,22 @@ def create_stage_status(
         metrics=commit_record.metrics,
         replicas=[_create_replica_status(plan, commit_record, index, workers) for index in range(len(reports))],
         missing_replicas=_list_missing_replicas(stage, free_slots, workers),
-        missing_replica_count=len(free_slots),
+        missing_replica_count=missing_count,
+        expected_replica_count=pool.replica_counts[stage],
+        relative_cost=pool.costs[stage],
         handover_count=commit_record.handover_count,
         idle_standby_count=len(commit_record.standbys),
     )
+
+
+def count_moving_workers(pool: PoolRecord, commit_records: Mapping[int, CommitRecord]) -> int:
+    stages = {
+        member.worker_id: stage
+        for stage, commit_record in commit_records.items()
+        for member in commit_record.get_members()
+        if not member.is_standby
+    }
+    return sum(stages.get(worker_id) in (None, move.source_stage) for worker_id, move in pool.moves.items())
 
 
 def describe_missing_copies(

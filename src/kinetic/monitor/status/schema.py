@@ -78,6 +78,8 @@ class StageStatus(Struct, kw_only=True):
     oldest_feedback_steps: int = 0
     metrics: dict[str, float] = {}
     replicas: list[ReplicaStatus] = []
+    expected_replica_count: int = 0  # `cluster.replicas`, or on a cluster the stage's share of the present workers
+    relative_cost: float = 1.0  # of one batch, by which a cluster's workers are divided among the stages
     missing_replicas: list[WorkerStatus] = []  # registered for a slot in which the leader hears no replica
     missing_replica_count: int = 0  # of such slots, including those that no worker has ever held
     idle_standby_count: int = 0
@@ -137,6 +139,7 @@ class RunStatus(Struct, kw_only=True):
     round_trip_p99_ms: float | None
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # running workers without a stage
+    moving_worker_count: int = 0  # of the workers that have been given another slot, and do not serve it yet
     copy_warning: str | None = None  # set while a saved version or step records lack verified copies
     lost_time: LostTime | None = None  # None until the lag-free rate is measured
 

@@ -31,7 +31,7 @@ const GLOSSARY = {
   Trust: "The weight that the stage gives to its predictor. It does not show that the loss is falling.",
   "Interim gradients": "Estimates that a stage sends to earlier stages while its own output waits. They are not true gradients.",
   "Slowest replica": "How much longer its passes take than those of the stage's other replicas, over the last 10 s.",
-  Replicas: "Workers that serve the stage. One on loan counts at each of its two stages by its share of time.",
+  Replicas: "Workers that serve the stage. One with an active standby counts at both stages by its share of time.",
   "Missing replicas": "Replicas that the stage should have, and that its leader does not hear or that never joined.",
   Overdue: "A replica whose pass or report is so late that its batches run on the others.",
   Spare: "A running worker without a stage. It takes the slot of a replica that is gone.",
@@ -111,9 +111,11 @@ function drawHeader({ name, status }) {
   getElement("state").dataset.state = hasWarning ? "warning" : state;
   setText(getElement("state"), label);
   setText(getElement("name"), name);
+  const counts = status.stages.map((stage) => stage.expected_replica_count || status.replica_count);
+  const replicaRange = [...new Set([Math.min(...counts), Math.max(...counts)])].join("–");
   setText(
     getElement("shape"),
-    `${status.stages.length} stages × ${status.replica_count}${spares} · rule ${status.rule} · ` +
+    `${status.stages.length} stages × ${replicaRange}${spares} · rule ${status.rule} · ` +
       `K = ${formatNumber(status.max_staleness_steps)} steps · buffer ${formatBytes(status.buffer_bytes_max)}`,
   );
 }
@@ -217,7 +219,7 @@ function listHeatMapRows(status) {
     ["Agreement", "green", readPredictor((stage) => stage.metrics.agreement), 1, formatFraction, ""],
     ["Trust", "green", readPredictor((stage) => stage.metrics.trust), 1, formatFraction, ""],
     ["Interim gradients", "purple", readPredictor((stage) => stage.interim_batches_per_second), interimLimit, formatRate, "/s"],
-    ...(status.replica_count > 1 ? replicaRows : []),
+    ...(status.replica_count > 1 || status.stages.some((stage) => stage.expected_replica_count > 1) ? replicaRows : []),
   ];
 }
 
@@ -351,12 +353,12 @@ function drawCharts({ training, held_out: heldOut }) {
   drawChart(getElement("goodput"), [goodput], listTimeTicks, { isFromZero: true });
 }
 
-function describeRole({ state, is_leader: isLeader, is_standby: isStandby, lent_by_stage: lender, time_share: timeShare }) {
+function describeRole({ state, is_leader: isLeader, is_standby: isStandby, lent_by_stage: ownStage, time_share: timeShare }) {
   const role = isLeader ? "leader" : "follower";
   if (state === "unknown") return role; // its last report is outdated
-  if (lender != null) return `${role}, ${formatPercent(timeShare)} on loan from stage ${lender}`;
+  if (ownStage != null) return `${role}, standby with ${formatPercent(timeShare)} of a stage ${ownStage} worker`;
   if (isStandby) return `${role}, a spare`;
-  return timeShare < 1 ? `${role}, lends ${formatPercent(1 - timeShare)}` : role;
+  return timeShare < 1 ? `${role}, ${formatPercent(1 - timeShare)} for standbys` : role;
 }
 
 function drawStage(stage) {
