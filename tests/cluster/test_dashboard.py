@@ -8,7 +8,7 @@ import pytest
 
 from kinetic import api
 from tests.browser import open_page
-from tests.cluster.support import THROTTLED, slow_processes, stop_processes
+from tests.cluster.support import THROTTLED, slow_processes, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 
 
@@ -23,13 +23,17 @@ def wait_for_event(page, text):
 
 
 @pytest.mark.usefixtures("without_standbys")
-def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_path, page):
+def test_operator_follows_a_cluster_with_a_secured_store_through_faults_to_its_stop(
+    create_job, tmp_path, page, monkeypatch
+):
+    monkeypatch.setenv("KINETIC_STORE_PASSWORD", "password")
     api.create_credentials(tmp_path / "credentials")
     output_directory = tmp_path / "output"
     output_directory.mkdir()
-    with EtcdCluster(tmp_path / "etcd") as etcd:
+    with EtcdCluster(tmp_path / "etcd", 3, uses_tls=True, password="password") as etcd:
         settings = {"model.stages": 2, "cluster.store": etcd.build_url(), "cluster.durable_copies": 2}
         settings |= {"cluster.credentials": tmp_path / "credentials", "monitor.checkpoint_seconds": 1}
+        settings |= {f"cluster.store_{key}": value for key, value in etcd.store_options.items() if key != "password"}
         job = create_job(settings | THROTTLED)
         for index in range(4):
             job.start_worker(f"machine-{index}")
@@ -57,13 +61,19 @@ def test_operator_follows_a_cluster_through_faults_to_its_stop(create_job, tmp_p
                 assert "%" not in page.inner_text("#replicas")
             page.wait_for_selector("#state:text-is('running')")
 
-            etcd.pause_member(0)
+            etcd.stop_member(0)
+            job.wait_for_progress()
+            saved_text = page.inner_text(selector := "#figures div:has-text('Saved at every stage')")
+            wait_until(lambda: page.inner_text(selector) != saved_text)
+            page.wait_for_selector("#state:text-is('running')")
+
+            etcd.pause_member(1)  # The store has no quorum.
             page.wait_for_selector("#state:text-is('unknown')")
             wait_for_event(page, "No status")
             assert re.search(
-                r"the request timed out\)\. The figures .* read \d+:\d\d ago\.$", page.inner_text("#error")
+                r"the request timed out.*\)\. The figures .* read \d+:\d\d ago\.$", page.inner_text("#error")
             )
-            etcd.resume_member(0)
+            etcd.resume_member(1)
             wait_for_event(page, "The status is readable again")
             page.wait_for_selector("#state:text-is('running')")
             job.wait_for_progress()
