@@ -85,7 +85,7 @@ def test_operator_follows_a_cluster_with_a_secured_store_through_faults_to_its_s
             wait_for_event(page, "Run stopped")
 
 
-def test_loan_to_a_slow_stage_is_shown(create_job, page):
+def test_standby_of_a_slow_stage_is_shown(create_job, page):
     job = create_job({"model.stages": 2, "model.width": 64, "data.microbatch_frames": 256})
     job.start_training()
     job.wait_for_replicas()
@@ -96,7 +96,7 @@ def test_loan_to_a_slow_stage_is_shown(create_job, page):
     ):
         page.goto(url)
         page.click("#heat-map button[data-stage='1']")
-        page.wait_for_selector("#replicas td:has-text('on loan from stage 0')")
+        page.wait_for_selector("#replicas td:has-text('of a stage 0 worker')")
 
 
 def test_final_result_and_checkpoint_appear_when_training_ends(create_job, page):
