@@ -132,9 +132,7 @@ class FlatOptimizer:
         is_exact = stage.has_exact_vectors and training.wire_dtype != "float32"
         self._whitener = self._head_whitener = None
         if has_whitening(training):
-            self._whitener = Whitener(
-                layout, self._weights, self._gradient, "optimizer/whitening/", is_pretrained=stage.has_trained_weights
-            )
+            self._whitener = Whitener(layout, self._weights, self._gradient, "optimizer/whitening/")
         if has_whitening(training) and head_layout.size:  # A head must follow the activations of a whitened stage.
             self._head_whitener = Whitener(
                 head_layout, self._head_weights, self._head_gradient, "optimizer/predictor_whitening/"

@@ -68,7 +68,7 @@ class _WhitenedTensor:
 class Whitener:
     """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`."""
 
-    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str, **_unused: bool) -> None:
+    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str) -> None:
         self._names, self._prefix = list(layout.shapes), prefix
         vectors = map(layout.list_vectors, (weights, values))
         self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *vectors))
