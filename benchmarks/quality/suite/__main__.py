@@ -1,9 +1,10 @@
 """Prints each task's final held-out loss over that of backpropagation with the same seed.
 
-    python -m benchmarks.quality.suite --archive spoken-digits.tar 'lag=none,late_last,moving,outage seed=0,1,2'
+    python -m benchmarks.quality.suite --archive spoken-digits.tar 'lag=none,late_last,moving seed=0,1,2'
 
 An argument is a grid of `key=value,value`. `task` names a task of tasks.toml, and defaults to all of them. `lag` is a
-name of `benchmarks.schedules`, "outage" or "early_outage" for workers, or the delay in steps for one process.
+name of `benchmarks.schedules`, for workers, or the delay in steps for one process. "outages" stops the last stage's
+workers for 90 s at the start, in the middle and near the end.
 `length` multiplies the step count, a key with a dot is a job setting, and any other key is a label.
 Finished runs are reused.
 """
@@ -37,11 +38,11 @@ def print_table(jobs: list[Options], results: dict[str, Measurements]) -> None:
         label = " ".join(f"{key}={value}" for key, value in options.items() if key not in ("task", "seed"))
         result, reference = results[encode_options(options)], results[encode_options(get_reference(options))]
         groups[options["task"], label].append(result | {"ratio": result["loss"] / reference["loss"]})
-    print("| Task | Settings | Loss over backpropagation's | Worst seed | Seconds | Lead | Lead in the outage |")
+    print("| Task | Settings | Loss over backpropagation's | Worst seed | Seconds | Lead | Longest stall in an outage, s |")
     print("|---|---|---|---|---|---|---|")
     for (task_name, label), group in sorted(groups.items()):
         ratios = [item["ratio"] for item in group]
-        columns = [[item[key] for item in group if key in item] for key in ("seconds", "lead_steps", "outage_steps")]
+        columns = [[item[key] for item in group if key in item] for key in ("seconds", "lead_steps", "stall_seconds")]
         cells = [f"{statistics.fmean(ratios):.2f}", f"{max(ratios):.2f}"]
         cells += [f"{statistics.fmean(column):.0f}" if column else "" for column in columns]
         print(f"| {task_name} | {label} | {' | '.join(cells)} |")

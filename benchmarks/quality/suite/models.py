@@ -1,6 +1,7 @@
 """The PyTorch models and optimizers of the suite's tasks."""
 
 import itertools
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -128,11 +129,13 @@ _OPTIMIZERS: dict[str, Callable[[list[nn.Parameter], float], Any]] = {
 }
 
 
-def build_pipeline(model: str, optimizer: str | None = None) -> Pipeline:
-    """Without `optimizer`, the stages use Kinetic's AdamW."""
+def build_pipeline(model: str, optimizer: str | None = None, pass_seconds: float = 0.0) -> Pipeline:
+    """Without `optimizer`, the stages use Kinetic's AdamW. `pass_seconds` gives the step rate of a larger model."""
 
     def create_optimizer(parameters: dict[str, nn.Parameter], rate: float) -> Any:
         return _OPTIMIZERS[optimizer or ""](list(parameters.values()), rate)
 
     stages = list(_MODELS[model]())
+    if pass_seconds:
+        stages[0].register_forward_pre_hook(lambda *_: time.sleep(pass_seconds))
     return Pipeline(stages, create_optimizer=create_optimizer if optimizer else None, pass_lengths=model == "conformer")

@@ -1,6 +1,5 @@
 """Trains one job of the suite, in one process or on running workers."""
 
-import math
 import os
 import signal
 import statistics
@@ -16,6 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.kinetic_trial import get_pids, wait_for_start
 from benchmarks.quality.harness import Chain
+from benchmarks.schedules import CUT_OFF_LENGTH_S
 from kinetic import api
 from kinetic.data.datasets import open_dataset
 from kinetic.interfaces import Dataset, Model, Tensors
@@ -26,7 +26,7 @@ from kinetic.worker.launcher import launch_local_run
 Measurements = dict[str, float]
 _REPOSITORY_PATH = str(Path(__file__).resolve().parents[3])
 _POLL_SECONDS, _SCHEDULE_SECONDS = 0.05, 3600
-_OUTAGE_PROGRESS, _STALL_SECONDS = {"outage": 0.4, "early_outage": 0.005}, 5.0
+_OUTAGE_PROGRESS = (0.001, 0.5, 0.93)
 
 
 def open_job(config: api.JobConfig) -> tuple[Model, Dataset]:
@@ -59,19 +59,21 @@ def train_in_process(config: api.JobConfig, delay_steps: int) -> Tensors:
 
 
 def train_on_workers(config: api.JobConfig, lag: str, directory: Path) -> tuple[Tensors, Measurements]:
-    """`lag` is a name of `benchmarks.schedules`, "outage" or "early_outage". The run must pass the audit."""
-    measurements, leads = Measurements(), [0]
+    """`lag` is a name of `benchmarks.schedules`, or "outages". The run must pass the audit."""
+    measurements, leads, outage_starts = Measurements(), [0], list(_OUTAGE_PROGRESS if lag == "outages" else ())
     with launch_local_run(config, directory / "run", [_REPOSITORY_PATH], None) as (run, check_health):
         start_time, plan = wait_for_start(run, check_health), run.plan
         while len(get_pids(run)) < plan.stage_count * plan.replica_count:
             check_health()
-        with nullcontext() if lag in _OUTAGE_PROGRESS else _inject_lag(run, lag, config.training.seed):
+        with nullcontext() if outage_starts else _inject_lag(run, lag, config.training.seed):
             while not run.is_complete(commit_records := run.read_commit_records()):
                 check_health()
                 record = commit_records[0]
                 leads.append(record.step - record.feedback_step)
-                if not measurements and record.step >= _OUTAGE_PROGRESS.get(lag, math.inf) * plan.step_count:
-                    measurements["outage_steps"] = _stop_last_stage(run, check_health)
+                if outage_starts and record.step >= outage_starts[0] * plan.step_count:
+                    stall_seconds, lead_steps = _stop_last_stage(run, check_health)
+                    print(f"outage at {outage_starts.pop(0)}: stall of {stall_seconds:.1f} s, lead of {lead_steps}")
+                    measurements["stall_seconds"] = max(stall_seconds, measurements.get("stall_seconds", 0))
                 time.sleep(_POLL_SECONDS)
         measurements |= {"seconds": time.time() - start_time, "lead_steps": statistics.median(leads)}
         api.export_checkpoint(run.location, directory / "final", is_final=True)
@@ -92,19 +94,21 @@ def _inject_lag(run: Run, lag: str, seed: int) -> Iterator[None]:
             injector.terminate()
 
 
-def _stop_last_stage(run: Run, check_health: Callable[[], None]) -> int:
-    """Stop it until the first stage has stalled, and return the lead that the first stage has reached."""
+def _stop_last_stage(run: Run, check_health: Callable[[], None]) -> tuple[float, int]:
+    """Return the first stage's longest time without a step in `CUT_OFF_LENGTH_S`, and its lead at the end."""
     pids = [pid for (stage, _), pid in get_pids(run).items() if stage == run.plan.stage_count - 1]
-    step, stepped_at = -1, time.monotonic()
+    step, stall_seconds = -1, 0.0
+    stopped_at = stepped_at = time.monotonic()
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
-        while time.monotonic() - stepped_at < _STALL_SECONDS:
+        while (now := time.monotonic()) < stopped_at + CUT_OFF_LENGTH_S:
             check_health()
+            stall_seconds = max(stall_seconds, now - stepped_at)
             if (record := run.read_commit_records()[0]).step > step:
-                step, stepped_at = record.step, time.monotonic()
+                step, stepped_at = record.step, now
             time.sleep(_POLL_SECONDS)
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    return record.step - record.feedback_step
+    return stall_seconds, record.step - record.feedback_step
