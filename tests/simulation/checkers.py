@@ -452,12 +452,12 @@ class PushbackChecker:
         return {name for name, is_reached in limits.items() if is_reached}
 
     def _compute_staleness_limit(self, open_step):
-        """Return K, or the documented share of the remaining steps, which is at least 2 steps a stage and 3 more."""
+        """Return K, or the documented share of the remaining steps: at least 1/16 of the job, and 2 a stage plus 3."""
         plan = self._plan
         if plan.lead_fraction_max is None:
             return plan.max_staleness_steps
         lead_steps = math.floor(plan.lead_fraction_max * (plan.step_count - open_step))
-        return min(plan.max_staleness_steps, max(lead_steps, 2 * plan.stage_count + 3))
+        return min(plan.max_staleness_steps, max(lead_steps, plan.step_count // 16, 2 * plan.stage_count + 3))
 
     def _awaits_feedback(self, stage, open_step):
         """Return whether the stage holds a batch without whose true gradient it must not make `open_step`."""

@@ -7,6 +7,7 @@ from tests.simulation import runs
 from tests.simulation.faults import Faults
 from tests.simulation.legacy import install_commit_record
 from tests.simulation.model import FakeOptimizer, State
+from tests.simulation.progress import run_until
 from tests.simulation.runs import finish_job, run_seed, start_training
 from tests.simulation.scenario import change_scenario, create_cluster, draw_scenario
 
@@ -79,6 +80,15 @@ def test_lead_leaves_steps_for_the_late_gradients_and_none_arrives_after_the_las
     assert record.step - record.feedback_step == pytest.approx((200 - record.step) / 4, abs=1)
     finish_job(cluster, faults)
     assert states[-1].had_feedback == states[-1].applied == (1 << 400) - 1
+
+
+def test_stage_trains_through_an_outage_near_the_end_of_the_job_until_its_last_step(states):
+    cluster = create_cluster(lead_fraction_max=1 / 16, has_lag_limit=True, replica_count=1, microbatch_count=1600)
+    run_until(start_training(cluster), lambda: states[-1].step >= 378)
+    faults = cut_off_last_stage(cluster)
+    assert cluster.commit_records[0].step == 399 > cluster.commit_records[0].feedback_step + 15
+    finish_job(cluster, faults)
+    assert states[-1].had_feedback == states[-1].applied == (1 << 800) - 1
 
 
 def test_long_lead_before_a_slow_stage_reaches_k_and_falls_while_the_stage_keeps_training(states):

@@ -114,16 +114,16 @@ def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     plan, explicit, unlimited = (plan_job(f"limits.max_staleness_steps={steps}") for steps in ("none", 1000, 100_000))
     steps, long_plan = (0, 800, 1599), plan_job(step_count=50_000)
     assert list(map(plan.get_lag_limit, steps)) == [12, 9, 9]
-    assert list(map(explicit.get_staleness_limit, steps)) == [400, 200, 9]
+    assert list(map(explicit.get_staleness_limit, steps)) == [400, 200, 100]
     assert list(map(explicit.get_lag_limit, (0, 160, 320, 480, 800, 1599))) == [400, 360, 213, 70, 50, 9]
-    for get_limit in (plan.get_staleness_limit, unlimited.get_staleness_limit, unlimited.get_lag_limit):
-        assert list(map(get_limit, steps)) == [100, 50, 9]
-    assert [long_plan.get_staleness_limit(step) for step in (0, 34_000)] == [2000, 1000]
+    assert list(map(unlimited.get_lag_limit, steps)) == [100, 50, 9]
+    assert {item.get_staleness_limit(step) for item in (plan, unlimited) for step in steps} == {100}
+    assert [long_plan.get_staleness_limit(step) for step in (0, 49_000)] == [2000, 2000]
     assert [long_plan.get_lag_limit(step) for step in (0, 34_000)] == [390, 125]
     text = describe_binding_limit(plan, [Footprint(10, 10)] * 3)
-    assert "1/16 of the remaining steps, at most 100, and 12 before a slow stage" in text
+    assert "100 steps in an outage and 12 before a slow stage" in text
     assert text.endswith("the lead limit binds first.")
-    assert "it falls to 1/16 by a third of the job" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
+    assert "400 steps in an outage and 400 before" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
 
 
 def test_audit_reports_a_step_beyond_the_lead_limit():

@@ -115,11 +115,14 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
         return (self.scatter_bytes_min or 0) // _CHUNK_COUNT_MIN
 
     def get_staleness_limit(self, step: int) -> int:
-        """Return K, or less if too few steps follow `step` to learn from that many outstanding true gradients."""
+        """Return K, or less if the job is too short for one outage of that length to be harmless.
+
+        An outage over the last 1/16 of a job does not change its loss (journal/long-leads.md).
+        """
         if self.lead_fraction_max is None:
             return self.max_staleness_steps
-        lead_steps = int(self.lead_fraction_max * (self.step_count - step))
-        return min(self.max_staleness_steps, max(self.round_trip_steps, lead_steps))
+        lead_steps = max(LASTING_LEAD_FRACTION * self.step_count, self.lead_fraction_max * (self.step_count - step))
+        return min(self.max_staleness_steps, max(self.round_trip_steps, int(lead_steps)))
 
     def get_lag_limit(self, step: int) -> int:
         """Return the staleness limit while true gradients keep arriving.

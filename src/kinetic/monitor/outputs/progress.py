@@ -18,7 +18,7 @@ from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.status.summary import describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
-from kinetic.protocol.plan import LASTING_LEAD_FRACTION, Plan
+from kinetic.protocol.plan import Plan
 from kinetic.text import escape_text
 
 _PLAIN_LINE_SECONDS = 5.0
@@ -36,13 +36,8 @@ def describe_binding_limit(plan: Plan, footprints: Sequence[Footprint]) -> str:
     lead_text = ""
     if plan.rule == "synthetic" and plan.lead_fraction_max:
         lead_steps = plan.get_staleness_limit(0)
-        lead_text = f"The lead limit is 1/{1 / plan.lead_fraction_max:g} of the remaining steps, "
-        lead_text += f"at most {lead_steps:,}"
-        if plan.has_lag_limit:
-            lead_text += f", and {plan.get_lag_limit(0):,} before a slow stage"
-        elif plan.lead_fraction_max > LASTING_LEAD_FRACTION:
-            lead_text += f"; before a slow stage it falls to 1/{1 / LASTING_LEAD_FRACTION:g} by a third of the job"
-        lead_text += ". "
+        lead_text = f"The lead limit is {lead_steps:,} steps in an outage and {plan.get_lag_limit(0):,} before a slow "
+        lead_text += "stage; the second falls as the job proceeds. "
         first = "the lead limit" if lead_steps < min(plan.max_staleness_steps, buffer_steps) else first
     return (
         f"{lead_text}K is {plan.max_staleness_steps:,} steps; a {format_bytes(plan.buffer_bytes)} buffer holds about "
