@@ -50,6 +50,21 @@ Cells list seeds 0, 1 and 2, or seed 0 alone. *Perceptron* is the model of the t
 The limit falls by one step a step, so the stage keeps training at half the slow stage's rate, and the job takes no longer. Outages keep 1/4.
 The last curve gains 2% for Muon, but K = 500 would stop binding after 57% of a job of 100,000 steps instead of 92%.
 
+## An outage near the end
+
+The limit in an outage was 1/16 of the *remaining* steps, so no job outlasted a cut-off of 90 s in its last 24 minutes. **Wrong guess:** a stage needs later steps to learn from
+the outstanding gradients. Here true gradients stop at 94% of the job, and all arrive before its last step. Held-out losses, without interim gradients:
+
+| Task | No outage | That outage |
+|---|---|---|
+| AdamW; without a decay of the rate | 0.00103; 0.00207 | 0.00104; 0.00185 |
+| Dense; without a decay | 0.575; 0.668 | 0.576; 0.644 |
+| SGD | 0.00166 | 0.00167 |
+| Muon | 0.705 | 0.705 |
+
+So the limit is 1/16 of the whole job. A quarter of the remaining steps was the other candidate, and is worse at the start: an outage from step 10 ended at 1.05 (Muon) and 1.01 (SGD)
+times backpropagation's loss, against 1.00 and 0.76 with 1/16.
+
 ## An outage in the head's warm-up
 
 The same excess release caused most of the violent recovery that had ruled this out. Jobs of 4,000 steps lose their last stage for 250:
