@@ -24,8 +24,8 @@ from benchmarks.quality.suite.training import Measurements
 
 def get_reference(options: Options) -> Options:
     """Backpropagation does not depend on timing, so it runs in one process."""
-    shared = {key: options[key] for key in ("task", "seed", "length", "training.learning_rate") if key in options}
-    return shared | {"lag": "0", "training.rule": "backprop"}
+    keys = ("task", "seed", "length", "training.learning_rate", "model.stages")
+    return {key: options[key] for key in keys if key in options} | {"lag": "0", "training.rule": "backprop"}
 
 
 def encode_options(options: Options) -> str:

@@ -15,7 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.kinetic_trial import get_pids, wait_for_start
 from benchmarks.quality.harness import Chain
-from benchmarks.schedules import CUT_OFF_LENGTH_S
+from benchmarks.schedules import CUT_OFF_LENGTH_S, LATE_STAGE_POSITIONS
 from kinetic import api
 from kinetic.data.datasets import open_dataset
 from kinetic.interfaces import Dataset, Model, Tensors
@@ -86,6 +86,7 @@ def train_on_workers(config: api.JobConfig, lag: str, directory: Path) -> tuple[
 def _inject_lag(run: Run, lag: str, seed: int) -> Iterator[None]:
     command = [sys.executable, "-m", "benchmarks.lag", lag, f"--seed={seed}", f"--duration-s={_SCHEDULE_SECONDS}"]
     command += [f"--stages={run.plan.stage_count}", f"--replicas={run.plan.replica_count}"]
+    command += ["--period-s=0.2"] if lag in LATE_STAGE_POSITIONS else []  # a twentieth of it must be a time slice
     command += [f"{stage}:{replica}:{pid}" for (stage, replica), pid in get_pids(run).items()]
     with subprocess.Popen([*command, f"--start-time={time.time()}"]) as injector:
         try:
