@@ -38,7 +38,7 @@ def print_table(jobs: list[Options], results: dict[str, Measurements]) -> None:
         label = " ".join(f"{key}={value}" for key, value in options.items() if key not in ("task", "seed"))
         result, reference = results[encode_options(options)], results[encode_options(get_reference(options))]
         groups[options["task"], label].append(result | {"ratio": result["loss"] / reference["loss"]})
-    print("| Task | Settings | Loss over backpropagation's | Worst seed | Seconds | Lead | Longest stall in an outage, s |")
+    print("| Task | Settings | Loss ratio | Worst seed | Seconds | Lead | Stall in an outage, s |")
     print("|---|---|---|---|---|---|---|")
     for (task_name, label), group in sorted(groups.items()):
         ratios = [item["ratio"] for item in group]
