@@ -66,6 +66,10 @@ spec:
             - name: HOST_NAME
               valueFrom:
                 fieldRef: {fieldPath: spec.nodeName}
+            # The default of --zone. Since 1.35, Kubernetes copies this label from the node; before, it is empty.
+            - name: KINETIC_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           resources:
             requests: {cpu: "1", memory: 2Gi}
           volumeMounts:

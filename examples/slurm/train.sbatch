@@ -42,8 +42,10 @@ fi
 trap 'jobs -p | xargs --no-run-if-empty kill 2>/dev/null || true; wait' EXIT
 
 # The next allocation may have other nodes, so the data directories are shared and belong to ranks.
+# A node's zone is its feature zone-NAME, if it has one.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="$SLURM_CPUS_PER_TASK" \
-    bash -c 'exec kinetic worker job.toml --data-dir "workers/$SLURM_PROCID"' &
+    bash -c 'export KINETIC_ZONE=$(sinfo -h -n "$SLURMD_NODENAME" -o %f | grep -o -m 1 "zone-[^,]*")
+             exec kinetic worker job.toml --data-dir "workers/$SLURM_PROCID"' &
 workers_pid=$!
 until initial_count=$(get_status_field saved_microbatches 2>/dev/null); do
     kill -0 "$workers_pid" 2>/dev/null || exit 1

@@ -142,10 +142,11 @@ def run_workers(
     port: int = 0,
     advertised_host: str | None = None,
     failure_domain: str | None = None,
+    zone: str | None = None,
 ) -> None:
     """Run this machine's workers of a cluster's job until `stop_run` is called."""
     config, import_paths = load_config(Path(job_file)), list_import_paths(Path(job_file))
-    machine = Machine(config, Path(data_directory), process_count, stage, port, advertised_host, failure_domain)
+    machine = Machine(config, Path(data_directory), process_count, stage, port, advertised_host, failure_domain, zone)
     with machine.evacuate_on_interrupt(), _activate_functions(list_factories(config), import_paths):
         allow_functions(config, import_paths, import_paths)
         machine.run_workers(import_paths, lambda: _open_checkpoint(from_checkpoint, job_file))

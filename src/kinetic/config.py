@@ -73,6 +73,9 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # free and stages lag (journal/standbys.md). On a cluster, any worker that would add no speed is a spare.
     spares: Annotated[int, Meta(ge=0, le=256)] = 0
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
+    # With 2, a copy of each saved version is in another zone, so the job survives the loss of a zone. It is off because
+    # each commit then waits for that zone, and sends it the stage's whole state (journal/zones.md).
+    durable_zones: Annotated[int, Meta(gt=0, le=2)] = 1
     commit_seconds: Seconds | None = None  # None: 0.5 on one machine, 0.25 with etcd, or more for a large stage
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores
     store: str | None = None  # etcd://host:port,.../job, or etcds:// for TLS; None selects the embedded store

@@ -11,6 +11,7 @@ from kinetic.protocol.recovery import coordinator, selection
 from kinetic.protocol.recovery.state import STATUS_KEY, DiskState, decode_status
 from kinetic.protocol.roster import ROSTER_KEY, compute_quorum
 from kinetic.protocol.stage import commit_record_writer, election, leader
+from kinetic.protocol.zones import Spread
 from tests.simulation.copies import await_copies, destroy_disks, replace_host
 from tests.simulation.departures import Departure
 from tests.simulation.faults import Faults
@@ -96,7 +97,7 @@ def test_recovery_waits_for_any_time_and_changes_no_disk():
 
 
 def test_checkers_notice_a_recovery_that_does_not_wait(monkeypatch):
-    monkeypatch.setattr(selection, "compute_quorum", lambda *_: 3)
+    monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(3))
     monkeypatch.setattr(DiskState, "add_saved_steps", lambda state, *_: state)
     with pytest.raises(Violation, match="rolled back saved step"):
         restore_without_the_newest_holders()[0].scheduler.run_for(10)

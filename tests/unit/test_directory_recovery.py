@@ -273,7 +273,7 @@ def test_restored_directory_catches_up_with_a_running_store(run):
     commit = run.write_version(0, (1, 1), 10, "b")
     run.write_record(0, msgspec.structs.replace(commit, locations=("a", "b")))
     roster = Roster(0, 2, NAMES)
-    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(1, roster)))
+    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(version=1, active=roster)))
     (run.get_directory("a") / "origin").unlink()
     check_disk(run.open_disk("a"), run.store, run.job.plan)
     assert run.open_disk("a").create_report(0).is_restored
@@ -288,7 +288,7 @@ def test_disk_stays_current_only_across_a_restart_by_the_same_supervisor(run):
         return Disk(run.get_directory("a"), "a", NAMES["a"], 1 << 20, start_id)
 
     run.write_record(0, commit := run.write_version(0, (1, 1), 10, "ab"))
-    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(1, Roster(0, 2, NAMES))))
+    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(version=1, active=Roster(0, 2, NAMES))))
     disk = open_disk("first")
     assert not disk.create_report(0).is_current
     check_disk(disk, run.store, run.job.plan)

@@ -33,6 +33,9 @@ def worker_command(
     failure_domain: Annotated[
         str | None, Option(help="Durable copies go to distinct domains.", show_default="this machine")
     ] = None,
+    zone: Annotated[
+        str | None, Option(envvar="KINETIC_ZONE", help="Such as a data center. Each stage stays within one zone.")
+    ] = None,
 ) -> None:
     """Run this machine's workers of a cluster's job."""
     from kinetic import api
@@ -48,6 +51,7 @@ def worker_command(
             port=port,
             advertised_host=advertised_host,
             failure_domain=failure_domain,
+            zone=zone,
         )
     except DepartureInterrupt:
         typer.echo("The workers have left the job.", err=True)

@@ -116,6 +116,8 @@ def create_plan(
     durable_copies = cluster.durable_copies or min(3, worker_count)
     if durable_copies > worker_count:
         raise ConfigError(f"cluster.durable_copies={durable_copies} exceeds the job's {worker_count} workers")
+    if cluster.durable_zones > durable_copies:
+        raise ConfigError(f"cluster.durable_zones={cluster.durable_zones} exceeds durable_copies={durable_copies}")
     if config.training.rule == "synthetic" and limits.max_staleness_steps == 1:
         raise ConfigError("limits.max_staleness_steps=1 is too small to make progress; the minimum is 2")
     parse_size("limits.record_bytes", limits.record_bytes)
@@ -142,6 +144,7 @@ def create_plan(
         max_unsaved_steps=limits.max_unsaved_steps or _UNSAVED_STEPS,
         buffer_bytes=buffer_bytes,
         durable_copies=durable_copies,
+        durable_zones=1 if is_local else cluster.durable_zones,
         commit_seconds=cluster.commit_seconds or commit_seconds,
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         tick_seconds_max=0.05 * time_scale if is_local else None,

@@ -78,6 +78,7 @@ _RUN_SETTINGS = (
     "training.microbatches_per_step",
     "cluster.batch_microbatches",
     "cluster.durable_copies",
+    "cluster.durable_zones",
 )
 
 

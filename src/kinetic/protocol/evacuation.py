@@ -2,7 +2,7 @@
 
 The leaving worker does this itself, so it needs no leader: the stage's may be leaving too, dead, or replaced many times
 a second. It changes only locations, by a swap at the revision that it read, and a leader adopts them when its own
-next swap fails. A location is dropped only once `durable_copies` staying failure domains are known to hold the file.
+next swap fails. A location is dropped only once enough staying failure domains and zones are known to hold the file.
 """
 
 import math
@@ -207,6 +207,7 @@ class _StageEvacuation:
         for disk in disks:
             by_host.setdefault(disk.host, disk)
         candidates = list(by_host.values())[: self._plan.durable_copies + len(self._excluded_ids)]
+        candidates += [by_host[host] for host in self._plan.copy_spread.select_hosts(by_host)]
         return [disk for disk in disks if disk.worker_id in listed_ids or disk in candidates]
 
     def _handle_check(self, disk: Member, result: CheckResult | None) -> None:
@@ -238,10 +239,14 @@ class _StageEvacuation:
         return list(by_host.values())
 
     def _list_targets(self, version: Commit) -> list[Member]:
-        hosts = {disk.host for disk in self._list_holders(version)}
         has_source = any(version.id in ids for ids in self._answers.values())
-        is_needed = has_source and len(hosts) < self._plan.durable_copies
-        return [disk for disk in self._answers if is_needed and disk is not self._member and disk.host not in hosts]
+        return [
+            disk for disk in self._answers if has_source and disk is not self._member and self._is_needed(version, disk)
+        ]
+
+    def _is_needed(self, version: Commit, disk: Member) -> bool:
+        """Return whether `disk` would add a failure domain or a zone that the staying copies of `version` lack."""
+        return self._plan.copy_spread.is_useful(disk.host, [holder.host for holder in self._list_holders(version)])
 
     def _start_copy(self) -> None:
         # Another worker that has seen this disk's file may be about to list it.
@@ -272,8 +277,10 @@ class _StageEvacuation:
         self._read_record()
 
     def _select_locations(self, version: Commit) -> Commit:
-        holder_ids = [disk.worker_id for disk in self._list_holders(version)][: self._plan.durable_copies]
-        if len(holder_ids) < self._plan.durable_copies or self._has_copied:  # The target may have begun to leave.
+        holders, spread = {disk.host: disk.worker_id for disk in self._list_holders(version)}, self._plan.copy_spread
+        hosts = list(holders)[: spread.domain_count] if spread.count_missing(holders) else spread.select_hosts(holders)
+        holder_ids = [holders[host] for host in hosts]
+        if spread.count_missing(holders) or self._has_copied:  # The target may have begun to leave.
             holder_ids += [worker_id for worker_id in version.locations if worker_id not in holder_ids]
         return version if set(holder_ids) == set(version.locations) else replace(version, locations=tuple(holder_ids))
 
@@ -294,14 +301,12 @@ class _StageEvacuation:
         """Return whether `disk` has failed only recently, and would add a failure domain that a version lacks."""
         limit = self._host.now - _RETRY_TIMEOUTS * self._plan.failure_timeout_seconds
         return self._failed_at.get(disk.worker_id, -math.inf) > limit and any(
-            len(hosts := {holder.host for holder in self._list_holders(version)}) < self._plan.durable_copies
-            and disk.host not in hosts
-            for version in self._versions
+            self._is_needed(version, disk) for version in self._versions
         )
 
     def _expects_target(self, version: Commit) -> bool:
         """Return whether a spare that is about to take a slot, or a late disk, could take a copy of `version`."""
-        is_needed = len(self._list_holders(version)) < self._plan.durable_copies
+        is_needed = self._plan.copy_spread.count_missing(disk.host for disk in self._list_holders(version)) > 0
         has_late_target = is_needed and any(disk.worker_id not in version.locations for disk in self._late_disks)
         return has_late_target or bool(self._list_targets(version))
 

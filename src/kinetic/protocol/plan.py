@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from kinetic.errors import NonFiniteError
 from kinetic.protocol.routing import ROUND_PHASES
+from kinetic.protocol.zones import Spread
 
 # Of the job's remaining steps: the lead before a slow stage by default, and with the user's limits.
 LAG_LEAD_FRACTION, LASTING_LEAD_FRACTION = 1 / 128, 1 / 16
@@ -30,6 +31,7 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     max_unsaved_steps: int
     buffer_bytes: int
     durable_copies: int
+    durable_zones: int = 1
     commit_seconds: float
     failure_timeout_seconds: float
     tick_seconds_max: float | None = None
@@ -55,6 +57,10 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def step_count(self) -> int:
         return -(-self.batch_count // self.batches_per_step)
+
+    @cached_property
+    def copy_spread(self) -> Spread:
+        return Spread(self.durable_copies, self.durable_zones)
 
     @cached_property
     def disk_stage_count(self) -> int:

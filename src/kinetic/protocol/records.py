@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
 from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
+from kinetic.protocol.zones import get_zone
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
 FORMAT_VERSION = 5
@@ -39,7 +40,7 @@ def get_commit_record_key(stage: int) -> str:
 class Member(Struct, frozen=True, array_like=True):
     worker_id: str  # names a data directory, and survives restarts
     address: str
-    host: str  # the failure domain: durable copies go to distinct hosts
+    host: str  # the failure domain, with its zone: durable copies go to distinct hosts
     slot: int  # or `STANDBY_SLOT`
     can_lead: bool = True  # its process has the memory for the stage's optimizer
     stores_copies: bool = True  # False for a spare, whose disk stays out of the roster
@@ -48,6 +49,10 @@ class Member(Struct, frozen=True, array_like=True):
     @property
     def is_standby(self) -> bool:
         return self.slot == STANDBY_SLOT
+
+    @property
+    def zone(self) -> str:
+        return get_zone(self.host)
 
 
 class WorkerRecord(Struct, frozen=True):
@@ -110,6 +115,7 @@ class Roster(Struct, frozen=True):
     number: int = 0
     hosts: dict[str, str] = {}  # the failure domain by worker id
     absent_count: int = 0  # of the domains that had no running member when it was made
+    zone_quorum: int = 1  # the zones that its successor and every stage's newest commit span
 
     @property
     def id(self) -> tuple[int, int]:
@@ -121,6 +127,7 @@ class Commit(Struct, frozen=True):
     sha256: str
     locations: tuple[str, ...]  # the worker ids whose disks hold the version file
     state: StageState
+    is_single_zone: bool = False  # it was saved in one zone although `durable_zones` is 2
 
 
 class Sample(NamedTuple):

@@ -7,22 +7,33 @@ Let D be `durable_copies`, and Q the quorum of a roster. Two rules hold:
 2. A change only adds or only removes disks, and takes effect once Q failure domains of the previous roster have it.
 
 So whoever hears from all but Q - 1 domains of a roster learns of its successor, or else finds every saved version.
+
+With `durable_zones` = 2, a third rule holds:
+
+3. A commit in a single zone is conditional on `allows_single_zone`. The zone quorum is 2 only while that is false and
+   no stage's newest commit is such a one, and a change then also needs two zones of the previous roster.
+
+So it then suffices to hear from all zones but one. That takes three zones: of two, each may continue without the other.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
+import msgspec
 from msgspec import Struct
 
 from kinetic.protocol.host import Guard
 from kinetic.protocol.records import CommitRecord, Roster
+from kinetic.protocol.zones import Spread, count_zones
 
 ROSTER_KEY = "roster"
 DISK_PREFIX = "disks/"
+SINGLE_ZONE_GUARD = Guard(ROSTER_KEY, b'{"allows_single_zone":true,')
 
 
-class RosterRecord(Struct, frozen=True):
-    """Stored as JSON, so that a `Guard` can compare `version`."""
+class RosterRecord(Struct, frozen=True, kw_only=True):
+    """Stored as JSON, so that a `Guard` can compare its first two fields."""
 
+    allows_single_zone: bool = False  # all members have long been in one zone
     version: int = 0  # rises with each write in an epoch
     active: Roster = Roster()
     pending: Roster | None = None
@@ -30,7 +41,7 @@ class RosterRecord(Struct, frozen=True):
 
     @property
     def guard(self) -> Guard:
-        return Guard(ROSTER_KEY, b'{"version":%d,' % self.version)
+        return Guard(ROSTER_KEY, msgspec.json.encode(self).partition(b'"active"')[0])
 
 
 def compute_quorum(roster: Roster, durable_copies: int) -> int:
@@ -42,8 +53,26 @@ def compute_quorum(roster: Roster, durable_copies: int) -> int:
     return max(1, min(durable_copies, present_count - durable_copies + 1))
 
 
+def compute_quorum_spread(roster: Roster, durable_copies: int) -> Spread:
+    return Spread(compute_quorum(roster, durable_copies), roster.zone_quorum)
+
+
+def may_hide_writes(roster: Roster, missing_hosts: Collection[str], quorum: Spread) -> bool:
+    """Return whether `missing_hosts` may have a write that the other domains of `roster` lack.
+
+    Those others are also enough to include a domain that any other recovery hears from.
+    """
+    other_count = len(set(roster.hosts.values()).difference(missing_hosts))
+    is_zone_loss = count_zones(missing_hosts) < quorum.zone_count and other_count >= quorum.domain_count
+    return len(missing_hosts) >= quorum.domain_count and not is_zone_loss
+
+
+def list_domains(roster: Roster, worker_ids: Iterable[str]) -> set[str]:
+    return {roster.hosts[worker_id] for worker_id in worker_ids if worker_id in roster.hosts}
+
+
 def count_domains(roster: Roster, worker_ids: Iterable[str]) -> int:
-    return len({roster.hosts[worker_id] for worker_id in worker_ids if worker_id in roster.hosts})
+    return len(list_domains(roster, worker_ids))
 
 
 def encode_disk_value(epoch: int, host: str = "") -> bytes:
@@ -54,8 +83,10 @@ def encode_disk_value(epoch: int, host: str = "") -> bytes:
 def list_location_guards(stored: CommitRecord, proposed: CommitRecord) -> list[Guard]:
     """Return the conditions of a swap from `stored` to `proposed`."""
     listed_ids = stored.commit.locations if stored.commit else ()
-    return [
+    guards = [
         Guard(DISK_PREFIX + worker_id, encode_disk_value(proposed.epoch))
         for worker_id in (proposed.commit.locations if proposed.commit else ())
         if worker_id not in listed_ids
     ]
+    is_new = proposed.commit_id != stored.commit_id
+    return [*guards, SINGLE_ZONE_GUARD] if is_new and proposed.commit and proposed.commit.is_single_zone else guards

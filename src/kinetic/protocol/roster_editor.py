@@ -13,7 +13,15 @@ from kinetic.protocol.host import StoreHost
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import StepError, gather_calls, overwrite_record, read_records, swap_record
 from kinetic.protocol.records import WORKER_PREFIX, CommitRecord, Member, Roster, WorkerRecord, get_commit_record_key
-from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, RosterRecord, compute_quorum, count_domains
+from kinetic.protocol.roster import (
+    DISK_PREFIX,
+    ROSTER_KEY,
+    RosterRecord,
+    compute_quorum_spread,
+    count_domains,
+    list_domains,
+)
+from kinetic.protocol.zones import count_zones, get_zone
 
 _LEAVE_TIMEOUTS, _LEAVE_ATTEMPTS_MAX = 2, 32  # bound the time that a leaving worker spends on the roster
 _SMALL_ROSTER_DISKS_PER_COPY = 8  # in a larger roster, a few absent disks do not affect the quorum
@@ -25,6 +33,7 @@ class Membership(NamedTuple):
     hosts: dict[str, str]  # the failure domains of all stages' members, by worker id
     leaving_ids: set[str]  # among them
     listed_ids: set[str]  # of the disks that a commit lists
+    has_single_zone_commit: bool
 
 
 class RosterEditor:
@@ -49,6 +58,7 @@ class RosterEditor:
             },
             {report.member.worker_id for record in claimed for report in record.replicas if report.load.is_leaving},
             {worker_id for record in commit_records if record.commit for worker_id in record.commit.locations},
+            any(record.commit.is_single_zone for record in commit_records if record.commit),
         )
 
     async def read_workers(self, worker_ids: Sequence[str]) -> list[Member]:
@@ -71,8 +81,8 @@ class RosterEditor:
             all_hosts = {**others, **active.hosts, **hosts}
             if len(set(all_hosts.values())) < self._plan.durable_copies:
                 return False
-            roster = _create_roster(
-                epoch, active.number + 1, all_hosts, others.keys() - await self._find_silent_disks(others)
+            roster = _create_successor(
+                replace(active, epoch=epoch), all_hosts, others.keys() - await self._find_silent_disks(others)
             )
             await self._write_record(replace(self.record, pending=roster, retiring_ids=()))
             await self._complete_change(membership)
@@ -92,11 +102,8 @@ class RosterEditor:
         membership = await self.read_membership()  # From now on, no commit record adds one of these disks.
         if removed_ids := self._select_removable(removed_ids, membership):
             hosts = {worker_id: host for worker_id, host in active.hosts.items() if worker_id not in removed_ids}
-            roster = _create_roster(
-                active.epoch, active.number + 1, hosts, membership.hosts.keys() - membership.leaving_ids
-            )
-            await self._write_record(replace(self.record, pending=roster))
-            await self._complete_change(membership)
+            roster = _create_successor(active, hosts, membership.hosts.keys() - membership.leaving_ids)
+            await self._change_roster(roster, membership)
             self._host.log_event(f"the disks of the workers {', '.join(removed_ids)} have left the roster")
 
     async def leave_roster(self, worker_id: str) -> None:
@@ -110,29 +117,41 @@ class RosterEditor:
                 # Many workers would contend for the record. If all are leaving, the same disks may return.
                 if staying_ids and len(roster.hosts) <= self._small_disk_count:
                     await self.remove_disks([worker_id], membership)
-                if self._compare_quorum(staying_ids) < 0:  # The leaving disks that stay listed cannot admit others.
-                    await self._set_present_disks(staying_ids, membership)
+                successor = _create_successor(self.record.active, self.record.active.hosts, staying_ids)
+                if self._has_higher_quorum(self.record.active, successor):  # Leaving disks cannot admit others.
+                    await self._change_roster(successor, membership)
                 return
             if self.problem or self._host.now > deadline:
                 return
 
     async def raise_quorum(self, membership: Membership) -> None:
         """Let a recovery tolerate missing domains again, once absent ones have returned."""
-        present_ids = membership.hosts.keys() - membership.leaving_ids
-        if self._compare_quorum(present_ids) > 0:
-            present_ids -= await self._find_silent_disks(present_ids)
-            if self._compare_quorum(present_ids) > 0:
-                await self._set_present_disks(present_ids, membership)
+        active, present_ids = self.record.active, membership.hosts.keys() - membership.leaving_ids
+        base = active
+        if active.zone_quorum < self._plan.durable_zones and not self.record.allows_single_zone:
+            # No single-zone commit follows this read, unless `record` changes, and then the next write fails.
+            is_spread = not (await self.read_membership()).has_single_zone_commit
+            base = replace(active, zone_quorum=self._plan.durable_zones) if is_spread else active
+        if self._has_higher_quorum(_create_successor(base, active.hosts, present_ids), active):
+            successor = _create_successor(base, active.hosts, present_ids - await self._find_silent_disks(present_ids))
+            if self._has_higher_quorum(successor, active):
+                await self._change_roster(successor, membership)
 
-    def _compare_quorum(self, present_ids: Collection[str]) -> int:
-        """Return by how much the quorum would rise if the domains of `present_ids` were those that count."""
-        active, copy_count = self.record.active, self._plan.durable_copies
-        roster = _create_roster(active.epoch, active.number, active.hosts, present_ids)
-        return compute_quorum(roster, copy_count) - compute_quorum(active, copy_count)
-
-    async def _set_present_disks(self, present_ids: Collection[str], membership: Membership) -> None:
+    async def set_single_zone(self, membership: Membership, *, is_allowed: bool) -> None:
+        """Allow or forbid commits whose copies are all in one zone."""
         active = self.record.active
-        roster = _create_roster(active.epoch, active.number + 1, active.hosts, present_ids)
+        if is_allowed and active.zone_quorum > 1:
+            await self._change_roster(replace(active, number=active.number + 1, zone_quorum=1), membership)
+        if is_allowed != self.record.allows_single_zone:
+            await self._write_record(replace(self.record, allows_single_zone=is_allowed))
+            if is_allowed:
+                self._host.log_event("all replicas are in one zone, so versions are saved in that zone only", "warning")
+
+    def _has_higher_quorum(self, roster: Roster, other: Roster) -> bool:
+        quorum, other_quorum = (compute_quorum_spread(item, self._plan.durable_copies) for item in (roster, other))
+        return quorum.domain_count > other_quorum.domain_count or quorum.zone_count > other_quorum.zone_count
+
+    async def _change_roster(self, roster: Roster, membership: Membership) -> None:
         await self._write_record(replace(self.record, pending=roster))
         await self._complete_change(membership)
 
@@ -164,25 +183,26 @@ class RosterEditor:
             self.problem = None
             return
         roster = active if active.hosts else pending  # The first has no predecessor, so its own disks keep it.
-        quorum = compute_quorum(roster, copy_count)
+        quorum = compute_quorum_spread(roster, copy_count)
         worker_ids, written_ids = _order_disks(roster, membership), list[str]()
 
         def has_quorum(results: dict[str, str | None]) -> bool:
-            return count_domains(roster, [*written_ids, *filter(None, results.values())]) >= quorum
+            return not quorum.count_missing(list_domains(roster, [*written_ids, *filter(None, results.values())]))
 
         while not has_quorum({}):
             if not worker_ids:
+                zone_text = f" in {quorum.zone_count} zones" if quorum.zone_count > 1 else ""
                 self.problem = (
                     f"no disk can join, since only {count_domains(roster, written_ids)} of the roster's failure "
-                    f"domains can be written and {quorum} are needed; if the others are lost, run "
-                    "`kinetic recover --force`"
+                    f"domains can be written and {quorum.domain_count} are needed{zone_text}; if the others are lost, "
+                    "run `kinetic recover --force`"
                 )
                 raise StepError(self.problem)
             members, worker_ids = await self.read_workers(worker_ids[: 2 * copy_count]), worker_ids[2 * copy_count :]
             calls = {item.worker_id: partial(self._host.write_roster, item.address, pending) for item in members}
             written_ids += filter(None, (await gather_calls(calls, has_quorum)).values())
         self.problem = None
-        await self._write_record(RosterRecord(active=pending))
+        await self._write_record(replace(self.record, active=pending, pending=None, retiring_ids=()))
 
     async def _write_record(self, record: RosterRecord) -> None:
         record = replace(record, version=self.record.version + 1)
@@ -190,16 +210,20 @@ class RosterEditor:
         self.record = record
 
 
-def _create_roster(epoch: int, number: int, hosts: dict[str, str], present_ids: Collection[str]) -> Roster:
+def _create_successor(roster: Roster, hosts: dict[str, str], present_ids: Collection[str]) -> Roster:
+    """Its zone quorum is at most that of `roster`, and low enough for a change after the loss of a present zone."""
     present_hosts = {host for worker_id, host in hosts.items() if worker_id in present_ids}
-    return Roster(epoch, number, hosts, len(set(hosts.values()) - present_hosts))
+    zone_quorum = max(1, min(roster.zone_quorum, count_zones(present_hosts) - 1))
+    return Roster(roster.epoch, roster.number + 1, hosts, len(set(hosts.values()) - present_hosts), zone_quorum)
 
 
 def _order_disks(roster: Roster, membership: Membership) -> list[str]:
-    """Return the worker ids of `roster`: members that stay first, and each domain's first disk before any second."""
+    """Return the worker ids of `roster`: members that stay first, and then the domains and zones in turn."""
     staying_ids = membership.hosts.keys() - membership.leaving_ids
-    ranks, counts = {}, Counter[str]()
+    ranks, host_counts, zone_counts = {}, Counter[str](), Counter[str]()
     for worker_id in sorted(roster.hosts, key=lambda worker_id: worker_id not in staying_ids):
-        ranks[worker_id] = worker_id not in staying_ids, counts[roster.hosts[worker_id]]
-        counts[roster.hosts[worker_id]] += 1
+        host = roster.hosts[worker_id]
+        ranks[worker_id] = worker_id not in staying_ids, host_counts[host], zone_counts[get_zone(host)]
+        host_counts[host] += 1
+        zone_counts[get_zone(host)] += 1
     return sorted(ranks, key=ranks.__getitem__)

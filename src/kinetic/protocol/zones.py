@@ -6,7 +6,7 @@ A failure domain's name ends with its zone, so every record, reply and roster th
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 _SEPARATOR = " in zone "
@@ -41,6 +41,10 @@ class Spread(NamedTuple):
     def is_needed(self, host: str, hosts: Iterable[str]) -> bool:
         hosts = list(hosts)
         return self.count_missing([*hosts, host]) < self.count_missing(hosts)
+
+    def is_useful(self, host: str, hosts: Collection[str]) -> bool:
+        """Like `is_needed`, but a missing domain is also added in the same zone, since no other may be available."""
+        return self.is_needed(host, hosts) or Spread(self.domain_count).is_needed(host, hosts)
 
     def select_hosts(self, hosts: Iterable[str]) -> list[str]:
         """Return the first of `hosts` that suffice together, or else those that leave the fewest missing."""

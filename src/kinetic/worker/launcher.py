@@ -1,6 +1,7 @@
 """Runs a whole job on this machine, or this machine's share of a cluster's job."""
 
 import logging
+import re
 import secrets
 import signal
 import subprocess
@@ -36,6 +37,7 @@ from kinetic.job.run import Run
 from kinetic.job.user_process import get_user_process
 from kinetic.network.addresses import find_advertised_host, find_failure_domain
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
+from kinetic.protocol.zones import add_zone
 from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.disk import DiskReader, read_identity
 from kinetic.storage.files import create_directory, lock_directory, write_file
@@ -146,6 +148,7 @@ class Machine:
     port: int
     advertised_host: str | None
     failure_domain: str | None
+    zone: str | None = None
     _supervisor: "subprocess.Popen[bytes] | None" = field(default=None, init=False)
 
     def run_workers(self, import_paths: list[str], open_checkpoint: Callable[[], Checkpoint | None]) -> None:
@@ -155,6 +158,10 @@ class Machine:
             raise ConfigError("`kinetic worker` needs cluster.store; on one machine, use `kinetic train`")
         if not config.model.stages and not config.model.factory:
             raise ConfigError("a cluster's job needs model.stages")
+        if self.zone is not None and not re.fullmatch(r"[\w.:/-]{1,63}", self.zone):
+            raise ConfigError(f"--zone is {self.zone!r}; expected 1 to 63 letters, digits or characters of `_.:/-`")
+        if config.cluster.durable_zones > 1 and not self.zone:
+            raise ConfigError(f"cluster.durable_zones={config.cluster.durable_zones} needs --zone on every machine")
         access = Access(config.cluster)
         access.load_tls()
         checkpoint = _retry_store(open_checkpoint)
@@ -243,7 +250,7 @@ class Machine:
         store_url = self.config.cluster.store or ""
         host = self.advertised_host or find_advertised_host(store_url)
         bind_host = host if not self.advertised_host else "::" if ":" in host else "0.0.0.0"
-        domain = self.failure_domain or find_failure_domain(store_url)
+        domain = add_zone(self.failure_domain or find_failure_domain(store_url), self.zone)
         create_spec = partial(WorkerSpec, stage=self.stage, can_train=can_train, is_leaving=is_leaving)
         return [
             create_spec(index, str(path), domain, bind_host, host, self.port + index if self.port else 0)

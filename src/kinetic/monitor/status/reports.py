@@ -39,6 +39,7 @@ def create_stage_status(
         term=commit_record.term,
         step=newest.step,
         saved_step=saved.step,
+        is_single_zone=bool(commit_record.commit and commit_record.commit.is_single_zone),
         staleness_steps=newest.step - newest.feedback_step if plan.has_predictor(stage) else 0,
         saved_microbatches=count_microbatches(plan, decode_ids(saved.applied)),
         fed_back_microbatches=count_microbatches(plan, decode_ids(saved.fed_back)) if plan.has_predictor(stage) else 0,
@@ -89,6 +90,8 @@ def describe_missing_copies(
         problem = f"no running leader has verified the copies of stage {unchecked[0]}"
     elif hosts := [replica.member.host for replica in replicas if replica.load.has_unsent_records]:
         problem = f"step records in failure domain {min(hosts)} lack copies"
+    elif indices := [stage.stage for stage in stages if stage.is_single_zone]:
+        return f"stage {indices[0]} has saved in only 1 of durable_zones=2 zones; start workers in another zone"
     else:
         return None
     return f"{problem}; remove no further disk until they are repaired"

@@ -58,6 +58,7 @@ class StageStatus(Struct, kw_only=True):
     step: int = 0
     saved_step: int = 0
     copy_count: int | None = None  # the fewest failure domains with a saved version; None while no leader checks them
+    is_single_zone: bool = False  # its newest version was saved in one zone although `durable_zones` is 2
     staleness_steps: int = 0  # 0 for a stage without a predictor
     state: StageActivity = "starting"
     reason: str | None = None

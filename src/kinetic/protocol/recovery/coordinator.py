@@ -58,8 +58,9 @@ from kinetic.protocol.recovery.state import (
     decode_status,
     list_workers,
 )
-from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, count_domains
+from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, list_domains, may_hide_writes
 from kinetic.protocol.version_format import encode_block
+from kinetic.protocol.zones import Spread, count_zones
 
 _TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many failure timeouts is replaced
 _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
@@ -266,8 +267,10 @@ class Coordinator:
             Roster(epoch, 0, reported_hosts) if is_replaced else Roster(epoch, 0, hosts, selection.roster.absent_count)
         )
         reports = {address: item for address, item in survey.reports.items() if item.worker_id in roster.hosts}
+        zone_count = min(self._plan.durable_zones, count_zones(item.host for item in reports.values()))
+        spread = Spread(self._plan.durable_copies, zone_count)
         copies = {
-            stage: self._save_version(stage, version, epoch, survey.reports, reports)
+            stage: self._save_version(stage, version, epoch, spread, survey.reports, reports)
             for stage, version in selection.versions.items()
         }
         commits = await self._await_copies(copies)
@@ -276,12 +279,11 @@ class Coordinator:
         written: dict[str, str | None] = await gather_calls(
             {address: partial(self._host.write_roster, address, roster) for address in reports}
         )
-        unwritten_count = count_domains(roster, roster.hosts.keys() - written.values())
-        if unwritten_count > selection.missing_count_max:
-            raise StepError(f"{unwritten_count} failure domains cannot write the roster")
-        await overwrite_record(
-            self._host, ROSTER_KEY, msgspec.json.encode(RosterRecord(0, roster)), self._list_guards()
-        )
+        unwritten_hosts = list_domains(roster, roster.hosts.keys() - written.values())
+        if may_hide_writes(roster, unwritten_hosts, selection.quorum):
+            raise StepError(f"{len(unwritten_hosts)} failure domains cannot write the roster")
+        roster_record = RosterRecord(allows_single_zone=zone_count < self._plan.durable_zones, active=roster)
+        await overwrite_record(self._host, ROSTER_KEY, msgspec.json.encode(roster_record), self._list_guards())
         for stage in range(self._plan.stage_count):
             commit = commits.get(stage)
             record = _create_commit_record(survey, stage, epoch, commit if isinstance(commit, Commit) else None)
@@ -318,6 +320,7 @@ class Coordinator:
         stage: int,
         version: Commit,
         epoch: int,
+        spread: Spread,
         reports: Mapping[str, DiskReport],
         targets: Mapping[str, DiskReport],
     ) -> Commit | str:
@@ -331,15 +334,16 @@ class Coordinator:
         offset = stage * len(addresses) // plan.stage_count  # spreads the stages' new copies over the disks
         copies: dict[str, str] = {}  # worker id by host
         for address in sorted(addresses[offset:] + addresses[:offset], key=lambda address: address not in sources):
-            if len(copies) < plan.durable_copies and targets[address].host not in copies:
+            if spread.is_needed(targets[address].host, copies):
                 result: CopyResult = await await_call(partial(self._host.copy_version, address, request))
                 if result.worker_id == targets[address].worker_id:
                     copies[result.host] = result.worker_id
                 else:
                     error = f"{address}: {result.error}"
-        if len(copies) < plan.durable_copies:
+        if spread.count_missing(copies):
             return f"stage {stage}'s version has {len(copies)} of durable_copies={plan.durable_copies} copies ({error})"
-        return replace(version, id=commit_id, locations=tuple(copies.values()))
+        is_single_zone = spread.zone_count < plan.durable_zones
+        return replace(version, id=commit_id, locations=tuple(copies.values()), is_single_zone=is_single_zone)
 
 
 def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> RosterRecord:

@@ -15,13 +15,14 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
-from kinetic.protocol.roster import RosterRecord, compute_quorum, count_domains
+from kinetic.protocol.roster import RosterRecord, compute_quorum_spread, list_domains, may_hide_writes
+from kinetic.protocol.zones import Spread
 
 
 class Selection(NamedTuple):
     roster: Roster  # the newest that is known
     versions: dict[int, Commit]  # by stage; `locations` are the disks that have reported a valid copy
-    missing_count_max: int  # of the roster's failure domains
+    quorum: Spread  # the fewest failure domains and zones that a write has reached
     risks: tuple[str, ...]  # see `RecoveryStatus`
     obstacles: tuple[str, ...]
     common: CommonCut | None  # under `backprop`, if the stages have versions and can repeat their steps exactly
@@ -45,12 +46,12 @@ def select_versions(
     rosters = [report.roster for report in reports if report.roster]
     roster = max(rosters, key=lambda roster: roster.id, default=stored_roster.active)
     versions = _find_newest_versions(plan, reports, stored)
-    quorum = plan.durable_copies if is_exclusive else compute_quorum(roster, plan.durable_copies)
+    quorum = Spread(plan.durable_copies) if is_exclusive else compute_quorum_spread(roster, plan.durable_copies)
     store_agrees = all(continues_record(versions.get(stage), stored.get(stage)) for stage in range(plan.stage_count))
     merged_roster = merge_rosters(stored_roster)
     if is_cold_start and store_agrees and merged_roster.hosts and roster.id <= merged_roster.id:
         # Nothing shows a rollback, so the job survives the same losses as a running one.
-        roster, quorum = merged_roster, plan.durable_copies
+        roster, quorum = merged_roster, Spread(plan.durable_copies, merged_roster.zone_quorum)
     trusted_reports = _trust_whole_copy(roster, reports, is_exclusive)
     risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
     if not (risks or store_agrees or is_exclusive):
@@ -73,7 +74,7 @@ def select_versions(
     if plan.rule == "backprop" and versions and not (common := find_common_pins(plan, reports, versions, stored)):
         accepted_cut = max((record.inexact_cut for record in stored.values()), default=0)  # by an earlier recovery
         risks += [INEXACT_RISK] if count_saved_batches_max(versions) > accepted_cut else []
-    return Selection(roster, versions, quorum - 1, tuple(risks), tuple(obstacles), common)
+    return Selection(roster, versions, quorum, tuple(risks), tuple(obstacles), common)
 
 
 def merge_rosters(record: RosterRecord) -> Roster:
@@ -134,7 +135,7 @@ def _trust_whole_copy(roster: Roster, reports: Sequence[DiskReport], is_exclusiv
 
 
 def _describe_missing_domains(
-    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], quorum: int, durable_copies: int
+    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], quorum: Spread, durable_copies: int
 ) -> list[str]:
     """Name the failure domains that together may hold a later roster or acknowledged version than the reports show."""
     reports_by_id, reasons = {report.worker_id: report for report in reports}, dict[str, str]()
@@ -152,17 +153,17 @@ def _describe_missing_domains(
                 holders[stage, file_id].add(host)
     # A file that cannot have reached `durable_copies` domains was never acknowledged.
     damaged = {host for hosts in holders.values() if len(hosts | reasons.keys()) >= durable_copies for host in hosts}
-    if not damaged and len(reasons) < quorum:
+    if not damaged and not may_hide_writes(roster, reasons, quorum):
         return []
     reasons = dict.fromkeys(damaged, "has a damaged file") | reasons
     return [f"failure domain {host} {reason}" for host, reason in sorted(reasons.items())]
 
 
-def _describe_unverified_domains(roster: Roster, reports: Sequence[DiskReport], quorum: int) -> list[str]:
+def _describe_unverified_domains(roster: Roster, reports: Sequence[DiskReport], quorum: Spread) -> list[str]:
     """A disk that is not `is_current` may be a snapshot of its volume. Then only a silent one has its later writes."""
     silent_ids = roster.hosts.keys() - {report.worker_id for report in reports}
     current_ids = {item.worker_id for item in reports if item.is_current and not (item.is_damaged or item.is_restored)}
-    if not silent_ids or count_domains(roster, roster.hosts.keys() - current_ids) < quorum:
+    if not silent_ids or not may_hide_writes(roster, list_domains(roster, roster.hosts.keys() - current_ids), quorum):
         return []
     silent_hosts = sorted({roster.hosts[worker_id] for worker_id in silent_ids})
     return [

@@ -15,7 +15,7 @@ from kinetic.protocol.host import Records
 from kinetic.protocol.locations import adopt_locations
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.recovery.witness import StoreRollbackError
-from kinetic.protocol.roster import DISK_PREFIX, list_location_guards
+from kinetic.protocol.roster import list_location_guards
 
 
 class CommitRecordWriter:
@@ -34,7 +34,7 @@ class CommitRecordWriter:
         self._revision: int | None = revision
         self._confirmed_revision = revision
         self._is_busy = self.is_fenced = False
-        self.has_removed_disk = False  # it is fenced because a disk of its newest commit has left the roster
+        self.has_removed_disk = False  # it is fenced because the roster no longer allows its newest commit's disks
         self.swapped_at = float("-inf")
         self._silent_ticks = 0  # a stall of this process counts as one tick
 
@@ -55,8 +55,9 @@ class CommitRecordWriter:
             return
         self._is_busy, commit_record = True, self.proposed
         if self._revision is None:
-            disk_keys = [DISK_PREFIX + name for name in commit_record.commit.locations] if commit_record.commit else []
-            self._host.read_records([self._key, *disk_keys], partial(self._handle_read, commit_record))
+            guards = list_location_guards(CommitRecord(0, commit_record.leader), commit_record)
+            keys = [self._key, *(guard.key for guard in guards)]
+            self._host.read_records(keys, partial(self._handle_read, commit_record))
             return
 
         def handle_swap(revision: int | None) -> None:
@@ -78,7 +79,7 @@ class CommitRecordWriter:
         self._host.swap_record(self._key, self._revision, value, handle_swap, guards)
 
     def _handle_read(self, proposed: CommitRecord, records: Records | None) -> None:
-        """`records` has the keys of the disks that `proposed` lists."""
+        """`records` has the key of every guard that a swap to `proposed` can have."""
         self._is_busy = False
         if records is None or self.is_fenced:
             return

@@ -4,6 +4,7 @@ Versions are committed one at a time. The snapshot at a cut is taken at once and
 need not wait.
 """
 
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -30,6 +31,7 @@ from kinetic.protocol.stage.followers import SLOWDOWN_RATIO
 from kinetic.protocol.stage.pins import add_commit
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.version_format import encode_block
+from kinetic.protocol.zones import Spread, count_zones
 
 _PERIOD_DURATIONS = 4  # unless one is awaited, commits run for at most one in this many seconds
 _GAP_SECONDS_MAX = 60.0  # between commits, each of which takes minutes on a slow network
@@ -127,24 +129,28 @@ class Committer:
     def set_disks(
         self, replicas: Iterable[ReplicaReport], borrowed: Iterable[ReplicaReport], *, is_stopped: bool = False
     ) -> None:
-        """Prefer this worker's disk, then its stage's, then those of other stages, and slow workers' last.
+        """Prefer this worker's disk, then its stage's, then other stages', slow workers', and other zones' last.
 
-        With standbys the last copy goes to another stage, so that they can continue a stage that is cut off as a whole.
+        With standbys the last copy goes to another stage of this zone, so that they can continue a stage that is cut
+        off as a whole.
         If `is_stopped`, workers that have left their stages follow, since they keep their disks available for the
         leaders that may need them.
         """
         loads = {self._context.member: self._host.load} if self._context.member.stores_copies else {}
         loads |= {item.member: item.load for item in replicas if not item.member.is_standby}
         others = {item.member: item.load for item in borrowed if not item.member.is_standby}
-        if self._plan.has_standbys and others and len(loads) >= self._plan.durable_copies > 1:
-            disk, items = self._select_outside_disk(others), list(loads.items())
+        near_disks = [disk for disk in others if not self._is_remote(disk)]
+        if self._plan.has_standbys and near_disks and len(loads) >= self._plan.durable_copies > 1:
+            disk, items = self._select_outside_disk(near_disks), list(loads.items())
             items.insert(self._plan.durable_copies - 1, (disk, others[disk]))
             loads = dict(items)
         loads |= others
         slowdowns = {disk: load.contention for disk, load in loads.items()}
         self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
         limit = SLOWDOWN_RATIO * min(slowdowns.values(), default=1.0)
-        self._disks = sorted(slowdowns, key=lambda member: slowdowns[member] >= limit)
+        self._disks = sorted(
+            slowdowns, key=lambda disk: (self._is_remote(disk), slowdowns[disk] >= limit, self._hash_remote_disk(disk))
+        )
         self._known_disks |= {disk.worker_id: disk for disk in slowdowns}
         departed = [disk for disk in self._known_disks.values() if disk not in slowdowns] if is_stopped else []
         locations = commit.locations if (commit := self._writer.confirmed.commit) else ()
@@ -156,7 +162,10 @@ class Committer:
         timeout = self._plan.failure_timeout_seconds  # an unreachable disk fails about this often
         if self._replication and self.stall.seconds > timeout and self._host.now - self.stall.failed_at < 2 * timeout:
             error = f" (last error: {text})" if (text := self._keeper.problem or self._disk_error) else ""
-            copies = f"{len(self._replication.copies)} of durable_copies={self._plan.durable_copies}"
+            hosts, plan = self._replication.copies, self._plan
+            if len(hosts) == plan.durable_copies - 1 and count_zones(hosts) < self._get_spread().zone_count:
+                return f"the newest version is written in only 1 of durable_zones={plan.durable_zones} zones{error}"
+            copies = f"{len(hosts)} of durable_copies={plan.durable_copies}"
             return f"the newest version is written on only {copies} distinct hosts{error}"
         return None
 
@@ -199,21 +208,40 @@ class Committer:
             return
         # Pins can be released while a commit waits for their space.
         request = replace(request, pins=tuple(pin.id for pin in self._writer.confirmed.pins))
-        hosts = {*replication.copies, *(disk.host for disk in replication.pending)}
         if is_late := now > replication.late_at:
             self._failed_at |= {disk: now for disk in replication.pending if disk not in self._failed_at}
+        if not (spread := self._get_spread()).count_missing(replication.copies):
+            self._propose_commit(replication, request)
+            return
         for disk in self._list_disks():
-            if len(hosts) >= self._plan.durable_copies + is_late:
+            asked_hosts = [item.host for item in replication.pending]
+            if not spread.count_missing(hosts := [*replication.copies, *asked_hosts[is_late:]]):
                 break
-            if disk.host not in hosts:
-                hosts.add(disk.host)
+            if disk.host not in asked_hosts and spread.is_needed(disk.host, hosts):
                 replication.pending.append(disk)
                 if self._plan.durable_copies == 1 and disk != self._context.member:  # No other copy sets the pace.
                     seconds = self._plan.failure_timeout_seconds + max(self._durations, default=0)
                     replication.late_at = min(replication.late_at, now + seconds)
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
-        if len(hosts) < self._plan.durable_copies:
+        if spread.count_missing([*replication.copies, *(disk.host for disk in replication.pending)]):
             self.stall.add_failure(now)
+
+    def _get_spread(self) -> Spread:
+        """Where the roster allows a single zone, another is still used as soon as a working disk is known there."""
+        hosts = (
+            disk.host
+            for disk in self._disks
+            if disk not in self._failed_at and self._keeper.is_admitted(disk.worker_id)
+        )
+        is_single_zone = self._keeper.allows_single_zone and count_zones(hosts) < 2
+        return Spread(self._plan.durable_copies) if is_single_zone else self._plan.copy_spread
+
+    def _is_remote(self, disk: Member) -> bool:
+        return disk.zone != self._context.member.zone
+
+    def _hash_remote_disk(self, disk: Member) -> int:
+        """Return an order in which the stages of this zone prefer different disks of the others."""
+        return zlib.crc32(f"{disk.worker_id} {self._context.stage}".encode()) if self._is_remote(disk) else 0
 
     def _select_outside_disk(self, disks: Iterable[Member]) -> Member:
         """Return the first that has not failed, or else the one whose failure is oldest."""
@@ -249,7 +277,12 @@ class Committer:
         recent_seconds = 2 * self._plan.failure_timeout_seconds
         return sorted(
             (disk for disk, age in ages.items() if age > self._plan.heartbeat_seconds),
-            key=lambda disk: (ages[disk] < recent_seconds, disk in self._leaving_disks, -ages[disk]),
+            key=lambda disk: (
+                ages[disk] < recent_seconds,
+                disk in self._leaving_disks,
+                self._is_remote(disk),
+                -ages[disk],
+            ),
         )
 
     def _handle_copy(self, replication: _Replication, request: CopyRequest, disk: Member, result: CopyResult) -> None:
@@ -268,16 +301,21 @@ class Committer:
             return
         self._failed_at.pop(disk, None)
         replication.copies[result.host] = result.worker_id
-        if len(replication.copies) == self._plan.durable_copies - 1:
+        if (missing_count := self._get_spread().count_missing(replication.copies)) == 1:
             expected_seconds = max(now - self._started_at, *self._durations, self._plan.heartbeat_seconds)
             replication.late_at = now + expected_seconds
-        if len(replication.copies) < self._plan.durable_copies:
-            return
+        if not missing_count:
+            self._propose_commit(replication, request)
+
+    def _propose_commit(self, replication: _Replication, request: CopyRequest) -> None:
         if not self.stall:
-            self._durations.append(now - self._started_at)
+            self._durations.append(self._host.now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
         self._host.release_snapshot(replication.snapshot)
-        commit = Commit(request.id, request.sha256, tuple(replication.copies.values()), replication.state)
+        is_single_zone = count_zones(replication.copies) < self._plan.durable_zones
+        commit = Commit(
+            request.id, request.sha256, tuple(replication.copies.values()), replication.state, is_single_zone
+        )
         self._writer.propose_commit_record(
             add_commit(self._context.stage, self._writer.proposed, commit, self._get_first_record())
         )

@@ -1,4 +1,4 @@
-"""Keeps `durable_copies` copies of each version that a commit record names."""
+"""Keeps `durable_copies` copies, in `durable_zones` zones, of each version that a commit record names."""
 
 import math
 from collections.abc import Callable, Iterable, Sequence
@@ -135,7 +135,7 @@ class Repairer:
 
     def _can_repair(self, version: Commit, disk: Member) -> bool:
         hosts = {holder.host for holder in self._list_holders(version)}
-        return 0 < len(hosts) < self._plan.durable_copies and disk.host not in hosts
+        return bool(hosts) and self._plan.copy_spread.is_useful(disk.host, hosts)
 
     def _repair_next_copy(self, targets: Iterable[Member]) -> None:
         """Start a copy to one of `targets`, or end the round."""
@@ -157,7 +157,9 @@ class Repairer:
                 request = create_copy_request(self._stage, commit_record, version, sources)
                 self._host.copy_version(target.address, request, partial(self._handle_copy, version, target, targets))
                 return
-        is_deficient = self.copy_count != durable_copies
+        host_sets = ([disk.host for disk in self._list_holders(version)] for version in self._versions)
+        lacks_zone = any(map(self._plan.copy_spread.count_missing, filter(None, host_sets)))
+        is_deficient = self.copy_count != durable_copies or lacks_zone
         self._deficient_round_count = self._deficient_round_count + 1 if is_deficient else 0
         self._due_at = self._host.now + (0 if self._skips_wait and is_deficient else self._plan.failure_timeout_seconds)
         self._skips_wait = False
@@ -173,8 +175,8 @@ class Repairer:
         self._repair_next_copy(targets)
 
     def _select_locations(self, version: Commit, holders: list[Member], newest: Commit) -> tuple[str, ...]:
-        """A listed disk is dropped only once `durable_copies` failure domains are known to hold the file."""
-        durable_copies = self._plan.durable_copies
+        """A listed disk is dropped only once enough failure domains and zones are known to hold the file."""
+        durable_copies, spread = self._plan.durable_copies, self._plan.copy_spread
         preferred_ids = [*version.locations, *newest.locations]
         needed_ids: dict[str, str] = {}  # by host
         for disk in sorted(
@@ -182,10 +184,9 @@ class Repairer:
             key=lambda disk: (disk in self._unfit_disks, -preferred_ids.count(disk.worker_id), disk.worker_id),
         ):
             needed_ids.setdefault(disk.host, disk.worker_id)
-        if len(needed_ids) >= durable_copies:
-            return tuple(needed_ids.values())[:durable_copies]
+        if not spread.count_missing(needed_ids):
+            return tuple(needed_ids[host] for host in spread.select_hosts(needed_ids))
         for member in filter(None, map(self._members.get, version.locations)):  # The list keeps its failure domains.
             needed_ids.setdefault(member.host, member.worker_id)
-        return tuple(dict.fromkeys([*list(needed_ids.values())[:durable_copies], *version.locations]))[
-            : 2 * durable_copies
-        ]
+        hosts = [*list(needed_ids)[:durable_copies], *spread.select_hosts(needed_ids)]
+        return tuple(dict.fromkeys([*(needed_ids[host] for host in hosts), *version.locations]))[: 2 * durable_copies]

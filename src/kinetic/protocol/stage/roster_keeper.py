@@ -10,11 +10,9 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Records
 from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
 from kinetic.protocol.records import Member
-from kinetic.protocol.roster import (
-    DISK_PREFIX,
-    encode_disk_value,
-)
+from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, SINGLE_ZONE_GUARD, encode_disk_value
 from kinetic.protocol.roster_editor import RosterEditor
+from kinetic.protocol.zones import count_zones
 
 # In failure timeouts.
 _REMOVAL_TIMEOUTS = 8  # the absence after which a disk leaves the roster; it outlasts a restart
@@ -30,6 +28,8 @@ class RosterKeeper:
         self._admitted_hosts: dict[str, str] = {}  # by worker id
         self._lacking_disks: set[Member] = set()  # those that the previous admission was for
         self._absent_since: dict[str, float] = {}  # by worker id
+        self._single_zone_since = math.inf  # the first of the checks that found all members in one zone
+        self.allows_single_zone = False  # see `RosterRecord`
         self._procedure: Procedure | None = None
         self._checked_at = self._requested_at = self._removed_at = -math.inf
         self._retry_seconds, self._retry_timeouts_max = 0.0, 1
@@ -44,7 +44,7 @@ class RosterKeeper:
         return worker_id in self._admitted_hosts and host in (None, self._admitted_hosts[worker_id])
 
     def forget_disks(self) -> None:
-        self._admitted_hosts, self._lacking_disks = {}, set()
+        self._admitted_hosts, self._lacking_disks, self.allows_single_zone = {}, set(), False
 
     def handle_tick(self, epoch: int, disks: Collection[Member]) -> None:
         """Call it while the node leads. `disks` are those that the leader may ask for copies."""
@@ -74,7 +74,9 @@ class RosterKeeper:
         self._procedure = Procedure(run_steps())
 
     async def _read_keys(self, epoch: int, disks: Sequence[Member]) -> Records:
-        records = await read_records(self._host, sorted({DISK_PREFIX + disk.worker_id for disk in disks}))
+        keys = sorted({DISK_PREFIX + disk.worker_id for disk in disks}) + [ROSTER_KEY] * (self._plan.durable_zones > 1)
+        records = await read_records(self._host, keys)
+        self.allows_single_zone = records.get(ROSTER_KEY, (b"",))[0].startswith(SINGLE_ZONE_GUARD.value_prefix)
         self._admitted_hosts = {
             disk.worker_id: disk.host
             for disk in disks
@@ -118,6 +120,11 @@ class RosterKeeper:
     async def _remove_absent_disks(self) -> None:
         roster = await self._editor.read_roster(membership := await self._editor.read_membership())
         now, timeout_seconds = self._host.now, _REMOVAL_TIMEOUTS * self._plan.failure_timeout_seconds
+        if self._plan.durable_zones > 1:
+            is_single_zone = count_zones(membership.hosts.values()) == 1
+            self._single_zone_since = min(self._single_zone_since, now) if is_single_zone else math.inf
+            is_allowed = self._editor.record.allows_single_zone or now - self._single_zone_since >= timeout_seconds
+            await self._editor.set_single_zone(membership, is_allowed=is_single_zone and is_allowed)
         absent_ids = [worker_id for worker_id in roster.hosts if worker_id not in membership.hosts]
         self._absent_since = {worker_id: self._absent_since.get(worker_id, now) for worker_id in absent_ids}
         if due_ids := [worker_id for worker_id, since in self._absent_since.items() if now - since >= timeout_seconds]:

@@ -43,7 +43,7 @@ class StorePoller:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._get_disks, self._can_repair, self._on_poll = get_disks, can_repair, on_poll
         self.control = Control()
-        self.commit_records: dict[int, CommitRecord] = {}  # of the following stages
+        self.commit_records: dict[int, CommitRecord] = {}  # of the following stages, and of others with useful disks
         self.first_record: CommitRecord | None = None
         self.upstream_id, self.usual_contention, self.upstream_step_seconds = upstream_id, 0.0, 0.0
         self.low_disk_stages: list[int] = []  # the others whose commit records had `has_low_disk` at the last poll
@@ -73,6 +73,13 @@ class StorePoller:
         self._is_polling, self._polled_at = True, now
         count = plan.stage_count if needs_all_stages else max(plan.disk_stage_count, len(self._list_watched_stages()))
         offsets = list(range(1, count + 1))
+        zones = {other: record.leader.zone for other, record in self.commit_records.items()}
+        own_zone, near_offsets = self._context.member.zone, range(1, plan.disk_stage_count + 1)
+        if any(zones.get((stage + offset) % plan.stage_count, own_zone) != own_zone for offset in near_offsets):
+            offsets += [-offset for offset in near_offsets]  # The other disks of this zone precede this stage.
+        if plan.durable_zones > 1:
+            offsets.append(plan.stage_count // 2)
+            needs_disks |= set(zones.values()) <= {own_zone}
         if needs_disks or any(item.needs_disks for item in self._leaderless_repairers.values()):
             offsets += range(self._scan_offset, self._scan_offset + _SCANNED_STAGE_COUNT)
             self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count

@@ -16,24 +16,26 @@ class Placement(NamedTuple):
     standby_count: int
 
 
-def place_standbys(plan: Plan, stage: int, slot: int) -> Placement:
-    """Spread each stage's standbys over distant stages, whose machines are least likely to be its own.
+def place_standbys(plan: Plan, stage: int, slot: int, zone_stages: range = range(0)) -> Placement:
+    """Spread each stage's standbys over distant stages of its zone, whose machines are least likely to be its own.
 
     The last stage has no predictor and no late backward pass, so its processes also share one standby of every stage.
     """
-    last_stage, replica_count = plan.stage_count - 1, plan.replica_count
+    chain = zone_stages if stage in zone_stages and len(zone_stages) > 1 else range(plan.stage_count)
+    other_count, replica_count = len(chain) - 1, plan.replica_count
     count = 2 if 1 < replica_count < _LARGE_STAGE_REPLICAS else 1
-    offsets = (1 + (plan.stage_count // 2 - 1 + slot * count + index) % last_stage for index in range(last_stage))
-    stages = [(stage + offset) % plan.stage_count for offset in offsets]
-    if stage == last_stage:
-        stages = list(dict.fromkeys([*stages[:count], *range(slot, last_stage, replica_count), *stages]))
-        count = len({*stages[:count], *range(slot, last_stage, replica_count)})
+    offsets = (1 + (len(chain) // 2 - 1 + slot * count + index) % other_count for index in range(other_count))
+    stages = [chain[(stage - chain.start + offset) % len(chain)] for offset in offsets]
+    if stage == plan.stage_count - 1:
+        stages = list(dict.fromkeys([*stages[:count], *chain[slot:-1:replica_count], *stages]))
+        count = len({*stages[:count], *chain[slot:-1:replica_count]})
     return Placement(stages, min(count, len(stages), _STANDBY_COUNT_MAX))
 
 
-def place_spare_standbys(plan: Plan, seed: int) -> Placement:
+def place_spare_standbys(plan: Plan, seed: int, zone_stages: range = range(0)) -> Placement:
     """A spare has a standby of every stage. `seed` spreads the spares whose memory is too small for that."""
     stages = [(seed + index) % plan.stage_count for index in range(plan.stage_count)]
+    stages.sort(key=lambda stage: stage not in zone_stages)
     return Placement(stages, min(plan.stage_count, _STANDBY_COUNT_MAX))
 
 

@@ -139,6 +139,11 @@ class StandbyPool:
         if not (deficit := len(impaired) + absent_count + self._excess):
             return []
         hosts, candidates = {item.report.member.host for item in impaired}, self._list_available()
+        own = [item for item in self._followers.members if not item.report.member.is_standby]
+        zones = {item.report.member.zone for item in own} or {self._context.member.zone}
+        near = [item for item in candidates if item.report.member.zone in zones]
+        if near or any(item.is_present and not item.report.load.is_leaving for item in own):
+            candidates = near  # Every step would wait for one in another zone, so those only continue a lost stage.
         if not absent_count and all(item.is_present and item.is_slow for item in impaired):
             candidates = [item for item in candidates if item.report.time_share >= OFFERED_SHARE_MIN]
         if deficit <= _TOLERATED_DEFICIT_SHARE * replica_count:
