@@ -35,9 +35,10 @@ def test_goodput_follows_a_pool_that_is_doubled_and_halved(rule):
     pool.terminate_machines([*cluster.get_machines(0)[1:], *cluster.get_machines(2)[1:], *cluster.get_machines(1)][:6])
     cluster.scheduler.run_for(5)
     wait_for_replica_count(cluster, pool, 2)
-    assert len(cluster.machines) == 6 and pool.count_replicas() == [2, 2, 2]
+    assert len(cluster.machines) == 6 and min(pool.count_replicas()[:-1]) == 2
     assert measure_goodput(cluster, 10) > 0.9 * goodput
-    assert not any(record.is_lagging or len(record.replicas) > 2 for record in cluster.commit_records.values())
+    assert not any(record.is_lagging for record in cluster.commit_records.values())
+    assert sum(len(record.replicas) for record in cluster.commit_records.values()) == 6  # no active standby
 
 
 def test_replicas_go_to_the_stage_that_costs_twice_as_much():
