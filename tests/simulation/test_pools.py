@@ -21,13 +21,14 @@ def count_spares(pool):
 
 def wait_for_replica_count(cluster, pool, count):
     deadline = cluster.scheduler.now + 60
-    run_until(cluster, lambda: cluster.scheduler.now > deadline or min(pool.count_replicas()[:-1]) == count)
+    run_until(cluster, lambda: cluster.scheduler.now > deadline or min(pool.count_replicas()) == count)
     cluster.scheduler.run_for(5)
 
 
 @pytest.mark.parametrize("rule", ["synthetic", "backprop"])
 def test_goodput_follows_a_pool_that_is_doubled_and_halved(rule):
-    cluster, pool = start_pool(3, 2, rule=rule, has_standbys=rule == "synthetic", pass_seconds=0.05)
+    """The last stage has no backward pass, so its forward pass takes as long as the others' two."""
+    cluster, pool = start_pool(3, 2, [1.0, 1.0, 2.0], rule=rule, has_standbys=rule == "synthetic", pass_seconds=0.05)
     goodput = measure_goodput(cluster, 10)
     pool.add_machines(6)
     wait_for_replica_count(cluster, pool, 4)
@@ -35,7 +36,7 @@ def test_goodput_follows_a_pool_that_is_doubled_and_halved(rule):
     pool.terminate_machines([*cluster.get_machines(0)[1:], *cluster.get_machines(2)[1:], *cluster.get_machines(1)][:6])
     cluster.scheduler.run_for(5)
     wait_for_replica_count(cluster, pool, 2)
-    assert len(cluster.machines) == 6 and min(pool.count_replicas()[:-1]) == 2
+    assert len(cluster.machines) == 6 and pool.count_replicas() == [2, 2, 2]
     assert measure_goodput(cluster, 10) > 0.9 * goodput
     assert not any(record.is_lagging for record in cluster.commit_records.values())
     assert sum(len(record.replicas) for record in cluster.commit_records.values()) == 6  # no active standby
