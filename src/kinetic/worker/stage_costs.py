@@ -18,13 +18,20 @@ _OPTIMIZER_RATIO = 2  # Up to this multiple of the median, an optimizer's time i
 
 
 class StepModel(NamedTuple):
-    """A stage takes `pass_seconds` divided by its replicas, plus `fixed_seconds`, for a step."""
+    """For a step, a stage's replicas share its `pass_seconds`, and then it takes its `fixed_seconds`."""
 
+    plan: Plan
     pass_seconds: Sequence[float]
     fixed_seconds: Sequence[float]
 
     def predict_seconds(self, stage: int, replica_count: int) -> float:
-        return self.pass_seconds[stage] / replica_count + self.fixed_seconds[stage] if replica_count else math.inf
+        """Without overlap, a step waits for the forward passes of its longest share, or for all its passes."""
+        if not replica_count:
+            return math.inf
+        plan = self.plan
+        longest_weight = 1.0 if plan.rule == "backprop" else 0.0 if plan.has_overlap or plan.rule == "delayed" else 0.5
+        share = longest_weight * plan.get_share(replica_count) / plan.batches_per_step
+        return self.pass_seconds[stage] * (share + (1 - longest_weight) / replica_count) + self.fixed_seconds[stage]
 
 
 class CostMeter:
@@ -43,6 +50,10 @@ class CostMeter:
         means = {stage: statistics.fmean(items) for stage, items in logarithms.items()}
         squares = sum((item - means[stage]) ** 2 for stage, items in logarithms.items() for item in items)
         variance = squares / max(1, sum(len(items) - 1 for items in logarithms.values()))
+        if self._plan.has_predictor(0) and (last_stage := len(records) - 1) in means and len(means) > 1:
+            # Its steps wait for all its passes, whereas the other stages' backward passes fill the wait for weights.
+            usual_mean = statistics.median_low(mean for stage, mean in means.items() if stage != last_stage)
+            means[last_stage] = max(means[last_stage], min(means[last_stage] + math.log(2), usual_mean))
         offset = statistics.median_high([mean - math.log(costs[stage]) for stage, mean in means.items()] or [-math.inf])
         self._unit_seconds = math.exp(offset)
         self._samples = {
@@ -67,9 +78,10 @@ class CostMeter:
             if batches_per_second := sum(report.capacity * report.pass_share for report in record.replicas):
                 periods.append(batch_count / batches_per_second)
         if not (periods and self._unit_seconds):
-            return StepModel(costs, [1e6 * max(costs)] * len(costs))
+            return StepModel(self._plan, costs, [1e6 * max(costs)] * len(costs))
         usual_seconds = _OPTIMIZER_RATIO * statistics.median_low(record.optimizer_seconds for record in records)
         model = StepModel(
+            self._plan,
             [batch_count * self._unit_seconds * cost for cost in costs],
             [max(0.0, record.optimizer_seconds - usual_seconds) for record in records],
         )
