@@ -231,7 +231,7 @@ class Faults:
 
     def inject_unreadable_snapshot(self, seconds):
         if process := self._choose_machine().process:
-            process.files.snapshot = None
+            process.files.snapshots.clear()
 
     def inject_full_disk(self, seconds):
         disk = self._choose_machine().disk

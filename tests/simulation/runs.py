@@ -22,6 +22,8 @@ from tests.simulation.recovery import Operator
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
 from tests.simulation.store_faults import STORE_FAULT_NAMES, StoreFaults
 
+_TIME_BIN_RATIO = 2 ** (1 / 8)  # by which `SpeedMeter` may round a ratio of two durations
+
 REPLICA_FAULT_NAMES = [
     "cannot send",
     "cannot receive",
@@ -115,9 +117,16 @@ def run_with_moving_lag(cluster):
             faults.inject_random_fault([*names, "crash"])
         cluster.scheduler.run_for(seconds * random.random())
     finish_job(cluster, faults)
+    run_until(cluster, lambda: not list_needless_standbys(cluster), faults)
     max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
     cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count)
     cluster.statistics.update(faults.counts)
+
+
+def list_needless_standbys(cluster):
+    """Return those that have a share of a stage although all of its replicas run, and none is slow."""
+    standbys = [host for host in cluster.get_hosts() if host.node.context.member.is_standby and host.node.batch_share]
+    return [host for host in standbys if len(cluster.get_processes(host.stage)) >= cluster.plan.replica_count]
 
 
 def run_with_handovers(cluster):
@@ -152,6 +161,14 @@ def get_max_forward_ratio(cluster):
     return 2 if is_tight else 1
 
 
+def list_bottlenecks(cluster):
+    """The first of two stages makes two passes for each of the last one's. Clock rates can make that 2.5 to 1."""
+    if cluster.plan.stage_count != 2:
+        return []
+    first_rates, last_rates = ([machine.clock_rate for machine in cluster.get_machines(stage)] for stage in (0, 1))
+    return [0] if 2 * max(first_rates) / min(last_rates) * _TIME_BIN_RATIO > 2.5 else []
+
+
 def run_without_failures(cluster, *, has_slow_replica=False):
     """No election, no missed cut and no repeated work, whatever the durations, sizes and bandwidth."""
     random, plan, alignment = cluster.random, cluster.plan, cluster.checkers.alignment
@@ -171,12 +188,12 @@ def run_without_failures(cluster, *, has_slow_replica=False):
         cluster.request_checkpoint()
         await_checkpoint(cluster)
     finish_job(cluster)
-    if cluster.standby_pass_counts and not has_slow_replica:
-        raise Violation(
-            "election", f"stages {sorted(cluster.standby_pass_counts)} used standbys without a slow replica"
-        )
+    if not has_slow_replica and (stages := sorted(cluster.standby_pass_counts.keys() - list_bottlenecks(cluster))):
+        raise Violation("election", f"stages {stages} used standbys without a slow replica")
+    # Without contention, only a comparison with the stage's other replicas shows a replica that is always slow.
+    is_detectable = has_slow_replica and (slow_machine.is_contended or plan.replica_count > 1)
     for stage, commit_record in cluster.commit_records.items():
-        if commit_record.term > 1 + (slow_machine.is_contended and stage == slow_machine.stage):
+        if commit_record.term > 1 + (is_detectable and cluster.first_leaders[stage] == slow_machine.address):
             raise Violation("election", f"stage {stage} reached term {commit_record.term} without a failure")
     handover_count = sum(commit_record.term - 1 for commit_record in cluster.commit_records.values())
     scenario, slowdown = cluster.scenario, slow_machine.slowdown

@@ -52,6 +52,21 @@ def test_standbys_replace_a_slow_stage_and_return_it_without_a_repeated_pass(sta
     assert count_restarts(cluster) == restart_count and not cluster.statistics["missed cuts"]
 
 
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_standbys_continue_after_one_of_their_hosts_fails_and_the_slow_replicas_get_no_batch(is_power_loss):
+    cluster = start_cluster(4, 4, pass_seconds=0.02)
+    goodput = measure_goodput(cluster, 2)
+    scale_slowdown(cluster, 1, 4)
+    cluster.scheduler.run_for(1)
+    cluster.stop_process(cluster.get_machines(3)[-1], is_power_loss=is_power_loss)
+    cluster.scheduler.run_for(6)
+    replicas = [process.node.replica for process in cluster.get_processes(1)]
+    forward_counts = [replica.forward_count for replica in replicas]
+    cluster.scheduler.run_for(4)
+    assert measure_goodput(cluster, 4) > 0.6 * goodput
+    assert [replica.forward_count for replica in replicas] == forward_counts
+
+
 def test_backlog_waits_for_the_links_to_new_standbys():
     cluster = start_cluster(3, 8, pass_seconds=0.02, batches_per_step=24)
     replicas, inbox_counts = [host.node.replica for host in cluster.get_hosts(1)], []

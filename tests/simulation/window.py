@@ -29,14 +29,17 @@ class WindowChecker:
         self._start_lag(stage, self._plan.failure_timeout_seconds)
 
     def start_slowdown(self, stage):
-        """Return the seconds that detection may take."""
-        return self._start_lag(stage, self._estimate_measurement_seconds())
+        """Return the seconds that detection may take. They count from the stage's first pass, if that is later."""
+        seconds = self._start_lag(stage, self._estimate_measurement_seconds())
+        if self._newest_steps[stage] < 0:
+            self._opens_at = math.inf
+        return seconds
 
     def end_lag(self):
         """The replicas may have to load, elect a leader and join it first. A stage that awaits commits lags anyway."""
         plan, scenario = self._plan, self._cluster.scenario
         seconds = 2 * plan.failure_timeout_seconds + scenario.estimate_commit_seconds()
-        self._opens_at = math.inf
+        self._lagging_stage, self._opens_at = None, math.inf
         if plan.max_unsaved_steps >= plan.step_count:
             self._closes_at = self._scheduler.now + seconds + 2 * self._estimate_measurement_seconds()
 
@@ -44,6 +47,8 @@ class WindowChecker:
         step = batch // self._plan.batches_per_step
         if step <= self._newest_steps[stage]:
             return
+        if self._newest_steps[stage] < 0 and stage == self._lagging_stage and self._opens_at == math.inf:
+            self._start_lag(stage, self._estimate_measurement_seconds())
         self._newest_steps[stage] = step
         if self._scheduler.now > self._closes_at and self._plan.has_predictor(stage):
             lead_steps = self.get_lead_steps(stage, stage + 1)
