@@ -32,7 +32,7 @@ def main():
         return 0
     started_at, totals, failure_count = time.monotonic(), Counter(), 0
     seeds = range(arguments.start, arguments.stop)
-    with multiprocessing.Pool(arguments.processes) as pool:
+    with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         for seed, statistics, failure in pool.imap_unordered(try_seed, seeds, chunksize=4):
             totals.update(statistics)
             if failure:
