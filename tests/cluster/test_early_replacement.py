@@ -5,14 +5,17 @@ from tests.cluster.support import THROTTLED, wait_until
 
 
 def test_replacement_moves_to_the_stage_whose_machine_does_not_return(create_job, cluster_settings):
-    settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
+    settings = {"model.stages": 3, "cluster.durable_copies": 3, "cluster.failure_timeout_seconds": 0.75}
     job = create_job(cluster_settings | THROTTLED | settings)
-    machines = [job.start_worker(f"machine-{stage}", "--stage", stage) for stage in range(2)]
+    machines = [job.start_worker(f"machine-{stage}", "--stage", stage) for stage in range(3)]
     job.wait_for_progress()
     api.stop_run(job.location)
-    assert [machine.wait_for_exit() for machine in machines] == [0, 0]
+    assert [machine.wait_for_exit() for machine in machines] == [0, 0, 0]
     api.resume_run(job.location)
 
+    term = job.run.read_commit_records()[2].term
+    job.start_worker("machine-2", "--stage", 2)  # Its disk confirms the store, without which no stage starts.
+    job.wait_for_commit_records(lambda items: items[2].term > term)
     job.start_worker("replacement")
     records = job.wait_for_commit_records(
         lambda items: any(item.leader.host == "replacement" for item in items.values())
