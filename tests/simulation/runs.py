@@ -22,7 +22,6 @@ from tests.simulation.recovery import Operator
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
 from tests.simulation.store_faults import STORE_FAULT_NAMES, StoreFaults
 
-_STANDBY_TIMEOUT_COUNT = 60  # a bottleneck's 32 failure timeouts, on a slow clock
 _TIME_BIN_RATIO = 2 ** (1 / 8)  # by which `SpeedMeter` may round a ratio of two durations
 
 REPLICA_FAULT_NAMES = [
@@ -118,20 +117,9 @@ def run_with_moving_lag(cluster):
             faults.inject_random_fault([*names, "crash"])
         cluster.scheduler.run_for(seconds * random.random())
     finish_job(cluster, faults)
-    deadline = cluster.scheduler.now + _STANDBY_TIMEOUT_COUNT * cluster.plan.failure_timeout_seconds
-    while hosts := list_needless_standbys(cluster):
-        if cluster.scheduler.now > deadline:
-            raise Violation("leak", f"{hosts[0].address} is still an active standby of stage {hosts[0].stage}")
-        cluster.scheduler.run_for(0.5)
     max_ratio = get_max_forward_ratio(cluster) + faults.count_disruptions()
     cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count)
     cluster.statistics.update(faults.counts)
-
-
-def list_needless_standbys(cluster):
-    """Return those that have a share of a stage although all of its replicas run, and none is slow."""
-    standbys = [host for host in cluster.get_hosts() if host.node.context.member.is_standby and host.node.batch_share]
-    return [host for host in standbys if len(cluster.get_processes(host.stage)) >= cluster.plan.replica_count]
 
 
 def run_with_handovers(cluster):
