@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 from upath import UPath
 
-from kinetic.config import JobConfig, load_config
+from kinetic.config import JobConfig, list_given_settings, load_config
 from kinetic.errors import ConfigError, DataError
 from kinetic.job import checkpoints
 from kinetic.job.access import update_control
@@ -43,6 +43,9 @@ from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.trace import TraceReport
 from kinetic.network import credentials
 from kinetic.paths import PathOrUrl, guard_paths, parse_location
+from kinetic.sizing import advice
+from kinetic.sizing.advice import JobPlan
+from kinetic.sizing.step_time import Assumptions
 from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.files import create_directory, lock_directory
 from kinetic.training.edited_model import score_checkpoint
@@ -53,9 +56,11 @@ from kinetic.training.uploads import open_upload_prefix, upload_checkpoints
 from kinetic.worker.launcher import Machine, launch_local_run
 
 __all__ = [
+    "Assumptions",
     "AuditReport",
     "Entry",
     "JobConfig",
+    "JobPlan",
     "RecoveryReport",
     "RunStatus",
     "TraceReport",
@@ -66,6 +71,7 @@ __all__ = [
     "get_status",
     "load_config",
     "monitor_run",
+    "plan_job",
     "recover_run",
     "resume_run",
     "run_workers",
@@ -129,6 +135,32 @@ def train_model(
                 MonitorService(run, run.config, run_directory, publisher, job_arguments=arguments) as service,
             ):
                 return follow_local_run(run, service, run_directory, check_health, on_poll)
+
+
+@guard_paths
+def plan_job(
+    job_file: Path | str,
+    machine_count: int,
+    *,
+    process_count: int = 1,
+    overrides: Iterable[str] = (),
+    memory: int | str | None = None,
+    outage_seconds: float | None = None,
+    assumptions: Assumptions | None = None,
+) -> JobPlan:
+    """Measure the job here, and return its settings and expected rate for `process_count` workers on each machine.
+
+    The stages, step size and limits that the job sets are kept. `memory` is that of each machine.
+    """
+    job_file, overrides = Path(job_file), list(overrides)
+    config, import_paths = load_config(job_file, overrides), list_import_paths(job_file)
+    has_step_size = "training.microbatches_per_step" in list_given_settings(job_file, overrides)
+    with _activate_functions(list_factories(config), import_paths):
+        return advice.plan_job(
+            *(config, import_paths, machine_count, process_count, memory, outage_seconds),
+            assumptions or Assumptions(),
+            has_step_size=has_step_size,
+        )
 
 
 @guard_paths

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from kinetic.commands import cluster, monitoring, prepare, training
+from kinetic.commands import cluster, monitoring, planning, prepare, training
 from kinetic.errors import KineticError
 from kinetic.streams import ignore_write_errors
 from kinetic.text import escape_text
@@ -37,6 +37,7 @@ app.command("dashboard")(monitoring.dashboard_command)
 app.command("checkpoint")(training.checkpoint_command)
 app.command("evaluate")(training.evaluate_command)
 app.command("prepare")(prepare.prepare_command)
+app.command("plan")(planning.plan_command)
 app.command("credentials")(cluster.credentials_command)
 app.command("worker")(cluster.worker_command)
 app.command("monitor")(monitoring.monitor_command)

@@ -152,6 +152,13 @@ def load_config(path: Path | None = None, overrides: Iterable[str] = (), *, base
     return config
 
 
+def list_given_settings(path: Path, overrides: Iterable[str]) -> set[str]:
+    """Return the dotted names that a valid job file and its overrides set."""
+    tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    names = {f"{table}.{key}" for table, settings in tables.items() for key in settings}
+    return names | {override.partition("=")[0].strip() for override in overrides}
+
+
 def _require_json_value(name: str, value: object) -> None:
     """Workers read the settings from the job record, whose JSON has null for an infinity and a string for a date."""
     if isinstance(value, float) and not math.isfinite(value):

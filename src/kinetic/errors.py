@@ -13,6 +13,10 @@ class ConfigError(KineticError):
     """The job file, an option or the model factory is invalid."""
 
 
+class StageCountError(ConfigError):
+    """The model can be split into any number of stages, and the job gives none."""
+
+
 class JobNotStartedError(ConfigError):
     """The store has no job record, which the first worker creates."""
 

@@ -30,7 +30,7 @@ from kinetic.backends.pytorch.torch_internals import (
 )
 from kinetic.data.descriptions import describe_batch
 from kinetic.data.factory.dataset import FactoryDataset
-from kinetic.errors import ConfigError, KineticError
+from kinetic.errors import ConfigError, KineticError, StageCountError
 from kinetic.interfaces import Batch, Dataset, Tensors
 from kinetic.learning.settings import ModelSettings
 
@@ -87,7 +87,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new
         raise ConfigError("Pipeline.head_loss and Pipeline.loss must both have a parameter `batch`")
     if is_transformers_model(stages):
         if settings.stages is None:
-            raise ConfigError(f"{name} returned a {type(stages).__name__}: set model.stages to split it")
+            raise StageCountError(f"{name} returned a {type(stages).__name__}: set model.stages to split it")
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = pipeline.loss is None or takes_batch(pipeline.loss)
         batch = dataset.read_microbatches(range(1))
@@ -95,7 +95,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new
             return split_model(pipeline, settings.stages, batch, is_verified=is_new)
     if isinstance(stages, nn.Sequential):
         if settings.stages is None:
-            raise ConfigError(f"{name} returned an nn.Sequential: set model.stages to split it")
+            raise StageCountError(f"{name} returned an nn.Sequential: set model.stages to split it")
         return replace(pipeline, model=stages if pipeline.model is None else pipeline.model)
     is_list = isinstance(stages, Sequence | nn.ModuleList)
     if not is_list or len({isinstance(stage, nn.Module) for stage in stages}) != 1 or not all(map(callable, stages)):
