@@ -38,7 +38,7 @@ def test_spread_reserves_its_last_copy_for_another_zone():
         ([1, 1, 1, 3], {"a": 6, "b": 6}, {"a": range(3), "b": range(3, 4)}),
         ([1] * 48, {"a": 948, "b": 12}, {"a": range(48), "b": range(0)}),
         ([1, 1, 1, 9], {"a": 2, "b": 2}, {"a": range(2), "b": range(2, 4)}),
-        ([1] * 4, {"a": 1, "b": 1}, {"a": range(4), "b": range(4)}),
+        ([1] * 4, {"a": 1, "b": 1}, {"a": range(2), "b": range(2, 4)}),
     ],
 )
 def test_zones_get_consecutive_stages_by_their_size(costs, worker_counts, expected):

@@ -12,6 +12,7 @@ from msgspec import Struct
 from kinetic.protocol.plan import Plan
 
 POOL_KEY = "pool"
+NO_STAGE = -1  # as the target of a move, it makes the worker a spare
 
 
 class Move(NamedTuple):
@@ -31,6 +32,7 @@ class PoolRecord(Struct, frozen=True):
     costs: tuple[float, ...]  # of one batch, relative to the other stages'
     moves: dict[str, Move] = {}  # by worker id
     number: int = 0  # rises with each new division, which makes every replica look for a move of its own
+    zone_stages: dict[str, tuple[int, int]] = {}  # with several zones, the start and stop of each one's stages
 
 
 def decode_pool_record(plan: Plan, records: Mapping[str, tuple[bytes, int]]) -> PoolRecord:

@@ -5,6 +5,7 @@ A failure domain's name ends with its zone, so every record, reply and roster th
 
 import itertools
 import math
+import statistics
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -67,13 +68,19 @@ def divide_stages(
     worker_counts = Counter(zone for zone, _ in placed_counts.elements())
     if len(worker_counts) < 2:
         return dict.fromkeys(worker_counts, range(len(costs)))
-    division, lower_rate, upper_rate = None, 0.0, max(worker_counts.values()) / min(costs) + 1
+    if worker_counts.total() < len(costs):  # More workers will come, probably in the same proportions.
+        worker_counts = Counter({zone: count * len(costs) for zone, count in worker_counts.items()})
+    # The zones keep the order of their present stages, so that few workers move. A new zone comes last.
+    stages: dict[str, list[int]] = {zone: [] for zone in worker_counts}
+    for zone, stage in placed_counts.elements():
+        stages[zone] += [] if stage is None else [stage]
+    zones = sorted(stages, key=lambda zone: (statistics.fmean(stages[zone] or [math.inf]), zone))
+    worker_counts = Counter({zone: worker_counts[zone] for zone in zones})
+    division, lower_rate, upper_rate = dict[str, range](), 0.0, max(worker_counts.values()) / min(costs) + 1
     for _ in range(_BISECTION_COUNT):
         rate = (lower_rate + upper_rate) / 2
         candidate = _fill_zones(costs, worker_counts, rate)
         division, lower_rate, upper_rate = (candidate, rate, upper_rate) if candidate else (division, lower_rate, rate)
-    if not division:  # There are fewer workers than stages.
-        return dict.fromkeys(worker_counts, range(len(costs)))
     current = _find_current_division(len(costs), placed_counts)
     if current and _compute_rate(costs, worker_counts, current) >= _RETAINED_RATE_SHARE * lower_rate:
         division = {zone: current.get(zone, range(0)) for zone in worker_counts}
@@ -85,9 +92,9 @@ def divide_stages(
 
 
 def _fill_zones(costs: Sequence[float], worker_counts: Mapping[str, int], rate: float) -> dict[str, range] | None:
-    """Give each zone, in the order of their names, the stages that it can run at `rate`. Return None if some remain."""
+    """Give each zone, in turn, the stages that it can run at `rate`. Return None if some remain."""
     division, start = {}, 0
-    for zone, worker_count in sorted(worker_counts.items()):
+    for zone, worker_count in worker_counts.items():
         totals = itertools.accumulate(costs[start : start + worker_count])
         division[zone] = range(start, start + sum(total * rate <= worker_count for total in totals))
         start = division[zone].stop

@@ -5,6 +5,7 @@ spares at once. Further spares, and the workers of other stages, go one by one t
 and the shortest sequence that shortens the job's step enough is kept. So a spare is a worker that would add no speed.
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
@@ -12,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.pool_record import Move, PoolRecord
+from kinetic.protocol.pool_record import NO_STAGE, Move, PoolRecord
 from kinetic.protocol.records import CommitRecord, Member
 from kinetic.protocol.zones import divide_stages, get_zone
 from kinetic.worker.slot_policy import REPLACEMENT_TIMEOUTS, Slot, SlotPolicy
@@ -63,6 +64,8 @@ class Balancer:
             self._needed_since = self._doubted_since = math.inf
         if fills := self._fill_vacant_slots({key: host for key, host in hosts.items() if key != own_id}, moves):
             return replace(pool, moves=moves | fills)
+        if fills := self._serve_lost_stages(records, moves):
+            return replace(pool, moves=moves | fills, number=pool.number + 1)
         if len(records) < self._plan.stage_count or not records[0].step or policy.list_unserved_stages():
             self._needed_since = self._doubted_since = math.inf
             return pool
@@ -103,6 +106,26 @@ class Balancer:
                 fills[worker_id] = Move(None, *slot, self._policy.get_revision(slot))
         return fills
 
+    def _serve_lost_stages(self, records: Sequence[CommitRecord], moves: Mapping[str, Move]) -> dict[str, Move]:
+        """Move one follower to each unserved stage. After the loss of a zone, watchers alone would take minutes."""
+        policy, served_stages = self._policy, {move.stage for move in moves.values()}
+        slots = [slot for slot in policy.list_unserved_slots() if slot.stage not in served_stages]
+        if len(slots) < 2 or len(records) < self._plan.stage_count:
+            return {}
+        counts, fills = policy.count_present_holders(), {}
+        counts.subtract(move.source_stage for move in moves.values() if move.source_stage is not None)
+        donors = {
+            slot: member.worker_id
+            for slot, member in policy.listings.items()
+            if not (member.is_pinned or member.worker_id in moves or member == records[slot.stage].leader)
+        }
+        for slot in slots:
+            donor = max(donors, key=lambda item: (counts[item.stage], item.number), default=None)
+            if donor and counts[donor.stage] > 1:
+                counts[donor.stage] -= 1
+                fills[donors.pop(donor)] = Move(donor.stage, *slot, policy.get_revision(slot))
+        return fills
+
     def _divide_workers(
         self, records: Sequence[CommitRecord], costs: tuple[float, ...], hosts: Mapping[str, str]
     ) -> tuple[PoolRecord, bool]:
@@ -117,7 +140,7 @@ class Balancer:
         division = _Division(self._plan, model, counts, members, hosts)
         transfers, has_donor = division.select_transfers()
         for _, source_stage, stage in transfers:
-            counts[stage] += 1
+            counts[stage] += stage != NO_STAGE
             if source_stage is not None:
                 counts[source_stage] -= 1
         slot_counts = pool.slot_counts
@@ -127,13 +150,15 @@ class Balancer:
         pairs = zip(shares, slot_counts, strict=True)
         replica_counts = tuple(max(1, min(count, math.floor(share + 0.5))) for share, count in pairs)
         slots = {stage: iter(policy.list_open_slots(stage)) for stage in {stage for _, _, stage in transfers}}
+        slots[NO_STAGE] = itertools.repeat(Slot(NO_STAGE, 0))
         moves = {
             worker_id: Move(source_stage, *target, policy.get_revision(target))
             for worker_id, source_stage, stage in transfers
             if (target := next(slots[stage], None))
         }
         proposal = replace(pool, slot_counts=slot_counts, replica_counts=replica_counts, costs=costs, moves=moves)
-        return proposal, has_donor
+        zone_stages = {zone: (item.start, item.stop) for zone, item in sorted(division.zone_stages.items())}
+        return replace(proposal, zone_stages=zone_stages if len(zone_stages) > 1 else {}), has_donor
 
     def _add_slots(self, counts: Sequence[int], costs: Sequence[float], total_count: int) -> tuple[int, ...]:
         """Return `counts` with the vacant slots that further workers should take, up to `total_count` in all."""
@@ -156,9 +181,10 @@ class _Division:
     ) -> None:
         self._model, self._counts, self._count_max = model, counts.copy(), plan.replica_count_max
         workers = [(get_zone(member.host), stage) for stage, items in enumerate(members) for member in items]
-        self._stages = divide_stages(
-            model.pass_seconds, [*workers, *((get_zone(host), None) for host in hosts.values())]
-        )
+        spares = [(get_zone(host), None) for host in hosts.values()]
+        self.zone_stages = divide_stages(model.pass_seconds, [*workers, *spares], durable_zones=plan.durable_zones)
+        self._host_counts = Counter(member.host for items in members for member in items)
+        self._domain_count_min = plan.durable_copies
         self._members = [[member for member in items if not member.is_pinned] for items in members]
         self._running_counts = Counter(stage for _, stage in workers)
         self._spares: defaultdict[str, list[str]] = defaultdict(list)  # by zone
@@ -188,30 +214,38 @@ class _Division:
         return max(stages, key=self._predict_seconds)
 
     def _return_workers_to_zones(self) -> None:
-        """Move each replica that serves a stage of another zone, unless it is the last one that runs there."""
+        """Move each replica that serves a stage of another zone, unless it is the last one that runs there.
+
+        If its own zone has no slot for it, it becomes a spare, unless the job needs its failure domain.
+        """
         misplaced = []
         for stage, members in enumerate(self._members):
-            others = [item for item in members if stage not in (self._stages[get_zone(item.host)] or [stage])]
+            others = [item for item in members if stage not in self.zone_stages[get_zone(item.host)]]
             self._members[stage] = [item for item in members if item not in others]
             others = others[len(others) == self._running_counts[stage] :]
             self._counts[stage] -= len(others)
             misplaced += [(member, stage) for member in others]
         for member, source_stage in misplaced:
-            stages = [item for item in self._stages[get_zone(member.host)] if self._counts[item] < self._count_max]
-            stage = self._find_slowest(stages) if stages else source_stage
-            self._counts[stage] += 1
-            self._transfers += [(member.worker_id, source_stage, stage)] * bool(stages)
+            stages = [item for item in self.zone_stages[get_zone(member.host)] if self._counts[item] < self._count_max]
+            if stages:
+                self._counts[stage := self._find_slowest(stages)] += 1
+                self._transfers.append((member.worker_id, source_stage, stage))
+            elif len(host_counts := self._host_counts - Counter([member.host])) >= self._domain_count_min:
+                self._host_counts = host_counts
+                self._transfers.append((member.worker_id, source_stage, NO_STAGE))
+            else:
+                self._counts[source_stage] += 1
 
     def _relieve_slowest_stage(self) -> bool:
         """Add a transfer, and return True, if a worker can go there without making its own stage as slow."""
         stage = self._find_slowest(range(len(self._counts)))
-        zones = [zone for zone, stages in self._stages.items() if stage in stages]
+        zones = [zone for zone, stages in self.zone_stages.items() if stage in stages]
         if self._counts[stage] >= self._count_max or not zones:
             return False
         if self._spares[zones[0]]:
             self._transfers.append((self._spares[zones[0]].pop(), None, stage))
         else:
-            donors = (other for other in self._stages[zones[0]] if self._members[other] and other != stage)
+            donors = (other for other in self.zone_stages[zones[0]] if self._members[other] and other != stage)
             donor = min(donors, key=lambda other: self._predict_seconds(other, -1), default=None)
             if donor is None or self._predict_seconds(donor, -1) >= self._predict_seconds(stage):
                 return False

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.pool_record import PoolRecord, decode_pool_record
 from kinetic.protocol.records import CommitRecord, Member
-from kinetic.protocol.zones import get_zone
+from kinetic.protocol.zones import divide_stages, get_zone
 
 SLOT_PREFIX = "slots/"
 # Each is a number of failure timeouts.
@@ -38,6 +38,7 @@ class Holder(NamedTuple):
     worker_id: str
     revision: int  # of the slot's record
     is_released: bool
+    zone: str = ""  # known only from its claim until its next start
 
 
 class SlotPolicy:
@@ -150,11 +151,31 @@ class SlotPolicy:
         stages = unserved_stages or list(self._slots)
         if len(unserved_stages) > 1:
             stages = [stage for stage in unserved_stages if self._is_abandoned(stage)]
-        return sorted(
+        zone_stages, hosts = self.find_zone_stages(zone), {member.host for member in self.listings.values()}
+        near_stages = [stage for stage in stages if stage in zone_stages and self._list_vacant_slots(stage)]
+        lacks_domains = bool(hosts) and len(hosts) < self._plan.durable_copies
+        # With a balancer, a spare waits for a slot in its own zone unless the job cannot run without it.
+        if near_stages or (self._plan.is_elastic and not (unserved_stages or lacks_domains)):
+            stages = near_stages
+        ranked_slots = (
             ((counts[stage] + index) / self.pool.slot_counts[stage], slot)
             for stage in stages
             for index, slot in enumerate(self._list_vacant_slots(stage))
         )
+        # The zones fill the chain from both ends, since their boundary may still move.
+        direction = -1 if zone_stages and zone_stages.start and zone_stages.stop == self._plan.stage_count else 1
+        return sorted(ranked_slots, key=lambda item: (item[0], direction * item[1].stage, item[1].number))
+
+    def find_zone_stages(self, zone: str) -> range:
+        """Return the stages of `zone`. Until the balancer has chosen them, they follow from the holders so far."""
+        if len(self._slots) < self._plan.stage_count:  # This worker serves only one stage.
+            return range(self._plan.stage_count)
+        if zone in self.pool.zone_stages:
+            return range(*self.pool.zone_stages[zone])
+        zones = {slot: holder.zone for slot, holder in self._holders.items() if holder.zone}
+        zones |= {slot: member.zone for slot, member in self.listings.items()}
+        workers = [(other, slot.stage) for slot, other in zones.items() if not self._is_vacant(slot)]
+        return divide_stages(self.pool.costs, [*workers, (zone, None)], durable_zones=self._plan.durable_zones)[zone]
 
     def list_open_slots(self, stage: int) -> list[Slot]:
         """Return the slots without a live holder, also beyond the stage's present number of slots."""
@@ -170,10 +191,15 @@ class SlotPolicy:
             return None
         is_leader = self._records[own_slot.stage][0].leader == self.listings[own_slot]
         timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
-        timeout_count += RENEWAL_TIMEOUTS * is_leader
+        return next(iter(self.list_unserved_slots(timeout_count + RENEWAL_TIMEOUTS * is_leader)), None)
+
+    def list_unserved_slots(self, timeout_count: int = _MOVE_TIMEOUTS) -> list[Slot]:
+        """Return one slot of each stage that has been unserved for `timeout_count` failure timeouts."""
         limit = self._now - timeout_count * self._plan.failure_timeout_seconds
-        stages = [stage for stage in self._slots if self._served_at.get(stage, self._observed_at) < limit]
-        return next((slot for stage in stages if not counts[stage] for slot in self._list_vacant_slots(stage)), None)
+        stages = [
+            stage for stage in self.list_unserved_stages() if self._served_at.get(stage, self._observed_at) < limit
+        ]
+        return [slot for stage in stages for slot in self._list_vacant_slots(stage)[:1]]
 
     def _count_timeouts(self, slot: Slot) -> float:
         """Return for how many failure timeouts there has been no evidence of the holder of `slot`."""

@@ -15,7 +15,7 @@ import msgspec
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.network.admission import probe_process
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.pool_record import POOL_KEY, PoolRecord, decode_pool_record
+from kinetic.protocol.pool_record import NO_STAGE, POOL_KEY, PoolRecord, decode_pool_record
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
     WORKER_PREFIX,
@@ -24,6 +24,7 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
+from kinetic.protocol.zones import get_zone
 from kinetic.storage.store import Record, Store
 from kinetic.worker.balancer import Balancer
 from kinetic.worker.slot_policy import RENEWAL_TIMEOUTS, SLOT_PREFIX, Holder, Slot, SlotPolicy
@@ -31,6 +32,7 @@ from kinetic.worker.spare_queue import SPARE_PREFIX, SpareQueue, decode_spares
 
 # A slot's record is the holder's id, and at times one of these suffixes.
 _STARTING_SUFFIX = b" starting"  # with the job's resume id, from the machine's start until its worker claims the slot
+_ZONE_SUFFIX = b" zone="  # with the zone, from the claim on, so that the next claims of a starting job can count it
 _LEAVING_SUFFIX = b" leaving"  # The supervisor has got SIGTERM. The worker may be too busy to say so.
 _RELEASED_SUFFIX = b" released"  # The holder has left. It gets the slot back unless a spare has taken it.
 _DELETED_SPARE_COUNT = 32  # in one observation, so that it stays short
@@ -50,7 +52,8 @@ class SlotFinder:
         self._reset_policy()
         self._commit_ids: dict[int, CommitId] = {}  # by stage, at the previous observation
         self._random, self._lock = random.SystemRandom(), threading.Lock()
-        self._move_check_at = math.inf
+        self._move_check_at, self._zone = math.inf, ""
+        self.zone_stages = range(plan.stage_count)  # as of the last claim
 
     def is_holder(self, slot: Slot) -> bool:
         record = self._store.get_records([slot.key]).get(slot.key)
@@ -77,7 +80,9 @@ class SlotFinder:
     def claim_slot(self, host: str) -> Slot | None:
         """Return this worker's earlier slot, or one that the balancer or `SlotPolicy` chooses. A spare polls this."""
         with self._use_policy():
+            self._zone = get_zone(host)
             slot = self._find_slot(host)
+            self.zone_stages = self._policy.find_zone_stages(self._zone)
             if slot:
                 self._schedule_move_check(sum(self._policy.pool.replica_counts))
                 with suppress(StoreUnavailableError):  # The record expires anyway.
@@ -87,7 +92,9 @@ class SlotFinder:
     def follow_move(self, slot: Slot) -> bool:
         """Return whether the pool record has moved this worker from `slot`. It then restarts and calls `claim_slot`."""
         with self._use_policy():
-            if not self._take_assigned_slot(self._read_pool_record()[0], slot.stage):
+            pool = self._read_pool_record()[0]
+            is_dismissed = pool.moves.get(self._worker_id, ())[:2] == (slot.stage, NO_STAGE)
+            if not (is_dismissed or self._take_assigned_slot(pool, slot.stage)):
                 return False
             holder = _decode_holders(self._store.get_records([slot.key])).get(slot)
             if holder and holder.worker_id == self._worker_id:
@@ -172,7 +179,7 @@ class SlotFinder:
         if not (move := pool.moves.get(self._worker_id)) or move.source_stage != source_stage:
             return None
         slot = Slot(move.stage, move.slot)
-        is_taken = self._store.swap_record(slot.key, move.revision, self._worker_id.encode())
+        is_taken = self._store.swap_record(slot.key, move.revision, self._encode_claim())
         return slot if is_taken or self.is_holder(slot) else None  # An earlier request may have timed out.
 
     def _schedule_move_check(self, worker_count: int) -> None:
@@ -204,7 +211,10 @@ class SlotFinder:
 
     def _take_slot(self, slot: Slot, holders: Mapping[Slot, Holder]) -> bool:
         revision = holders[slot].revision if slot in holders else 0
-        return self._store.swap_record(slot.key, revision, self._worker_id.encode()) is not None
+        return self._store.swap_record(slot.key, revision, self._encode_claim()) is not None
+
+    def _encode_claim(self) -> bytes:
+        return self._worker_id.encode() + (_ZONE_SUFFIX + self._zone.encode() if self._zone else b"")
 
     def _observe_job(self, holders: Mapping[Slot, Holder]) -> None:
         policy, now, (pool, pool_revision) = self._policy, self._get_time(), self._read_pool_record()
@@ -266,7 +276,8 @@ class SlotFinder:
 
 
 def _decode_holder(record: Record) -> Holder:
-    return Holder(record.value.partition(b" ")[0].decode(), record.revision, record.value.endswith(_RELEASED_SUFFIX))
+    worker_id, zone = record.value.partition(b" ")[0].decode(), record.value.partition(_ZONE_SUFFIX)[2].decode()
+    return Holder(worker_id, record.revision, record.value.endswith(_RELEASED_SUFFIX), zone)
 
 
 def _decode_holders(records: Mapping[str, Record]) -> dict[Slot, Holder]:

@@ -21,7 +21,9 @@ def measure_standby_bytes(job: Job, worker_count: int) -> int:
     return max(0, share_bytes - buffer_bytes - _LEADER_STATE_COUNT * profile.state_bytes - build_bytes)
 
 
-def plan_standbys(job: Job, slot: Slot | None, worker_id: str, budget_bytes: int) -> tuple[Placement, bool]:
+def plan_standbys(
+    job: Job, slot: Slot | None, worker_id: str, budget_bytes: int, zone_stages: range = range(0)
+) -> tuple[Placement, bool]:
     """Return the worker's placement, and whether its standbys can lead. A worker without `slot` is a spare."""
     plan, model, state_bytes = job.plan, job.config.model, max(1, job.model_profile.state_bytes)
     if not (plan.has_standbys and budget_bytes):
@@ -34,5 +36,9 @@ def plan_standbys(job: Job, slot: Slot | None, worker_id: str, budget_bytes: int
     budget_bytes += 0 if slot else leader_bytes
     count = 1 + max(0, budget_bytes - leader_bytes) // (_FURTHER_STANDBY_MARGIN * leader_bytes)
     count *= budget_bytes >= _FOLLOWER_STATE_COUNT * state_bytes
-    placement = place_standbys(plan, *slot) if slot else place_spare_standbys(plan, zlib.crc32(worker_id.encode()))
+    placement = (
+        place_standbys(plan, *slot, zone_stages)
+        if slot
+        else place_spare_standbys(plan, zlib.crc32(worker_id.encode()), zone_stages)
+    )
     return placement._replace(standby_count=min(count, placement.standby_count)), budget_bytes >= leader_bytes

@@ -333,7 +333,9 @@ class Worker:
         self, driver: Driver, member: Member
     ) -> tuple[Placement, Callable[[int], tuple[Node | None, bool]]]:
         """Return the placement, and a function like `_create_node` whose failure costs only that standby."""
-        placement, can_lead = plan_standbys(self._job, self._slot, member.worker_id, self._spec.standby_bytes)
+        placement, can_lead = plan_standbys(
+            self._job, self._slot, member.worker_id, self._spec.standby_bytes, self._slot_finder.zone_stages
+        )
         if self._spec.stage is not None:
             placement = Placement([self._spec.stage], min(placement.standby_count, 0 if self._slot else 1))
         member = replace(member, slot=STANDBY_SLOT, can_lead=can_lead, stores_copies=self._slot is not None)
