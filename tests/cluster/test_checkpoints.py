@@ -61,7 +61,6 @@ def wait_for_requested_pin(job, stage):
 @pytest.mark.parametrize(
     ("rule", "is_pinned"), [("synthetic", True), ("synthetic", False), ("backprop", False), ("delayed", False)]
 )
-@pytest.mark.usefixtures("without_standbys")
 def test_checkpoint_is_consistent_when_leaders_are_killed_during_the_request(create_job, rule, is_pinned):
     limits = THROTTLED | ({"limits.max_staleness_steps": 10**6} if is_pinned else {})
     job = create_job({"training.rule": rule, **limits})

@@ -53,7 +53,6 @@ def create_cluster_job(create_job, tmp_path):
         yield lambda *arguments: create_job(SETTINGS | settings | {"cluster.durable_copies": 1}, *arguments)
 
 
-@pytest.mark.usefixtures("without_standbys")
 def test_restarted_worker_ignores_an_edit(create_job):
     job = create_job(SETTINGS)
     write_model(job.directory, "ReLU")
