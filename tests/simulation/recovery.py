@@ -174,6 +174,11 @@ class Operator:
             get_saved_position(record) != get_saved_position(decode_commit_record(stored, stage))
             for stage, record in self._cluster.commit_records.items()
         )
+        has_lost_record |= any(  # An interrupted recovery has saved a version that no record names.
+            commit_id.number == 0 and commit_id.term > self._cluster.commit_records[stage].epoch
+            for disk in disks.values()
+            for stage, commit_id in disk.files
+        )
         if has_lost_record and not roster.hosts.keys() <= disks.keys():  # The idle disks might be snapshots.
             lost_hosts |= {
                 machine.disk.host
