@@ -53,6 +53,7 @@ def main() -> None:
                         memory_bytes[key].append(memory.rss - memory.shared - IDLE_BYTES)
                         sent_bytes[key] = replica.bytes_sent / stage.step
 
+    started_at = time.monotonic()
     with tempfile.TemporaryDirectory() as directory:
         loss = evaluate_checkpoint(train_model(None, directory, overrides=overrides, on_update=record_status))["loss"]
         is_verified = audit_run(directory).is_verified
@@ -62,6 +63,8 @@ def main() -> None:
         print(f"stage {key[0]} {key[1]}: {memory}; sends {2 * sent_bytes[key] / copy_bytes:.1f} copies a step")
     first, last = min(step for step in step_times if step >= arguments.steps // 4), max(step_times)
     step_seconds = (step_times[last] - step_times[first]) / (last - first) if last > first else math.nan
+    first_step_at = min(at for step, at in step_times.items() if step)
+    print(f"{first_step_at - started_at:.0f} s to start, {time.monotonic() - step_times[last]:.0f} s to finish")
     print(f"{step_seconds:.3f} s a step; held-out loss {loss:.4f}; audit {'passed' if is_verified else 'FAILED'}")
 
 
