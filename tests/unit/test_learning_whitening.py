@@ -12,7 +12,7 @@ from kinetic import native
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Layout
 from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
-from kinetic.native import blocked_whitening, matrices
+from kinetic.native import matrices
 from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
@@ -49,7 +49,7 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
 @pytest.mark.parametrize("has_avx2", [False, True], ids=["blas", "blocked"])
 def test_whitening_of_large_matrices_matches_that_of_small_ones(monkeypatch, has_avx2):
     def compute_weights():
-        shapes = (64, 33), (20, 150), (3,), (2, 40_000)
+        shapes = (64, 33), (20, 150), (3,), (2, 40_000), (330, 500), (20_000, 8)
         (whitener, weights, values), generator = create_whitener(*shapes), np.random.default_rng(0)
         scales = generator.lognormal(size=len(values))
         for step in range(40):
@@ -62,7 +62,6 @@ def test_whitening_of_large_matrices_matches_that_of_small_ones(monkeypatch, has
 
     weights = compute_weights()
     monkeypatch.setattr(matrices, "COMPILED_MATRIX_SIZE_MAX", 0)
-    monkeypatch.setattr(blocked_whitening, "_BLOCK_SIZE", 1000)
     monkeypatch.setattr(native, "has_avx2", lambda: has_avx2)
     assert np.linalg.norm(weights - compute_weights()) < 1e-5 * np.linalg.norm(weights)
 

@@ -127,6 +127,7 @@ def list_valid_calls():
     dense_workspace = np.ones((dense.WORKSPACE_ROW_COUNT, 36), np.float32)
     states = [np.ones(whitening.count_state_values(size, 2)[0], np.float32) for size in (2, 3)]
     tensor, workspace = (vector(), 2, *states), np.ones((whitening.WORKSPACE_ROW_COUNT, 6), np.float32)
+    block_workspace = np.ones((whitening.WORKSPACE_ROW_COUNT, 16), np.float32)
     return {
         "extrapolate_weights": (vector(), vector(), 1.0),
         "average_cosine": (vector(), 1, np.ones(7, np.float32), 0.5),
@@ -139,6 +140,8 @@ def list_valid_calls():
         "update_transforms": tensor,
         "whiten_gradient": (*tensor, workspace, 1),
         "whiten_change": (*tensor, workspace, vector(), 1.0),
+        "whiten_gradient_blocks": (*tensor, block_workspace, 1),
+        "whiten_change_blocks": (*tensor, block_workspace, vector(), 1.0),
         "observe_gradient": (*tensor, workspace, vector(), 0.5, 0.5, True),
         "sum_products": (vector(), vector()),
         "sum_products_bfloat16": (bits, vector()),

@@ -10,6 +10,7 @@ from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.schedule import StepRate
+from kinetic.learning.threads import call_each
 
 EPSILON = 1e-8
 
@@ -70,12 +71,15 @@ class AdamW:
         if transform:
             transform(has_gradient)
         learning_rate = self._learning_rate * rate.schedule_factor * rate.rule_factor
-        for index, is_used in enumerate(has_gradient):
-            if is_used:
+
+        def step_parameter(index: int) -> None:
+            if has_gradient[index]:
                 self._counts[index] += 1
                 self._step_parameter(index, scale, learning_rate, self._decays[index])
             else:
                 self._views[index][-1].fill(0)
+
+        call_each(step_parameter, range(len(has_gradient)), self._moments.shape[1])
 
     def dump_state(self) -> Tensors:
         arrays = {"moments": self._moments, "counts": np.array(self._counts), "betas": np.array(self._betas)}

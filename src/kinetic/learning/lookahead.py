@@ -10,6 +10,7 @@ import numpy as np
 from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array
+from kinetic.learning.threads import call_on_slices
 from kinetic.learning.wire import allocate_items, read_items, write_items
 
 _FULL_COSINE = 0.7  # between consecutive steps; from it, the extrapolation has its full length
@@ -34,14 +35,15 @@ class Lookahead:
         """Overwrite `change`, unless `step_count` is 0."""
         self._has_items = bool(step_count)
         if step_count:
-            native.extrapolate_weights(self._weights, change, step_count * self._measure_persistence(change))
+            distance = step_count * self._measure_persistence(change)
+            call_on_slices(native.extrapolate_weights, self._weights, change, distance)
             write_items(change, self._items)
             if len(self._exact_indices):
                 change.take(self._exact_indices, out=self._exact_values)
 
     def write_weights(self, out: Array) -> None:
         if self._has_items:
-            out[:] = self._items
+            call_on_slices(np.copyto, out, self._items)
         else:
             write_items(self._weights, out)
 

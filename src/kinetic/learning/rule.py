@@ -28,6 +28,7 @@ from kinetic.interfaces import Arrival, Tensors
 from kinetic.learning.filters import CorrectionFilter
 from kinetic.learning.layout import Array, copy_tensors
 from kinetic.learning.sums import Statistics
+from kinetic.learning.threads import call_on_slices
 from kinetic.learning.wire import add_items
 
 TRUSTED_COSINE = 0.2  # the cosine from which a head is fully trusted
@@ -190,14 +191,15 @@ class SyntheticRule:
             bias_factor * item.compute_release_weight(statistics.row_count) for item in (first, second)
         )
         estimate_share, subtracted_share, release_share = first.advance_step(arrival_share, synthetic_share)
-        native.mix_gradient(
+        call_on_slices(
+            native.mix_gradient,
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
             *(estimate_share, subtracted_share, arrival_share, correction_weight, release_share),
             *(synthetic_factor, first_factor, total_weight and late_rate / total_weight),
         )
         if second.is_used:
             shares = (*second.advance_step(1.0), synthetic_share * second_factor)
-            native.release_corrections(gradient, second.estimates, second.corrections, *shares)
+            call_on_slices(native.release_corrections, gradient, second.estimates, second.corrections, *shares)
         if self._true_weight:
             step_trust /= math.sqrt(1 + lead_steps / LEAD_STEPS)
         return math.hypot(step_trust, late_rate) if step_trust or has_arrivals else 0.0

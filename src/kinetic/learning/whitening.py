@@ -21,8 +21,9 @@ import numpy as np
 from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
+from kinetic.learning.threads import SLICE_SIZE, call_each
 from kinetic.learning.workspace import get_scratch
-from kinetic.native import blocked_whitening, whitening
+from kinetic.native import whitening
 from kinetic.native.matrices import is_compiled_faster
 
 RANK_MAX = 16
@@ -59,9 +60,11 @@ class _WhitenedTensor:
         }
         self.weights, self.arguments = weights, (values, sizes[0], *states)
         self.mean, self.sample_count = np.zeros(len(values) if ranks else 0, np.float32), np.zeros(1, np.float32)
-        self.workspace_size = max(len(values), max(sizes) * max(ranks.values(), default=0))
-        large_functions = blocked_whitening if native.has_avx2() else whitening
-        self.functions = native if is_compiled_faster(len(values)) else large_functions
+        self.workspace_size = max(len(values), (max(sizes) + RANK_MAX) * sum(ranks.values()))
+        self.functions = native if is_compiled_faster(len(values)) else whitening
+        self.whiten_gradient, self.whiten_change = self.functions.whiten_gradient, self.functions.whiten_change
+        if self.functions is whitening and native.has_avx2():
+            self.whiten_gradient, self.whiten_change = native.whiten_gradient_blocks, native.whiten_change_blocks
         self.functions.update_transforms(*self.arguments)
 
 
@@ -72,14 +75,12 @@ class Whitener:
         self._names, self._prefix = list(layout.shapes), prefix
         vectors = map(layout.list_vectors, (weights, values))
         self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *vectors))
-        self._step_count = 0
+        self._step_count, self._size = 0, layout.size
         size = max((tensor.workspace_size for tensor in self._tensors if tensor.saved_axes), default=0)
         shape = whitening.WORKSPACE_ROW_COUNT, size
         # A large workspace is freed after each use.
         self._get_workspace = (
-            partial(get_scratch, "whitening", *shape)
-            if is_compiled_faster(size)
-            else partial(np.empty, shape, np.float32)
+            partial(get_scratch, "whitening", *shape) if size <= SLICE_SIZE else partial(np.empty, shape, np.float32)
         )
 
     def start_step(self) -> None:
@@ -89,23 +90,26 @@ class Whitener:
         """Update the covariances, and replace the gradient G by P(G), or by P(P(G)) if `is_squared`."""
         initial_count = min(self._step_count, _INITIAL_STEPS)
         period_count, phase = divmod(self._step_count - initial_count, SAMPLE_PERIOD_STEPS)
-        workspace = self._get_workspace()
-        for index, tensor in enumerate(self._tensors):
-            if not (has_gradient[index] and tensor.saved_axes):
-                continue
+
+        def whiten_tensor(index: int) -> None:
+            tensor, workspace = self._tensors[index], self._get_workspace()
             if not phase:  # The tensors take turns, so that no step has all the decompositions.
                 is_due = not period_count or (period_count + index) % (BASIS_PERIOD_STEPS // SAMPLE_PERIOD_STEPS) == 0
                 tensor.sample_count[0] = sample_count = min(tensor.sample_count.item() + 1, MEAN_SAMPLES)
                 rates = 1 / sample_count, 1 / min(sample_count, AVERAGE_SAMPLES)
                 tensor.functions.observe_gradient(*tensor.arguments, workspace, tensor.mean, *rates, is_due)
-            tensor.functions.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
+            tensor.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
+
+        call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 
     def whiten_change(self, has_gradient: Sequence[bool]) -> None:
         """Replace the change D, which the weights already have, by P(D), scaled up to `STEP_NORM_RATIO_MIN` |D|."""
-        workspace = self._get_workspace()
-        for index, tensor in enumerate(self._tensors):
-            if has_gradient[index] and tensor.saved_axes:
-                tensor.functions.whiten_change(*tensor.arguments, workspace, tensor.weights, STEP_NORM_RATIO_MIN)
+
+        def whiten_tensor(index: int) -> None:
+            tensor = self._tensors[index]
+            tensor.whiten_change(*tensor.arguments, self._get_workspace(), tensor.weights, STEP_NORM_RATIO_MIN)
+
+        call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 
     def dump_state(self) -> Tensors:
         return self._get_arrays() | {f"{self._prefix}step_count": np.array([self._step_count])}
@@ -118,6 +122,9 @@ class Whitener:
                 values[:] = state[name]
         for tensor in self._tensors:
             tensor.functions.update_transforms(*tensor.arguments)
+
+    def _list_indices(self, has_gradient: Sequence[bool]) -> list[int]:
+        return [index for index, tensor in enumerate(self._tensors) if has_gradient[index] and tensor.saved_axes]
 
     def _get_arrays(self) -> Tensors:
         arrays: Tensors = {}

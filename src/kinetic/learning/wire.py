@@ -13,6 +13,7 @@ import numpy as np
 from kinetic import native
 from kinetic.errors import NonFiniteError
 from kinetic.learning.layout import Array
+from kinetic.learning.threads import call_on_slices
 from kinetic.learning.workspace import get_scratch
 
 _ITEM_TYPES: dict[str, np.dtype[Any]] = {
@@ -34,17 +35,17 @@ def allocate_message(byte_count: int) -> memoryview:
 def write_items(values: Array, out: Array) -> None:
     """Convert the finite vector `values` to the type of `out`. Bfloat16 rounds to nearest, with ties away from zero."""
     if out.itemsize == 2:
-        native.encode_bfloat16(values, out)
+        call_on_slices(native.encode_bfloat16, values, out)
     else:
-        out[:] = values
+        call_on_slices(np.copyto, out, values)
 
 
 def read_items(items: Array, out: Array) -> None:
     """Convert a vector of encoded items to the float32 vector `out`."""
     if items.itemsize == 2:
-        native.decode_bfloat16(items, out)
+        call_on_slices(native.decode_bfloat16, items, out)
     else:
-        out[:] = items
+        call_on_slices(np.copyto, out, items)
 
 
 def encode_items(values: Array, dtype_name: str) -> Array:
@@ -96,18 +97,19 @@ def decode_matrix(items: Array, name: str) -> Array:
 
 def add_items(total: Array, items: Array, factor: float = 1.0) -> None:
     """Add `factor` times a `view_items` result to the vector `total`."""
-    (native.add_scaled_bfloat16 if items.itemsize == 2 else native.add_scaled)(total, items, factor)
+    call_on_slices(native.add_scaled_bfloat16 if items.itemsize == 2 else native.add_scaled, total, items, factor)
 
 
 def sum_products(items: Array, weights: Array) -> float:
     """Return the inner product of a `view_items` result and the vector `weights`."""
-    return float((native.sum_products_bfloat16 if items.itemsize == 2 else native.sum_products)(items, weights))
+    kernel = native.sum_products_bfloat16 if items.itemsize == 2 else native.sum_products
+    return float(call_on_slices(kernel, items, weights))
 
 
 def check_finite(values: Array, description: str) -> float:
     """Return the sum of squares of float32 `values` or encoded items, after `require_finite`."""
     sum_squares = native.sum_squares_bfloat16 if values.itemsize == 2 else native.sum_squares
-    return require_finite(sum_squares(values.ravel("K")), description)
+    return require_finite(call_on_slices(sum_squares, values.ravel("K")), description)
 
 
 def require_finite(square_sum: float, description: str) -> float:

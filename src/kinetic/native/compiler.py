@@ -22,6 +22,7 @@ from numba.extending import overload, register_jitable
 
 from kinetic import native
 from kinetic.native import (
+    blocked_whitening,
     boundary_kernels,
     dense,
     kernels,
@@ -38,6 +39,7 @@ _SOURCES = (boundary_kernels, kernels, product_kernels, responder, whitening_ker
 _PASSES = (  # they call the kernels
     *(dense.run_dense_pass, dense.project_features),
     *(whitening.observe_gradient, whitening.update_transforms, whitening.whiten_change, whitening.whiten_gradient),
+    *(blocked_whitening.whiten_change_blocks, blocked_whitening.whiten_gradient_blocks),
 )
 # Without `nnan` and `ninf`, NaN and infinity propagate to the sums that the callers test.
 _FAST_MATH_FLAGS = {"reassoc", "contract", "nsz"}
@@ -204,7 +206,7 @@ def compile_kernels() -> bytes:
     llvm.initialize_native_asmparser()
     context = cpu_target.target_context
     module, libraries, methods = context.create_module("entry_points"), [], []
-    for source in (dense, whitening):
+    for source in (blocked_whitening, dense, whitening):
         for _, function in inspect.getmembers(source, inspect.isfunction):
             if inspect.getmodule(function) is source and function not in _PASSES:
                 register_jitable(_nrt=True)(function)

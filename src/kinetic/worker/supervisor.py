@@ -37,7 +37,9 @@ from kinetic.job.model_sources import freeze_sources
 from kinetic.job.planning import select_spill_threshold
 from kinetic.job.record import Job
 from kinetic.job.user_process import THREAD_DEFAULTS, THREAD_LIMITS, get_user_process
+from kinetic.learning.threads import set_thread_count
 from kinetic.native.loader import load_kernels
+from kinetic.resources import count_cores
 from kinetic.storage.disk import read_identity
 from kinetic.streams import ignore_write_errors, print_without_blocking
 from kinetic.text import escape_text
@@ -146,6 +148,7 @@ def _fork_worker(assignment: Assignment, child: _Child) -> int:
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         isolate_forks()
         mark_descendants()
+        set_thread_count(max(1, count_cores() // len(assignment.workers)))
         exit_code = run_worker(assignment.access, assignment.job, spec, activity)
     except KineticError as error:
         exit_code = ExitCode.FAILED
