@@ -50,7 +50,7 @@ def main() -> None:
                 with suppress(psutil.Error):
                     if replica.pid and stage.step:
                         memory = psutil.Process(replica.pid).memory_info()
-                        memory_bytes[key].append(memory.rss - memory.shared - IDLE_BYTES)
+                        memory_bytes[key].append((memory.rss - memory.shared - IDLE_BYTES, replica.buffer_bytes))
                         sent_bytes[key] = replica.bytes_sent / stage.step
 
     started_at = time.monotonic()
@@ -59,7 +59,9 @@ def main() -> None:
         is_verified = audit_run(directory).is_verified
     copy_bytes = 4 * LAYER_COUNT * arguments.width * (arguments.width + 3)
     for key, values in sorted(memory_bytes.items()):
-        memory = f"{statistics.median(values) / copy_bytes:.1f} copies, peak {max(values) / copy_bytes:.1f}"
+        totals, buffers = ([value / copy_bytes for value in column] for column in zip(*values, strict=True))
+        memory = f"{statistics.median(totals):.1f} copies, peak {max(totals):.1f}"
+        memory += f", of which the buffer has {statistics.median(buffers):.1f} and {max(buffers):.1f}"
         print(f"stage {key[0]} {key[1]}: {memory}; sends {2 * sent_bytes[key] / copy_bytes:.1f} copies a step")
     first, last = min(step for step in step_times if step >= arguments.steps // 4), max(step_times)
     step_seconds = (step_times[last] - step_times[first]) / (last - first) if last > first else math.nan

@@ -48,6 +48,7 @@ class EncodedSum(NamedTuple):
 _HEADER = struct.Struct(f"<II{len(Statistics._fields)}d")  # item size, item count and statistics
 _DTYPE_NAMES = {4: "float32", 2: "bfloat16"}
 _NO_ROWS = Statistics()
+_RELEASED_SIZE_MIN = 1 << 22  # from this many values, a sum that has been taken returns its memory
 
 
 def view_sums(data: bytes) -> EncodedSum:
@@ -80,11 +81,12 @@ class HostGradientSum:
 
     def __init__(self, sizes: Sequence[int], item_count: int | None = None) -> None:
         """A sum that only gets encoded sums may give their `item_count` instead of `sizes`."""
-        bounds = np.cumsum([0, *sizes]).tolist()
-        self.vector = allocate_floats(bounds[-1] + len(sizes) if item_count is None else item_count)
-        self.flags = self.vector[bounds[-1] :]
-        self._parts = [self.vector[bounds[index] : bounds[index + 1]] for index in range(len(sizes))]
-        self.statistics = _NO_ROWS
+        self._bounds, self.statistics = np.cumsum([0, *sizes]).tolist(), _NO_ROWS
+        self._allocate_vector(self._bounds[-1] + len(sizes) if item_count is None else item_count)
+
+    def _allocate_vector(self, item_count: int) -> None:
+        self.vector = allocate_floats(item_count)
+        *self._parts, self.flags = np.split(self.vector, self._bounds[1:])
 
     def add_gradients(self, gradients: Sequence[Array | None], statistics: Statistics, factor: float = 1.0) -> None:
         """Add `factor` times a flat gradient for each parameter, or None for one that got no gradient."""
@@ -117,6 +119,8 @@ class HostGradientSum:
 
     def take_encoded(self, dtype_name: str, trailer: bytes = b"") -> bytes:
         vector = self.vector if self.statistics.has_vector else self.vector[:0]
+        if len(vector) >= _RELEASED_SIZE_MIN:
+            self._allocate_vector(len(vector))
         return encode_sums(vector, self.take_statistics(), dtype_name, trailer)
 
     def take_statistics(self) -> Statistics:
