@@ -1,5 +1,6 @@
 """A pretrained stage that does not follow its head descends its true gradients, without normalization."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -10,6 +11,7 @@ from torch import nn
 from benchmarks.quality.harness import Chain
 from kinetic.backends.pytorch.validation.provenance import has_trained_weights
 from kinetic.pytorch import Pipeline
+from tests import pytorch_support
 from tests.learning_support import copy_state
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
 
@@ -101,3 +103,23 @@ def test_positional_encodings_are_no_trained_weights():
         layer.table = nn.Parameter(layer.encoding, requires_grad=False)
         layer.positions = nn.Embedding.from_pretrained(layer.encoding)
     assert not has_trained_weights(model)
+
+
+@pytest.mark.parametrize("has_scheduler", [False, True])
+def test_schedule_of_a_stage_starts_with_its_first_gradient(has_scheduler):
+    def create_scheduler(optimizer, _):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 / (1 + step))
+
+    def build_pipeline():
+        return replace(build_pretrained_pipeline(), create_scheduler=create_scheduler if has_scheduler else None)
+
+    options = {"step_count": 1000, "microbatches_per_step": 1, "warmup_steps": 20}
+    chain, passes, first_rates, last_rates = pytorch_support.Chain(build_pipeline, **options), [], [], []
+    for step in range(9):
+        passes.append(chain.run_forward(step))
+        if step >= 3:
+            chain.run_backward(*passes.pop(0))
+        chain.apply_update(step)
+        first_rates.append(chain.leaders[0].get_metrics()["learning_rate"])
+        last_rates.append(chain.leaders[-1].get_metrics()["learning_rate"])
+    assert first_rates[3:] == pytest.approx(last_rates[:-3]) and len(set(last_rates)) == 9

@@ -86,6 +86,7 @@ class _Averages:
     allows_normalization: float = 1.0  # 0 for pretrained weights; the moments of release 0.3.0 are always normalized
     unclipped_norm: float = 0.0  # `gradient_norm` before clipping
     norm_share: float = 0.0  # the newest true gradients' `Statistics.norm_share`, for one row
+    idle_step_count: float = 0.0  # the job's first steps, which had no gradient to descend yet
 
 
 class FlatOptimizer:
@@ -249,7 +250,10 @@ class FlatOptimizer:
                 scale *= self._compute_normalization_factor(self._updater, averages.gradient_norm)
         else:
             has_gradient = [False] * parameter_count
-        step_rate = StepRate(step, compute_schedule_factor(self._training, step, progress), rule_factor)
+            averages.idle_step_count += averages.idle_step_count == step
+        step_rate = StepRate(
+            step, compute_schedule_factor(self._training, *self._delay_schedule(step, progress)), rule_factor
+        )
         self._schedule_factor = step_rate.schedule_factor
         _step_updater(self._updater, self._whitener, scale, has_gradient, step_rate)
         lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
@@ -303,6 +307,11 @@ class FlatOptimizer:
 
     def get_notice(self) -> str | None:
         return None
+
+    def _delay_schedule(self, step: int, progress: float) -> tuple[int, float]:
+        """The stage's schedule starts with its first gradient. Otherwise a short job would lose its first rates."""
+        own_step = max(0, step - int(self._averages.idle_step_count))
+        return own_step, progress * own_step / step if own_step < step else progress
 
     def _get_learning_rate(self, schedule_factor: float) -> float | None:
         return self._training.learning_rate * schedule_factor

@@ -90,7 +90,9 @@ class PytorchOptimizer(FlatOptimizer):
     def apply_update(self, step: int, progress: float) -> None:
         side_sums, self._side_sums = self._side_sums, SideSums()
         if isinstance(self._updater, TorchUpdater):
-            self._updater.advance_schedulers(scale_progress(progress, self._stage.progress_scale))
+            self._updater.advance_schedulers(
+                self._delay_schedule(step, scale_progress(progress, self._stage.progress_scale))[1]
+            )
         changes = side_sums.merge_changes()
         self._count_frozen_step(has_buffer_changes=bool(changes))
         super().apply_update(step, progress)
