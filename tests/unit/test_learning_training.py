@@ -118,10 +118,11 @@ def test_feedback_alone_changes_the_predictor_but_not_the_stage():
     assert "predictor/rule/arrivals" in changed and not any(name.startswith("model/") for name in changed)
 
 
-def test_schedule_warms_up_and_decays_with_progress():
-    training = TrainingSettings(warmup_steps=100, decay_fraction=0.5)
+@pytest.mark.parametrize(("options", "middle"), [({}, 0.5), ({"decay_power": 2}, 0.25)])
+def test_schedule_warms_up_and_decays_with_progress(options, middle):
+    training = TrainingSettings(warmup_steps=100, decay_fraction=0.5, **options)
     points = [(0, 0.0), (49, 0.001), (9, 0.1), (500, 0.5), (750, 0.75), (1000, 1.0)]
-    assert [compute_schedule_factor(training, *point) for point in points] == [0.01, 0.5, 1, 1, 0.5, 0]
+    assert [compute_schedule_factor(training, *point) for point in points] == [0.01, 0.5, 1, 1, middle, 0]
 
 
 def test_an_outlier_step_is_clipped():

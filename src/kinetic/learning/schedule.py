@@ -43,11 +43,13 @@ def compute_warmup_factor(warmup_steps: int, step: int, progress: float) -> floa
 
 
 def compute_decay_factor(training: TrainingSettings, progress: float) -> float:
-    return min(1.0, max(0.0, (1 - progress) / training.decay_fraction)) if training.decay_fraction else 1.0
+    if not training.decay_fraction:
+        return 1.0
+    return math.pow(min(1.0, max(0.0, (1 - progress) / training.decay_fraction)), training.decay_power)
 
 
 def compute_schedule_factor(training: TrainingSettings, step: int, progress: float) -> float:
-    """Return the learning rate's factor for linear warm-up, a constant phase and linear decay."""
+    """Return the learning rate's factor for linear warm-up, a constant phase and polynomial decay."""
     return compute_warmup_factor(training.warmup_steps, step, progress) * compute_decay_factor(training, progress)
 
 

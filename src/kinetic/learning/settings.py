@@ -36,7 +36,10 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     betas: tuple[Fraction, Fraction] = (0.9, 0.999)  # decay rates of AdamW's first and second moments
     weight_decay: Annotated[float, Meta(ge=0, le=10)] = 0.1  # decoupled; parameters of one dimension are exempt
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
-    decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with linear decay to zero
+    decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with a decay to zero
+    # The exponent of that decay. With 2, a job of tens of thousands of steps passes each loss earlier and ends about 6%
+    # lower. It is 1 because a job of 3,000 steps ended 11% higher (journal/full-run-loss.md).
+    decay_power: Annotated[float, Meta(gt=0, le=10)] = 1.0
     # Passes use the weights plus this multiple of the last step, which damps the oscillation that late gradients cause.
     # None: see `select_lookahead_steps`.
     lookahead_steps: Annotated[float, Meta(ge=0, le=100)] | None = None
