@@ -17,6 +17,7 @@ from tests.simulation.faults import FAULT_NAMES, LONG_FAULT_NAMES, Faults
 from tests.simulation.handovers import draw_fault_names, inject_faults_among_handovers
 from tests.simulation.legacy import install_legacy_commit_records
 from tests.simulation.model import SAVED_CONTEXT_BYTES, Blob, Violation
+from tests.simulation.pools import change_pool_randomly
 from tests.simulation.progress import await_recovery, describe_cluster, run_until
 from tests.simulation.recovery import Operator
 from tests.simulation.scenario import UNLIMITED_BYTES, change_scenario, draw_scenario
@@ -24,6 +25,11 @@ from tests.simulation.store_faults import STORE_FAULT_NAMES, StoreFaults
 
 _TIME_BIN_RATIO = 2 ** (1 / 8)  # by which `SpeedMeter` may round a ratio of two durations
 
+_POOL_RUN_SECONDS, _POOL_RUN_STEPS_MAX = 40, 80
+_SLOT_AND_DISK_FAULT_NAMES = (
+    *("move", "join", "replacement", "machine_loss", "departure", "empty_disk", "stale_disk", "corrupt_file"),
+    "batch_loss",
+)
 REPLICA_FAULT_NAMES = [
     "cannot send",
     "cannot receive",
@@ -132,6 +138,16 @@ def run_with_handovers(cluster):
     if cluster.plan.rule == "backprop" and cluster.plan.buffer_bytes < UNLIMITED_BYTES:
         max_ratio += cluster.plan.stage_count  # A successor may lack the history, once for each stage and common cut.
     cluster.checkers.check_repeated_work(max_ratio, faults.interrupted_count + cluster.reroutable_count)
+    cluster.statistics.update(faults.counts)
+
+
+def run_with_pool_changes(cluster):
+    """The real slot policy and balancer move the machines, so the faults are those that leave the slots to them."""
+    random, faults = cluster.random, Faults(start_training(cluster))
+    names = [name for name in FAULT_NAMES if name not in _SLOT_AND_DISK_FAULT_NAMES]
+    Operator(cluster, faults)  # A roster of which fewer than a quorum stay admits no new disk.
+    change_pool_randomly(cluster, faults, random.sample(names, random.choice([0, 1, 3, 8])))
+    finish_job(cluster, faults)
     cluster.statistics.update(faults.counts)
 
 
@@ -397,6 +413,15 @@ def start_run(scenario, random, is_tracing):
     if 0.66 <= draw < 0.76:
         run_with_handovers(cluster := create_cluster(microbatch_count=2 * plan.microbatch_count))
         return cluster, "runs with handovers"
+    if 0.76 <= draw < 0.78 and scenario.estimate_step_seconds() < 0.5:
+        step_count = round(_POOL_RUN_SECONDS / scenario.estimate_step_seconds())
+        scale = max(1.0, step_count / _POOL_RUN_STEPS_MAX)  # Longer passes keep a long job cheap to simulate.
+        count = plan.first_microbatch + round(step_count / scale) * plan.batches_per_step * plan.batch_microbatches
+        changes = {"microbatch_count": count, "pass_seconds": scenario.pass_seconds * scale}
+        changes |= {"tree_replicas_min": 4, "scatter_replicas_min": 3}
+        changes |= {"scatter_bytes_min": random.choice([None, None, scenario.weights_bytes])}
+        run_with_pool_changes(cluster := create_cluster(is_elastic=True, **changes))
+        return cluster, "runs with pool changes"
     cluster = create_cluster()
     if 0.6 <= draw < 0.66:
         remove_random_groups(start_training(cluster), faults := Faults(cluster))

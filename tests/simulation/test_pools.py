@@ -49,6 +49,21 @@ def test_replicas_go_to_the_stage_that_costs_twice_as_much():
     assert measure_goodput(cluster, 8) > 0.9 * 4 / (2 * 2.0 * 0.04)  # of the capacity of its four replicas
 
 
+@pytest.mark.parametrize("is_scattered", [False, True])
+def test_stage_that_grows_changes_its_reduction(is_scattered):
+    changes = {"scatter_bytes_min": 2000 if is_scattered else None, "scatter_replicas_min": 4, "tree_replicas_min": 5}
+    cluster, pool = start_pool(2, 2, pass_seconds=0.1, **changes)
+
+    def count_relayed_followers():
+        syncs = [process.node._sync for process in cluster.get_processes(0) if process.node]
+        return sum(bool(sync and sync.children and (sync.reducers is not None) == is_scattered) for sync in syncs)
+
+    assert not count_relayed_followers()
+    pool.add_machines(8)
+    wait_for_replica_count(cluster, pool, 6)
+    assert count_relayed_followers() >= 4 and measure_goodput(cluster, 5) > 0.8 * 6 / (2 * 0.1)
+
+
 def test_stage_of_one_replica_without_standbys_gets_no_second():
     cluster, pool = start_pool(2, 1, has_standbys=False, durable_copies=2, pass_seconds=0.1)
     pool.add_machines(4)

@@ -149,7 +149,9 @@ def create_plan(
         failure_timeout_seconds=cluster.failure_timeout_seconds or 1.5 * time_scale,
         tick_seconds_max=0.05 * time_scale if is_local else None,
         workers_per_core=_count_workers_per_core(config),
-        scatter_bytes_min=None if cluster.reduction or cluster.replicas < _SCATTER_REPLICAS_MIN else _SCATTER_BYTES_MIN,
+        scatter_bytes_min=None if cluster.reduction else _SCATTER_BYTES_MIN,
+        scatter_replicas_min=_SCATTER_REPLICAS_MIN,
+        tree_replicas_min=None if cluster.reduction else _TREE_REPLICAS_MIN,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         is_elastic=cluster.move_workers and not is_local,
         has_standbys=cluster.move_workers

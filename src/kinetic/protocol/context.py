@@ -43,6 +43,15 @@ class Context:
         """The replicas that the stage should have. On a cluster it follows the number of workers."""
         return self.quota.replica_count or self.plan.replica_count
 
+    @property
+    def reduction_replica_count(self) -> int:
+        """The replicas for which the reduction is chosen. A stage that shrinks keeps the plan's."""
+        return max(self.quota.replica_count, self.plan.replica_count)
+
+    @property
+    def has_relays(self) -> bool:
+        return self.plan.reduction == "tree" or self.replica_count >= (self.plan.tree_replicas_min or math.inf)
+
     def update_quota(self, number: int, replica_count: int) -> None:
         if number >= self.quota.number and replica_count:
             self.quota.number, self.quota.replica_count = number, replica_count

@@ -38,6 +38,8 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     workers_per_core: float = 1.0  # of a run on one machine
     reduction: Literal["leader", "tree"] = "leader"
     scatter_bytes_min: int | None = None  # the size of the weights from which a stage uses `scatter` instead
+    scatter_replicas_min: int = 0  # and the replicas from which it does
+    tree_replicas_min: int | None = None  # from which a stage that has grown uses "tree", whatever `reduction` is
     interim_backlog_steps: int | None = None  # the backlog from which a boundary sends interim gradients upstream
     has_standbys: bool = False
     is_elastic: bool = False  # whether a `PoolRecord` may give a stage another number of replicas than `replica_count`

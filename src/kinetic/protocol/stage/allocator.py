@@ -17,9 +17,10 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from kinetic.protocol.context import Context
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids
 from kinetic.protocol.messages import AllocatorState, Assign, Kind
-from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN, Plan
+from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN
 from kinetic.protocol.records import CommitRecord, Control, StageState
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.followers import Follower
@@ -30,8 +31,8 @@ _HELD_CUT_TIMEOUTS = 4  # in failure timeouts; see `release_overdue_cut`
 
 
 class Allocator:
-    def __init__(self, plan: Plan, state: StageState, stepper: Stepper, pinned_cuts: list[int]) -> None:
-        self._plan, self._stepper = plan, stepper
+    def __init__(self, context: Context, state: StageState, stepper: Stepper, pinned_cuts: list[int]) -> None:
+        self._context, self._plan, self._stepper = context, context.plan, stepper
         self.complete = decode_ids(state.complete)
         self._issue_limit, self._saved_count = 0, len(decode_ids(state.applied))
         self._common_cut = self._history_limit = self._missed_cut = 0  # under `backprop`
@@ -157,7 +158,7 @@ class Allocator:
         holders = {follower.report.member.address: follower for follower in followers if follower.is_present}
         if not holders:
             return
-        step += plan.window_steps - 1 if plan.reduction == "tree" else 0
+        step += plan.window_steps - 1 if self._context.has_relays else 0
         limit = min(plan.get_step_end(step), end) if is_due else self._issue_limit
         batches = BitMap(range(0 if self._has_orphans else self._issue_limit, limit)) - self.complete
         self._issue_limit, self._has_orphans = limit, False

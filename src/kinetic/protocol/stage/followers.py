@@ -68,12 +68,12 @@ class Followers:
         return statistics.median_high(capacities) if capacities and len(reports) > 1 else 0.0
 
     def add_follower(self, follower: Follower) -> None:
-        plan, slot, ranks = self._context.plan, follower.report.member.slot, {other.rank for other in self.members}
-        free_ranks = (rank for rank in itertools.count(plan.replica_count) if rank not in ranks)
-        follower.rank = next(free_ranks) if follower.report.member.is_standby else slot
+        count, ranks = self._context.reduction_replica_count, {other.rank for other in self.members}
+        free_ranks = (rank for rank in itertools.count(count) if rank not in ranks)
+        follower.rank = next(free_ranks) if follower.report.member.is_standby else follower.report.member.slot
         self.members.append(follower)
         # A standby takes over the interval of the replica before it, so that most senders keep their receivers.
-        self.members.sort(key=lambda other: (other.rank % plan.replica_count, other.rank))
+        self.members.sort(key=lambda other: (other.rank % count, other.rank))
 
     def list_reducers(self) -> tuple[list[int], list[int]]:
         """Return the indices of the followers other than the leader, and of those that no step would wait for."""
@@ -86,12 +86,12 @@ class Followers:
 
         Standbys have groups of their own, so that their sums do not pass through the stage's slow replicas.
         """
-        plan = self._context.plan
+        count = self._context.reduction_replica_count
         groups: dict[tuple[int, int], list[int]] = {}
-        for index, follower in enumerate(self.members if plan.reduction == "tree" else ()):
+        for index, follower in enumerate(self.members if self._context.has_relays else ()):
             if follower.report.member != self.leader:
-                round_number, offset = divmod(follower.rank, plan.replica_count)
-                groups.setdefault((round_number, offset // math.ceil(math.sqrt(plan.replica_count))), []).append(index)
+                round_number, offset = divmod(follower.rank, count)
+                groups.setdefault((round_number, offset // math.ceil(math.sqrt(count))), []).append(index)
         return [self._order_group(group) for group in groups.values() if len(group) > 1]
 
     def _order_group(self, group: list[int]) -> list[int]:

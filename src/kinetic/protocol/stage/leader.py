@@ -460,7 +460,7 @@ class Leader:
             records = [record for record in transfer.records if record.sequence > self._snapshot.sequence]
             self._start_commit(self._stepper, state, records)
         if self._context.stage == 0:
-            self._allocator = Allocator(self._plan, self._snapshot, self._stepper, self._pins.list_pinned_cuts())
+            self._allocator = Allocator(self._context, self._snapshot, self._stepper, self._pins.list_pinned_cuts())
             self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
             self._has_unsaved_completion |= not self._early_complete <= self._allocator.complete
             for follower in self.followers.members:
@@ -646,7 +646,8 @@ class Leader:
             children=[],
             quota=(self._context.quota.number, self._context.quota.replica_count),
         )
-        self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)
+        if self._context.reduction_replica_count >= self._plan.scatter_replicas_min:
+            self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)
         if self._is_scattered:
             sync.children, sync.reducers = self.followers.list_reducers()
         syncs = [sync] * len(reports)
