@@ -139,6 +139,18 @@ def test_stage_that_is_always_far_slower_than_the_others_gets_standbys():
     assert set(cluster.standby_pass_counts) == {1} and measure_goodput(cluster, 4) > 0.55 * expected
 
 
+def test_stage_that_was_slow_from_its_start_is_measured_again_and_loses_its_standbys():
+    cluster = Cluster(start_chain(4, 2, batches_per_step=4).scenario, Random(0))
+    for machine in cluster.get_machines(1):
+        machine.slowdown = 12
+    run_for(cluster, 15)
+    assert not any(process.node.batch_share for process in cluster.get_processes(1))
+    for machine in cluster.get_machines(1):
+        machine.slowdown = 1
+    run_for(cluster, 60)
+    assert not list_active_standbys(cluster)
+
+
 def test_slower_stage_that_mostly_waits_for_its_links_gets_no_standby():
     """Bug 697."""
     cluster = start_chain(3, 1, activation_bytes=4_000_000, bytes_per_second=1e7)

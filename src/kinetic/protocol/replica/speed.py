@@ -120,15 +120,20 @@ class SpeedMeter:
             usual_seconds = min(references) / self._compute_handicap()
             own_seconds = max(min(work_seconds, usual_seconds), self._measure_own_seconds())
             self._detector.record_pass(self._host.now, own_seconds, usual_seconds)
+        previous_seconds = times.usual_seconds
         times.add_pass(work_seconds)
         self._follow_verdict()
         self._actual_seconds += seconds
         self._expected_seconds += times.usual_seconds
         self._longest_usual_seconds = max(self._longest_usual_seconds, times.reference_seconds)
         weight = max(1 / _USUAL_PASSES, 1 / (self._counts[kind] - 1))
+        # A new median also holds for the earlier passes, or a replica that began slowly would long seem slow.
+        change_seconds = (times.usual_seconds - previous_seconds) * (times.count - 1) / max(1, self._counts[kind] - 2)
         if kind == "backward":
+            self._backward_seconds = max(0.0, self._backward_seconds + change_seconds)
             self._backward_seconds += weight * (times.usual_seconds - self._backward_seconds)
         elif kind != "replay":
+            self._forward_seconds = max(0.0, self._forward_seconds + change_seconds)
             self._forward_seconds += weight * (times.usual_seconds - self._forward_seconds)
 
     def take_sample(self, step: int | None) -> None:

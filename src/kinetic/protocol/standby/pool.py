@@ -21,6 +21,8 @@ _LEADER_PREFERENCE = 2  # a further factor for the leader, whose replacement cos
 # A stage that always takes this many times as long as its neighbours gets standbys, until it is below the second.
 _BOTTLENECK_RATIOS = 2.5, 1.8
 _BOTTLENECK_PASS_SHARE = 0.4  # of the time; a stage whose passes take less waits for something else
+_BOTTLENECK_STEPS = 4  # that a bottleneck must last, and at least a failure timeout, since a few passes may be noise
+_TRIAL_TIMEOUTS = 32  # after this long without a pass, its replicas get the batches again, so that they are measured
 _RETIRED_PER_STANDBY = 2  # further slow replicas keep their batches
 _SPREAD_FACTOR = 2  # with several replicas, this many hosts share the work of one, so that each loses less time
 
@@ -31,6 +33,7 @@ class StandbyPool:
         self.idle: list[Follower] = []
         self._reference_seconds, self._bottleneck_since = math.inf, math.inf
         self._excess = 0.0  # the replicas that a bottleneck lacks
+        self._forward_count, self._measured_at = 0, context.host.now  # of the stage's own replicas
 
     def add_follower(self, follower: Follower) -> None:
         report = follower.report
@@ -78,11 +81,16 @@ class StandbyPool:
         own = [item.report for item in self._followers.members if not item.report.member.is_standby]
         capacities = [report.capacity * report.slowdown for report in own if report.capacity]
         capacity = min(replica_count, plan.batches_per_step) * statistics.median(capacities or [math.inf])
-        ratio = plan.batches_per_step / capacity / self._reference_seconds
+        own_seconds = plan.batches_per_step / capacity
+        ratio = own_seconds / self._reference_seconds
         is_bottleneck = ratio > _BOTTLENECK_RATIOS[self._excess > 0]
+        if (forward_count := sum(report.forward_count for report in own)) != self._forward_count:
+            self._forward_count, self._measured_at = forward_count, now
+        is_bottleneck &= now - self._measured_at < _TRIAL_TIMEOUTS * plan.failure_timeout_seconds + own_seconds
         is_bottleneck &= self._excess > 0 or any(report.pass_share > _BOTTLENECK_PASS_SHARE for report in own)
         self._bottleneck_since = min(self._bottleneck_since, now) if is_bottleneck else math.inf
-        is_lasting = now - self._bottleneck_since > plan.failure_timeout_seconds
+        seconds = max(plan.failure_timeout_seconds, _BOTTLENECK_STEPS * own_seconds)
+        is_lasting = now - self._bottleneck_since > seconds or (is_bottleneck and self._excess > 0)
         self._excess = (self._excess or replica_count * (ratio - 1)) if is_lasting else 0.0
 
     def update_members(self, *, is_complete: bool) -> bool:
