@@ -13,7 +13,7 @@ from kinetic.protocol.roster import ROSTER_KEY, compute_quorum
 from kinetic.protocol.stage import commit_record_writer, election, leader
 from kinetic.protocol.zones import Spread
 from tests.simulation.copies import await_copies, destroy_disks, replace_host
-from tests.simulation.departures import Departure
+from tests.simulation.departures import Departure, remove_machines, start_replacements
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for, run_until
@@ -195,6 +195,19 @@ def test_quorum_falls_when_all_machines_leave_and_rises_when_they_return():
         cluster.start_process(machine)
     run_for(cluster, 10)
     assert compute_quorum(read_roster(cluster.store.server).active, 2) == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_disks_that_have_left_delay_no_recovery_soon_after_their_replacements_join(seed):
+    """Bug 510. Too few stay for them to leave the roster themselves."""
+    shape = {"stage_count": 1, "replica_count": 3, "durable_copies": 3}
+    cluster = start_training(create_cluster(seed, microbatch_count=10**4, **shape))
+    run_for(cluster, 1)
+    remove_machines(cluster, machines := cluster.machines[:2])
+    start_replacements(cluster, machines)
+    cluster.scheduler.run_for(4)
+    cluster.store.replace_server({})
+    await_commits(cluster)
 
 
 def test_commits_and_changes_of_leader_do_not_write_the_roster():

@@ -101,7 +101,7 @@ class Coordinator:
         self._state: RecoveryState | None = None  # as this coordinator has last written it
         self._heartbeat: Procedure | None = None
         self._status_revision, self._status_changed_at = -1, math.inf
-        self._attempt_count = 0
+        self._attempt_count, self._marked_revision = 0, math.inf
         self.status = RecoveryStatus()
 
     async def await_epoch(self) -> int:
@@ -174,12 +174,19 @@ class Coordinator:
         state, revision = decode_state(records)
         if (is_trusted := await await_call(self._host.check_trust)) is None:
             raise StepError("the store did not answer")
-        if is_trusted and not state.coordinator:
+        if is_trusted and state.coordinator:
+            self._marked_revision = revision
+        elif is_trusted:
             if not revision:
                 await swap_record(self._host, STATE_KEY, 0, msgspec.json.encode(state), [TRUSTED_PROCESS])
                 return None
-            is_verified = self._is_verified or await verify_store(
-                self._plan, self._host, state.epoch, has_roster=self._has_roster
+            has_ended = (
+                revision > self._marked_revision
+            )  # The recovery that this worker saw; a rollback would lower it.
+            is_verified = (
+                self._is_verified
+                or has_ended
+                or await verify_store(self._plan, self._host, state.epoch, has_roster=self._has_roster)
             )
             if decode_state(await read_records(self._host, [STATE_KEY]))[0] != state:
                 return None  # The trust may be that of a recovery which has begun since the first read.

@@ -48,12 +48,12 @@ def select_versions(
     versions = _find_newest_versions(plan, reports, stored)
     quorum = Spread(plan.durable_copies) if is_exclusive else compute_quorum_spread(roster, plan.durable_copies)
     store_agrees = all(continues_record(versions.get(stage), stored.get(stage)) for stage in range(plan.stage_count))
-    merged_roster = merge_rosters(stored_roster)
-    if is_cold_start and store_agrees and merged_roster.hosts and roster.id <= merged_roster.id:
+    merged_roster, trusted_reports = merge_rosters(stored_roster), _trust_whole_copy(roster, reports, is_exclusive)
+    risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
+    if risks and is_cold_start and store_agrees and merged_roster.hosts and roster.id <= merged_roster.id:
         # Nothing shows a rollback, so the job survives the same losses as a running one.
         roster, quorum = merged_roster, Spread(plan.durable_copies, merged_roster.zone_quorum)
-    trusted_reports = _trust_whole_copy(roster, reports, is_exclusive)
-    risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
+        risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
     if not (risks or store_agrees or is_exclusive):
         risks = _describe_unverified_domains(roster, trusted_reports, quorum)
     if not (roster.hosts or is_exclusive):

@@ -10,13 +10,14 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Records
 from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
 from kinetic.protocol.records import Member
-from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, SINGLE_ZONE_GUARD, encode_disk_value
+from kinetic.protocol.roster import DISK_PREFIX, compute_quorum, ROSTER_KEY, SINGLE_ZONE_GUARD, encode_disk_value
 from kinetic.protocol.roster_editor import RosterEditor
 from kinetic.protocol.zones import count_zones
 
 # In failure timeouts.
 _REMOVAL_TIMEOUTS = 8  # the absence after which a disk leaves the roster; it outlasts a restart
 _CHECK_TIMEOUTS = 4  # the period of the search for absent disks, and of the check of the admitted disks' keys
+_URGENT_FACTOR = 1 / 8  # of those two
 _FORMER_MEMBER_TIMEOUTS = 64  # the longest period of the retries while only former members lack a key
 
 
@@ -61,9 +62,14 @@ class RosterKeeper:
         elif now - self._checked_at > period_seconds:
             self._checked_at = now
             self._start_procedure(self._read_keys(epoch, list(disks)))
-        elif self._context.stage == 0 and now - self._removed_at > period_seconds:
+        elif self._context.stage == 0 and now - self._removed_at > period_seconds * self._get_delay_factor():
             self._removed_at = now
             self._start_procedure(self._remove_absent_disks())
+
+    def _get_delay_factor(self) -> float:
+        """While so many domains are known to be absent that a recovery would wait, their disks are removed sooner."""
+        roster = self._editor.record.active
+        return _URGENT_FACTOR if roster.absent_count >= compute_quorum(roster, self._plan.durable_copies) else 1
 
     def _start_procedure(self, steps: Coroutine[Any, Any, object]) -> None:
         async def run_steps() -> None:
@@ -127,6 +133,7 @@ class RosterKeeper:
             await self._editor.set_single_zone(membership, is_allowed=is_single_zone and is_allowed)
         absent_ids = [worker_id for worker_id in roster.hosts if worker_id not in membership.hosts]
         self._absent_since = {worker_id: self._absent_since.get(worker_id, now) for worker_id in absent_ids}
+        timeout_seconds *= self._get_delay_factor()
         if due_ids := [worker_id for worker_id, since in self._absent_since.items() if now - since >= timeout_seconds]:
             await self._editor.remove_disks(due_ids, membership)
         await self._editor.raise_quorum(membership)
