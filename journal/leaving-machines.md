@@ -144,6 +144,6 @@ all three, because its replacements start with their slots.
 | Issue | Why no small change closes it |
 |---|---|
 | 500 | Without a quorum of the old roster, a later recovery could miss the new one. |
-| 510 | Removing the disks that have left sooner would shorten the window, but it starts before any replacement has joined. |
+| 510 | The window starts before any replacement has joined. Its end has moved from 12 failure timeouts after that to about 2. |
 | 502 | An emptied store looks like a new one. Only a wait at the start of every new job would help, and no length is provably enough. |
 | 503 | The true counters are on the disks, and the recovery is what reads them. |

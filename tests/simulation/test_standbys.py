@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.cluster import Cluster
 from tests.simulation.departures import remove_machines
-from tests.simulation.progress import run_for
+from tests.simulation.progress import run_for, run_until
 from tests.simulation.runs import await_checkpoint
 from tests.simulation.scenario import change_scenario
 from tests.simulation.standbys import measure_goodput, scale_slowdown, start_cluster
@@ -149,6 +149,19 @@ def test_stage_that_was_slow_from_its_start_is_measured_again_and_loses_its_stan
         machine.slowdown = 1
     run_for(cluster, 60)
     assert not list_active_standbys(cluster)
+
+
+def test_stage_lags_through_the_trials_of_its_slow_replicas_if_the_user_has_set_limits():
+    cluster = start_chain(2, 2, batches_per_step=1, outruns_slower_stages=True)
+    for machine in cluster.get_machines(1):
+        machine.slowdown = 5
+    run_until(cluster, lambda: cluster.commit_records[1].leader.is_standby)
+    term = cluster.commit_records[1].term
+    for _ in range(400):
+        cluster.scheduler.run_for(0.02)
+        leaders = [host.node.leader for host in cluster.get_hosts(1) if host.node.leader]
+        assert all(leader.is_lagging for leader in leaders if leader.routing.version[0])
+    assert cluster.commit_records[1].term > term + 1
 
 
 def test_slower_stage_that_mostly_waits_for_its_links_gets_no_standby():

@@ -103,7 +103,7 @@ class Leader:
         self.standbys = StandbyPool(context, self.followers)
         self._timekeeper = Timekeeper(context, commit_record)
         self._step_monitor = StepMonitor(context)
-        self._router = Router(context, commit_record.term)
+        self._router = Router(context, commit_record, is_transferred=self._transfer is not None)
         # They wait while the leader loads, pauses or leaves, because a refusal would restart their attempts in a loop.
         self._contributions: deque[tuple[Subscription, Contribution]] = deque()
         self._starting_state: StageState | None = None  # of the newest optimizer that is being created

@@ -8,23 +8,27 @@ from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
 from kinetic.protocol.ledger import encode_ids
-from kinetic.protocol.records import LAG_SLOWDOWN, ReplicaReport
+from kinetic.protocol.records import LAG_SLOWDOWN, CommitRecord, ReplicaReport
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.divider import Divider
 from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.stage.followers import Follower
 
 _STALLED_PASS_BATCHES = 2  # a slow replica's pass is repeated elsewhere once the fastest could have run this many
+_TRIAL_STEPS = 8
 _RECOVERY_SLOWDOWN = 1.5  # a slow stage lags until it is below this, so that noise does not close the window
 _UPSTREAM_SLOWDOWN = 0.9 * LAG_SLOWDOWN  # the times of both stages are rounded, so exactly twice may measure less
 
 
 class Router:
-    def __init__(self, context: Context, term: int) -> None:
+    def __init__(self, context: Context, record: CommitRecord, *, is_transferred: bool) -> None:
         self._context, self._plan, self._host, self._divider = context, context.plan, context.host, Divider(context)
         cycle_batches = self._plan.cycle_steps * self._plan.batches_per_step
         self.routing = Routing((0, 0), (context.member.address,), (cycle_batches,), self._plan.cycle_steps, ())
-        self._term = term
+        self._term = record.term
+        was_replaced = is_transferred and any(report.member.is_standby for report in record.replicas)
+        self._replaced_at = self._host.now if was_replaced else -math.inf
+        self._trial_seconds = max(self._plan.failure_timeout_seconds / 2, _TRIAL_STEPS * record.step_seconds)
         self.deposed_address: str | None = None  # the previous leader, until its links have timed out
         self.is_lagging = self.lacks_capacity = False  # the latter never counts retired replicas
         self._is_slower_than_upstream = False
@@ -71,7 +75,9 @@ class Router:
             ratio = _RECOVERY_SLOWDOWN if self._is_slower_than_upstream else _UPSTREAM_SLOWDOWN
             self._is_slower_than_upstream = self.step_seconds >= ratio * self.upstream_step_seconds
         self.is_lagging = self.lacks_capacity or self._is_slower_than_upstream
-        self.is_lagging |= has_replaced and plan.outruns_slower_stages
+        # Replicas that get their batches back may only be on trial, and take a few steps to be found slow again.
+        self._replaced_at = self._host.now if has_replaced else self._replaced_at
+        self.is_lagging |= plan.outruns_slower_stages and self._host.now - self._replaced_at < self._trial_seconds
 
     def _list_stalled(self, followers: list[Follower], active: list[Follower]) -> list[Follower]:
         """Return the replicas for which a step may be waiting, and which cannot return their batches or relay sums."""
