@@ -88,3 +88,16 @@ No old condition that was run showed lost data or a wrong result.
 | Interim gradients: a narrower head and the mean of three seeds | The old workload gives 0.86 against a bound of 0.95, but failed for 9 of 40 seeds, so other rounding could fail it. |
 | A widened head is compared in float32 only; three equalities with `backprop` set the look-ahead | The defaults now have int16 products and a look-ahead at the last stage. |
 | With 30 workers a core, a leader hands over at a contention of 90, not 40 | The threshold is now 1.8 times the job's own contention. |
+
+### A second attempt at those
+
+| Check | Result |
+|---|---|
+| A process fails while its stage's workers serve standbys; a sender that was idle | Restored, with the old bound of 60%. It keeps 62%, and the retired replicas run no pass. |
+| Killed leaders during a checkpoint, and the edited model, with standbys | Restored, after 3 of 3 runs of all five cases. |
+| The fault `unreadable_snapshot` | Not on the list, but it had set an attribute that no longer existed. Restored. |
+| 70% of the rate at 4 times slower | Not met: 61, 69 and 84% for stages 0, 2 and 3. The standbys that stay at stage 0 have no share, and only hold its backlog. |
+| No active standby once a job has finished | Tried in every run with moving lag, and removed again. It failed in 4 of about 110, since a finished stage has no passes with which to correct a verdict. It did find a stage that [kept its standbys for ever](simulator.md#causes-of-the-remaining-waits), which now has a test. |
+| A handover at a contention of 60 with 30 workers a core | None within 20 s, so 90 stays. |
+| Corrupt copies with standbys | Not restored. A standby may commit while the test corrupts the stopped leader's version. |
+| A stalled replica's batches, P4 at half rate, `batch_loss`, a hung pass, and the three tests of learning | Not run again. The reasons above still hold. |

@@ -90,6 +90,29 @@ The first two rows are older seeds that still fail.
 
 Seeds 30195, 41801, 125106, 690190 and 701285, which had failed earlier, pass at 776584d. That may only reflect a reshuffle.
 
+### Causes of the remaining waits
+
+| Issue or seed | Cause | Result |
+|---|---|---|
+| 660 | A replica without a link to its leader took a long step for isolation | A leader that holds incomplete batches and reaches the next stage gets up to 16 times the timeout. Six jobs had 7 to 10 terms, and two of them stalled; now each has one term, and takes 75 to 123 s instead of over 200. Counting its forward passes instead left up to 5 terms, since a stage idles for a round trip. |
+| 696; 2000690 and 2003039 at d888251 | An offer changes with its process's first measurement, and 15% more displaced the leader | A leading standby yields only to a spare or twice its offer. |
+| 697; 2000754 at d888251 | A stage that waited for its links measured as a bottleneck from two passes | It must also be 40% busy, for four steps. False verdicts remain with passes of 1 s that vary 19-fold. |
+| A stage that was slow from its start | Its replicas got no share beside the standbys, so their capacity never changed | They get a trial after 32 F without a pass, and a new median corrects the mean of the earlier passes. After 15 s at 5 and 12 times slower, the standbys ended after 39 and 42 s. Before, they stayed for over 200 s; with the trial alone, 38 and over 100 s; with the median alone, over 200 s. |
+| 2401580 | With explicit limits, the window closed during each trial of replicas that were still slow | The stage lags for 8 steps, and at least F / 2, after its standbys have left. |
+| 2401551 | The coordinator died after a recovery, and the others then waited for a disk of the pending roster | Workers that saw a recovery end need no check of the store. |
+| 2100088 | The simulator called `prepare_exit` outside the control thread, so an event interrupted it | Model corrected |
+| 583 | | Open. It repeats passes in a term whose steps the recovery discards anyway. |
+| 500, 502 | Each is identical to a history in which continuing would lose steps or take over another run | They stay. |
+
+Four checks contradicted the documented design, and were changed:
+
+| Check | Before | Now |
+|---|---|---|
+| A second term without a failure (804936) | Allowed if any replica of the stage is contended | Allowed only if the slow replica is the first leader, and is contended or has peers to be compared with |
+| The time to detect a stage that is slow from its start (580 to 582) | From the start of the processes | The same time, from the stage's first pass |
+| Standbys without a slow replica (2000638) | Never | Only at the first of two stages, if the clock rates can turn its ratio of 2 into 2.5 |
+| Repeated passes after a stall (698; 2001319) | Two steps of batches | Also the other batches of one refused feedback sum for each cancelled batch. Both of its attempts had computed its feedback, and the refusal restarted six batches. |
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
