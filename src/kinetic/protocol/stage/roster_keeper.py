@@ -10,7 +10,7 @@ from kinetic.protocol.context import Context, ignore_event
 from kinetic.protocol.host import Records
 from kinetic.protocol.procedures import Procedure, StepError, gather_calls, read_records
 from kinetic.protocol.records import Member
-from kinetic.protocol.roster import DISK_PREFIX, compute_quorum, ROSTER_KEY, SINGLE_ZONE_GUARD, encode_disk_value
+from kinetic.protocol.roster import DISK_PREFIX, ROSTER_KEY, SINGLE_ZONE_GUARD, compute_quorum, encode_disk_value
 from kinetic.protocol.roster_editor import RosterEditor
 from kinetic.protocol.zones import count_zones
 
