@@ -121,3 +121,22 @@ has the module, two sums, autograd's gradients, and half a copy for each version
 
 - Keeping autograd's tensors as a sum's first term would save a copy. It was not built: a custom backward function that reuses its buffer would corrupt the sum.
 - Freeing a sum once it is taken does not lower the peak, because a pass needs it together with autograd's gradients.
+
+## A wide model diverged
+
+On 60 machines, a 3 x 20 job of width 1,024 with default settings reached a training loss of 14.6 in 20 steps, from 3.4. The reduce-scatter was suspected, since a run
+with the tree had 2.96, but that one had made only 6 steps. One process shows the same: a job of 150 steps of 512 frames with a delay of 2, SOAP and one seed.
+
+| Rates of the output layer and of the head, over the learning rate | Width 1,024, step 32 | Width 512, end |
+|---|---|---|
+| 8 and 5, the defaults, which were tuned at widths of 32 to 64 | 4.87 | 1.23 |
+| 8 and 1 | 2.62 | |
+| 1 and 5 | 1.66 | |
+| 4 and 2.5 | | 1.08 |
+| 2 and 2 | 1.59 (step 30) | 1.07 |
+| 1 and 1 | 1.44 | 1.09 |
+| The defaults with whitening; with AdamW instead | 3.17; 2.61 | ; 1.13 |
+| Backpropagation | 1.47 | 1.06 |
+
+Widths 128 and 256 were stable, at 1.37 after 32 steps. So both rates now fall with the width to the power of 1.5 from 256 on, which gives 1.44 and 1.09. The exponent only fits
+these two widths. The heads of PyTorch stages keep their rate, and were not measured.

@@ -66,6 +66,7 @@ class StageParameters:
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
     has_exact_vectors: bool = False  # whether `encode_exact_values` is used
     progress_scale: float = 1.0  # see `compute_progress_scale`
+    head_rate_max: float = math.inf
 
 
 @dataclass(slots=True)
@@ -125,7 +126,7 @@ class FlatOptimizer:
             )
         self._head_updater = _select_updater(training, has_rule=False)(
             *(head_layout, self._head_weights, self._head_gradient),
-            learning_rate=get_head_rate(training, settings, head_layout.size),
+            learning_rate=get_head_rate(training, settings, head_layout.size, stage.head_rate_max),
             betas=(0.9, 0.99),
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",

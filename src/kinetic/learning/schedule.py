@@ -11,6 +11,7 @@ HEAD_WARMUP_STEPS = 200
 LOOKAHEAD_STEPS, SYNTHETIC_LOOKAHEAD_STEPS = 4.0, 2.0
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
 _OUTPUT_RATE_MAX = 0.024
+_NARROW_WIDTH_MAX, _NARROW_RATE = 256, 0.016
 _SMALL_HEAD_RATE_SCALE = 1.6  # below 25,600 parameters, the limit rises with the inverse of the width
 
 
@@ -53,15 +54,28 @@ def compute_schedule_factor(training: TrainingSettings, step: int, progress: flo
     return compute_warmup_factor(training.warmup_steps, step, progress) * compute_decay_factor(training, progress)
 
 
-def get_head_rate(training: TrainingSettings, predictor: PredictorSettings, parameter_count: int) -> float:
+def get_head_rate(
+    training: TrainingSettings, predictor: PredictorSettings, parameter_count: int, rate_limit: float
+) -> float:
     """Return the head's peak learning rate. A head starts from random weights even when the stage is fine-tuned."""
     if predictor.learning_rate_ratio is not None:
         return predictor.learning_rate_ratio * training.learning_rate
     rate_max = max(_HEAD_RATE_MAX, _SMALL_HEAD_RATE_SCALE / math.sqrt(max(1, parameter_count)))
-    return min(rate_max, max(_HEAD_RATE_MIN, _HEAD_RATE_RATIO * training.learning_rate))
+    return min(rate_limit, rate_max, max(_HEAD_RATE_MIN, _HEAD_RATE_RATIO * training.learning_rate))
 
 
-def get_output_rate_factor(training: TrainingSettings) -> float:
+def compute_readout_rate_max(training: TrainingSettings, width: int) -> float:
+    """Return a limit on the rates of the built-in model's output layer and heads.
+
+    A step moves their logits in proportion to `width`, so the rates of narrow models make a wide one oscillate
+    (journal/large-stages.md).
+    """
+    if width <= _NARROW_WIDTH_MAX:
+        return math.inf
+    return max(training.learning_rate, _NARROW_RATE * math.pow(_NARROW_WIDTH_MAX / width, 1.5))
+
+
+def get_output_rate_factor(training: TrainingSettings, rate_max: float) -> float:
     """Return the factor on the learning rate of the built-in model's output layer.
 
     That layer must follow the residual stream as fast as the heads do. Otherwise its error dominates the true
@@ -69,7 +83,7 @@ def get_output_rate_factor(training: TrainingSettings) -> float:
     """
     if training.rule != "synthetic":
         return 1.0
-    return min(_HEAD_RATE_RATIO, max(1.0, _OUTPUT_RATE_MAX / training.learning_rate))
+    return min(_HEAD_RATE_RATIO, max(1.0, min(rate_max, _OUTPUT_RATE_MAX) / training.learning_rate))
 
 
 def select_lookahead_steps(training: TrainingSettings, default_steps: float) -> float:

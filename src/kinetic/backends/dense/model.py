@@ -17,7 +17,7 @@ from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, estimate_state_bytes
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.learning.schedule import compute_progress_scale, get_output_rate_factor
+from kinetic.learning.schedule import compute_progress_scale, compute_readout_rate_max, get_output_rate_factor
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.soap import estimate_rotation_bytes
 
@@ -67,6 +67,7 @@ class DenseModel:
 
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
         layout, head_layout = self._create_layout(stage), self._create_head_layout(stage)
+        rate_max = compute_readout_rate_max(self._training, self._model.width)
         parameters = StageParameters(
             layout,
             head_layout,
@@ -78,7 +79,8 @@ class DenseModel:
             has_trained_weights=self._model.initial_weights is not None,
             is_held=self._model.initial_weights is not None,  # new heads and a new chain share their output matrix
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
-            rate_factors={"output": get_output_rate_factor(self._training)} if self.stage_count > 1 else None,
+            rate_factors={"output": get_output_rate_factor(self._training, rate_max)} if self.stage_count > 1 else None,
+            head_rate_max=rate_max,
             loss_scale_range=select_scale_range(self._target_variance, has_own_loss=False),
             progress_scale=compute_progress_scale(self._dataset),
         )
