@@ -121,3 +121,7 @@ The other cost is a recovery of an older or empty store with one dead machine an
 
 A cold start's recovery that misses Q or more domains still intersects every later one. It fences all but D - 1 domains of the store's active and pending roster together,
 and a later recovery hears at least D domains of the roster that it finds.
+
+In a trial, 1,277 simulated jobs had volume snapshots and cold starts on memory snapshots among their random faults. None lost a saved step. In one, the snapshot lacked
+a term whose first file had not been acknowledged, and the job used that term again. A later recovery could select such a file from a late disk, so the assumption covers it too.
+A fence at every cold start with a missing disk would prevent that, but nearly every start has one, and full disks cannot be fenced. The two faults are not among the seeds' own, since they can also produce the assumed states.
