@@ -223,3 +223,16 @@ def test_job_at_a_low_rate_keeps_up_with_backpropagation_along_a_dominant_featur
         return last - first
 
     assert measure_progress("synthetic") > 0.97 * measure_progress("backprop") > 0
+
+
+def test_fine_tuning_keeps_its_rate_along_other_features_once_the_dominant_one_is_attenuated(tmp_path):
+    """The alternating part of the initial weights is the error. The dominant feature does not see it."""
+    signs = (-1) ** np.arange(256, dtype=np.float32)
+    save_file({"0.weight": np.tile(0.1 * signs, (8, 1)), "0.bias": np.zeros(8, np.float32)}, tmp_path / "start")
+    settings = {"factory": f"{__name__}:build_wide_linear_model", "initial_weights": str(tmp_path / "start")}
+
+    def measure_progress(rule):
+        model = build_model(1, DominantFeatureRegression(1), model=settings, rule=rule, learning_rate=1e-3)
+        return 0.1 - (signs * train_chain(model, 100, 0).get_parameters()["0.weight"]).mean()
+
+    assert measure_progress("synthetic") > 1.3 * measure_progress("backprop") > 0

@@ -134,7 +134,12 @@ class FlatOptimizer:
         is_exact = stage.has_exact_vectors and training.wire_dtype != "float32"
         self._whitener = self._head_whitener = None
         if has_whitening(training):
-            self._whitener = Whitener(layout, self._weights, self._gradient, "optimizer/whitening/")
+            # A shorter gradient lowers SGD's rate, and AdamW's until its second moment has followed. That suits random
+            # weights, but a fine-tuning job ends before then (journal/whitening-onset.md).
+            keeps_norm = stage.has_trained_weights or not self._updater.is_scale_invariant
+            self._whitener = Whitener(
+                layout, self._weights, self._gradient, "optimizer/whitening/", keeps_norm=keeps_norm
+            )
         if has_whitening(training) and head_layout.size:  # A head must follow the activations of a whitened stage.
             self._head_whitener = Whitener(
                 head_layout, self._head_weights, self._head_gradient, "optimizer/predictor_whitening/"

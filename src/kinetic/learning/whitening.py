@@ -69,10 +69,13 @@ class _WhitenedTensor:
 
 
 class Whitener:
-    """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`."""
+    """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`.
 
-    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str) -> None:
-        self._names, self._prefix = list(layout.shapes), prefix
+    With `keeps_norm`, each tensor's whitened gradient is at least as long as the plain one.
+    """
+
+    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str, *, keeps_norm: bool = False) -> None:
+        self._names, self._prefix, self._keeps_norm = list(layout.shapes), prefix, keeps_norm
         vectors = map(layout.list_vectors, (weights, values))
         self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *vectors))
         self._step_count, self._size = 0, layout.size
@@ -98,7 +101,11 @@ class Whitener:
                 tensor.sample_count[0] = sample_count = min(tensor.sample_count.item() + 1, MEAN_SAMPLES)
                 rates = 1 / sample_count, 1 / min(sample_count, AVERAGE_SAMPLES)
                 tensor.functions.observe_gradient(*tensor.arguments, workspace, tensor.mean, *rates, is_due)
+            values = tensor.arguments[0]
+            square_sum = self._keeps_norm and native.sum_squares(values)
             tensor.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
+            if square_sum and 0 < (whitened_square_sum := native.sum_squares(values)) < square_sum:
+                native.scale_values(values, math.sqrt(square_sum / whitened_square_sum))
 
         call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 

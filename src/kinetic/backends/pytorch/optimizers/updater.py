@@ -4,7 +4,6 @@ import math
 import zlib
 from collections.abc import Mapping, Sequence
 from functools import partial
-from itertools import compress
 
 import numpy as np
 import torch
@@ -141,14 +140,7 @@ class TorchUpdater:
                 parameter.grad = view.copy_(parameter.grad.detach())  # a hook has assigned another tensor
         # The decay must be transformed with the gradient, or their balance changes. The optimizer adds it afterwards.
         _add_coupled_decay(optimizer, 1)
-        is_owned = [id(parameter) in owned_ids for parameter, _ in self._gradients]
-        # Whitening shortens a gradient, which would lower the rate of an optimizer that follows its length.
-        views = [] if self.is_scale_invariant else [view for _, view in compress(self._gradients, is_owned)]
-        norms = [view.norm().item() for view in views]
-        transforms.pop()(is_owned)
-        for view, norm in zip(views, norms, strict=True):
-            if 0 < (whitened_norm := view.norm().item()) < norm:
-                view *= norm / whitened_norm
+        transforms.pop()([id(parameter) in owned_ids for parameter, _ in self._gradients])
         _add_coupled_decay(optimizer, -1)
 
     def dump_state(self) -> Tensors:
