@@ -208,14 +208,18 @@ def build_wide_linear_model():
     return [nn.Linear(256, 8)]
 
 
+def create_wide_settings(directory, is_pretrained):
+    save_file({"0.weight": np.full((8, 256), 1e-4, np.float32), "0.bias": np.zeros(8, np.float32)}, directory / "start")
+    settings = {"factory": f"{__name__}:build_wide_linear_model"}
+    return settings | ({"initial_weights": str(directory / "start")} if is_pretrained else {})
+
+
 @pytest.mark.parametrize("is_pretrained", [False, True])
 @pytest.mark.parametrize(("learning_rate", "step_count"), [(1e-4, 60), (1e-5, 600)])
 def test_job_at_a_low_rate_keeps_up_with_backpropagation_along_a_dominant_feature(
     tmp_path, is_pretrained, learning_rate, step_count
 ):
-    save_file({"0.weight": np.full((8, 256), 1e-4, np.float32), "0.bias": np.zeros(8, np.float32)}, tmp_path / "start")
-    settings = {"factory": f"{__name__}:build_wide_linear_model"}
-    settings |= {"initial_weights": str(tmp_path / "start")} if is_pretrained else {}
+    settings = create_wide_settings(tmp_path, is_pretrained)
 
     def measure_progress(rule):
         model = build_model(1, DominantFeatureRegression(1), model=settings, rule=rule, learning_rate=learning_rate)
@@ -225,14 +229,11 @@ def test_job_at_a_low_rate_keeps_up_with_backpropagation_along_a_dominant_featur
     assert measure_progress("synthetic") > 0.97 * measure_progress("backprop") > 0
 
 
-def test_fine_tuning_keeps_its_rate_along_other_features_once_the_dominant_one_is_attenuated(tmp_path):
-    """The alternating part of the initial weights is the error. The dominant feature does not see it."""
-    signs = (-1) ** np.arange(256, dtype=np.float32)
-    save_file({"0.weight": np.tile(0.1 * signs, (8, 1)), "0.bias": np.zeros(8, np.float32)}, tmp_path / "start")
-    settings = {"factory": f"{__name__}:build_wide_linear_model", "initial_weights": str(tmp_path / "start")}
-
-    def measure_progress(rule):
+@pytest.mark.parametrize("is_pretrained", [False, True])
+def test_attenuation_does_not_shorten_the_gradient_of_pretrained_weights(tmp_path, is_pretrained):
+    def measure_second_moment(rule):
         model = build_model(1, DominantFeatureRegression(1), model=settings, rule=rule, learning_rate=1e-3)
-        return 0.1 - (signs * train_chain(model, 100, 0).get_parameters()["0.weight"]).mean()
+        return train_chain(model, 300, 0).optimizers[0].dump_state()["optimizer/moments"][1, :-8].sum()
 
-    assert measure_progress("synthetic") > 1.3 * measure_progress("backprop") > 0
+    settings = create_wide_settings(tmp_path, is_pretrained)
+    assert (measure_second_moment("synthetic") > 0.95 * measure_second_moment("backprop")) == is_pretrained
