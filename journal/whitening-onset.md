@@ -27,5 +27,21 @@ without whitening. Every form that released a direction late in such a job cause
 
 30 steps of distilgpt2 without a delay ended at 3.681 without whitening, 3.707 as it was, 3.700 with a threshold of 0.2 and no erasure, and 3.679 now.
 
+## The onset shortened AdamW's steps
+
+The first form was checked on small tasks and distilgpt2 only, and lost all of Whisper's gain. Its gradient is persistent for about 50 steps. The attenuation then began and shortened
+the gradient, while AdamW's second moment still held the long ones. Held-out losses of `whisper_digits` after 199 steps, in one process with one seed; backpropagation ends at 0.183:
+
+| Form | Loss |
+|---|---|
+| As it was before this change | 0.097 |
+| The first form | 0.199 |
+| v at most 8; at least 4 where it is larger; both 8 | 0.155; 0.135; 0.116 |
+| **The whitened gradient keeps its norm** | **0.126**, and 0.109 on workers |
+| ... and v is at most 8; at least 2 | 0.128; 0.107 |
+
+A floor on v would bring the bug back. For random weights, keeping the norm was worse (dense at 0.02: 0.92 against 0.64; CTC: 0.56 against 0.39), so only pretrained stages keep it,
+beside those with SGD.
+
 **What remains.** A direction whose mean has less than a tenth of its energy is still attenuated: with three times the noise, the linear model moved 0.16 times as far.
 Its excess loss is then under a ninth of one row's share of the batch's noise. SGD at three times its rate keeps less of its gain, since the attenuation starts later.
