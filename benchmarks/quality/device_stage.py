@@ -18,6 +18,8 @@ from benchmarks.quality.tasks import open_task
 from kinetic.backends.models import create_model
 from kinetic.interfaces import Arrival
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
+from kinetic.learning.threads import set_thread_count
+from kinetic.resources import count_cores
 
 STEP_COUNT = 5
 
@@ -67,6 +69,7 @@ def measure_step(frame_count: int, batch_count: int) -> dict[str, float]:
 
 def main() -> None:
     torch.set_num_threads(1)
+    set_thread_count(count_cores())
     numbers = [int(text) for text in sys.argv[1:]] or [4096, 8, 16384, 8]
     for frame_count, batch_count in zip(numbers[::2], numbers[1::2], strict=True):
         phases = measure_step(frame_count, batch_count)

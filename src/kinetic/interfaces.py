@@ -18,7 +18,7 @@ IGNORED_LABEL = -100  # a class label that counts in no loss or metric, as in Py
 Tensors = dict[str, NDArray[Any]]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Batch:
     """Examples for the first stage.
 
@@ -105,6 +105,9 @@ class StageModel(Protocol):
 
     def load_weights(self, data: bytes) -> Any:
         """Return an immutable handle for the result of `StageOptimizer.dump_weights`."""
+
+    def read_examples(self, ids: range) -> object:
+        """At the first stage, return a handle. While that exists, the next `forward` of `ids` need not read them."""
 
     def forward(
         self,

@@ -84,7 +84,7 @@ class _TracedSavedContext:
 
 class _TracedStage:
     def __init__(self, model: StageModel, stage: int, *, updates_on_forward: bool) -> None:
-        self._model, self._stage = model, stage
+        self._model, self._stage, self.read_examples = model, stage, model.read_examples
         self._true_kind = Kind.FEEDBACK if updates_on_forward else Kind.UPDATE
         self._saved_context_ids = map(f"{secrets.token_hex(4)}-{{}}".format, itertools.count())
         self._accumulated: list[list[str]] = [[] for _ in Kind]

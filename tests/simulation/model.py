@@ -6,6 +6,7 @@ on the protocol's ledgers. Sets of batches are integers with one bit for each ba
 
 from collections import Counter
 from dataclasses import dataclass, field, replace
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -174,10 +175,15 @@ class FakeStageModel:
         self._is_synthetic = scenario.plan.rule == "synthetic"
         self._updates, self._interim, self._feedback = [], [], []
         self.usage, self.stashed_versions, self.stashed_batches = Counter(), Counter(), Counter()
-        self._on_work = on_work
+        self._on_work, self._examples = on_work, WeakValueDictionary()
 
     def load_weights(self, data):
         return Blob(data.value, len(data)).count_in(self.usage, "versions")
+
+    def read_examples(self, ids):
+        self._on_work(self._scenario.read_share)
+        self._examples[ids] = examples = set(ids)
+        return examples
 
     def forward(self, weights, ids, payload, *, accumulate, is_backlogged, needs_interim, is_shedding):
         stage, batch, state = self._stage, get_batch(self._plan, ids), weights.value
@@ -188,7 +194,8 @@ class FakeStageModel:
             if not (self._is_synthetic or self._is_last):
                 raise Violation("P1", f"stage {stage} has no gradient to accumulate in the forward pass")
             self._updates.append(BatchGradient(batch, state, source=source))
-        self._on_work(0.5 if is_shedding else 1)
+        is_reading = not stage and self._examples.pop(ids, None) is None
+        self._on_work((0.5 if is_shedding else 1) + is_reading * self._scenario.read_share)
         self._on_forward(batch, state, is_shedding)
         byte_count = self._scenario.activation_bytes
         if self._is_last:

@@ -38,6 +38,7 @@ class Scenario:
     plan: Plan = DEFAULT_PLAN
     host_count: int = 1000
     pass_seconds: float = 0.02  # of a forward or a backward pass
+    read_share: float = 0.0  # the time in which the first stage reads a batch, over `pass_seconds`
     step_seconds: float = 0.001
     build_seconds: float = 0.001  # of a standby
     jitter: float = 0.1  # the largest relative deviation of those durations

@@ -140,6 +140,7 @@ def create_plan(
         has_lag_limit=not has_explicit_limit,
         allows_old_weights=_allows_old_weights(config),
         outruns_slower_stages=has_explicit_limit,
+        reads_ahead=bool(config.model.factory and config.data.factory) and config.training.rule == "synthetic",
         allows_shedding=_has_lookahead(config),
         max_unsaved_steps=limits.max_unsaved_steps or _UNSAVED_STEPS,
         buffer_bytes=buffer_bytes,

@@ -49,6 +49,7 @@ class Plan(Struct, frozen=True, kw_only=True, dict=True):
     has_lag_limit: bool = False  # see `get_lag_limit`
     allows_old_weights: bool = True  # whether a step may apply gradients of weights that are one step old
     allows_shedding: bool = True
+    reads_ahead: bool = False  # whether an idle replica of the first stage reads the next step's examples
     outruns_slower_stages: bool = False  # whether a stage also lags if it takes twice as long as the previous one
     advance_pin_count: int = 0  # the most cuts that the first stage pins inside a backlog; see `Allocator`
 

@@ -122,6 +122,9 @@ class DenseStage:
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
 
+    def read_examples(self, ids: range) -> None:
+        """Its jobs do not read ahead."""
+
     def take_update(self, *, is_remote: bool) -> bytes:
         return self._sums.take_update(is_remote=is_remote)
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from kinetic.protocol.messages import Kind, Weights
+from kinetic.protocol.replica.speed import Clocks
 
 
 @dataclass(slots=True, eq=False)
@@ -27,6 +28,9 @@ class Attempt:
     sender_ticket: int = 0
     needs_credit: bool = False
     is_dropped: bool = False
+    # At the first stage, from an early read until the end of the forward pass.
+    examples: Any = None
+    read_clocks: Clocks | None = None
     # From the start of the forward pass.
     weights_term: int = 0
     weights_step: int = -1

@@ -22,6 +22,17 @@ class Passes:
         self._stage, self._is_last = context.stage, context.stage == context.plan.stage_count - 1
         self._unspilled: list[Attempt] = []  # not empty while a job that spills their gradients is queued
 
+    def run_read(self, attempt: Attempt, on_result: Callable[[object], None]) -> None:
+        batch = attempt.batch
+
+        def read_examples() -> object:
+            try:
+                return self._model.read_examples(self._plan.get_microbatch_ids(batch))
+            except NonFiniteError as error:
+                raise self._plan.locate_error(error, [batch]) from None
+
+        self._host.run_pass(read_examples, on_result, ("read", self._stage, batch))
+
     def run_forward(
         self,
         attempt: Attempt,

@@ -10,6 +10,7 @@ attempt's feedback at other stages, or each refusal would cause several more. So
 feedback restarts once it is complete downstream, or once its stage cannot step without feedback.
 """
 
+import heapq
 import math
 import zlib
 from collections import Counter
@@ -38,6 +39,7 @@ from kinetic.protocol.routing import Routing
 _BACKWARD_RATIO = 1.5
 _RECONNECT_TIMEOUTS = 2  # after an outage of the whole stage, a dial in progress must time out and be repeated
 _START_TIMEOUTS = 8
+_READ_BATCHES_MAX = 16  # whose examples wait for their forward passes, outside the buffer
 _CUT_REPLAY_STEPS_MAX = 50  # a batch that is replayed with weights this much newer no longer announces its cut
 
 
@@ -202,6 +204,8 @@ class Replica:
             self._start_forward(attempt, version)
         elif has_backward:
             self._start_backward()
+        elif self._plan.reads_ahead and not (self._context.stage or contributor.has_open_update):
+            self._start_read()
 
     def create_report(self, *, has_leader: bool) -> ReplicaReport:
         version, awaited = self._contributor.version, next(iter(self._buffer.attempts), None)
@@ -365,6 +369,16 @@ class Replica:
         version = self._buffer.find_version(weights) if weights else None
         return version if version and self._can_forward(attempt, version) else None
 
+    def _start_read(self) -> None:
+        """Use the wait for the next weights. The forward pass reads its examples itself if there was no time."""
+        queued = heapq.nsmallest(_READ_BATCHES_MAX, self.inbox.list_queued(), key=lambda item: item.batch)
+        if attempt := next((item for item in queued if item.step == queued[0].step and not item.read_clocks), None):
+            self._meter.start_pass()
+            self._passes.run_read(attempt, partial(self._finish_read, attempt))
+
+    def _finish_read(self, attempt: Attempt, examples: object) -> None:
+        attempt.examples, attempt.read_clocks = examples, self._meter.suspend_pass()
+
     def _start_forward(self, attempt: Attempt, version: Version) -> None:
         self.inbox.pop_attempt(attempt)
         while not self._has_space(version):  # it holds later steps only
@@ -382,7 +396,7 @@ class Replica:
         accumulate = self._updates_on_forward and contributor.claim_batch(Kind.UPDATE, attempt)
         is_shedding = accumulate and not attempt.has_interim and self._is_shedding()
         self._backward_quota = self._backward_quota + _BACKWARD_RATIO if self._returnable else 0.0
-        self._meter.start_pass()
+        self._meter.start_pass(attempt.read_clocks)
         on_result = partial(self._finish_forward, attempt, version, is_replay=is_replay, is_shedding=is_shedding)
         self._passes.run_forward(attempt, version, accumulate, is_shedding, on_result)
 
@@ -398,7 +412,7 @@ class Replica:
             else "forward"
         )
         self._meter.finish_pass(None if is_shedding else kind, len(payload) + len(output))
-        self.forward_count += 1
+        self.forward_count, attempt.examples = self.forward_count + 1, None
         if self._updates_on_forward:
             self._added_at = self._host.now
         if attempt.is_dropped:

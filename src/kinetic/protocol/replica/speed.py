@@ -16,6 +16,7 @@ from kinetic.protocol.records import LAG_SLOWDOWN
 
 # "headless": see `SavedContext.is_head_unused`. "replay": a forward pass that adds no update.
 PassKind = Literal["forward", "headless", "replay", "backward"]
+Clocks = tuple[float, float, float]  # the advances of the host's `now`, `pass_clock` and `competing_seconds`
 
 _AVERAGE_PASSES = 8  # long passes are averaged over at least this many, or as many of the stage's steps
 _USUAL_PASSES = 200  # over which the mixture of kinds and sizes is averaged
@@ -97,9 +98,17 @@ class SpeedMeter:
             slowdown = min(slowdown, LAG_SLOWDOWN * self._detector.contention)
         return 1 / (self._get_batch_seconds() * slowdown)
 
-    def start_pass(self) -> None:
-        self._started_at, self._started_clock = self._host.now, self._host.pass_clock
-        self._competing_seconds = self._host.competing_seconds
+    def start_pass(self, elapsed: Clocks | None = None) -> None:
+        """`elapsed` continues the pass of a `suspend_pass` call."""
+        host, (seconds, work_seconds, competing_seconds) = self._host, elapsed or (0.0, 0.0, 0.0)
+        self._started_at, self._started_clock = host.now - seconds, host.pass_clock - work_seconds
+        self._competing_seconds = host.competing_seconds - competing_seconds
+
+    def suspend_pass(self) -> Clocks:
+        """End an early read. It counts as part of its forward pass, whose usual time would otherwise vary."""
+        host, seconds, self._started_at = self._host, self.running_seconds, None
+        self.longest_seconds = max(self.longest_seconds, seconds)
+        return seconds, host.pass_clock - self._started_clock, host.competing_seconds - self._competing_seconds
 
     def finish_pass(self, kind: PassKind | None, byte_count: int) -> None:
         """`kind` is None for a pass that skipped a part of its work. `byte_count` is that of its input and output."""

@@ -146,7 +146,7 @@ class Allocator:
 
     def assign_batches(self, followers: list[Follower], routing: Routing) -> None:
         """With many followers, each message covers a window of steps."""
-        plan, step = self._plan, self._stepper.step_limit - 1 + self._plan.has_overlap
+        plan, step = self._plan, self._stepper.step_limit - 1 + (self._plan.has_overlap or self._plan.reads_ahead)
         end = plan.batch_count
         if plan.rule == "delayed":  # the sums of later steps could overtake a cut's at another stage
             end = min([end, *(cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut))])

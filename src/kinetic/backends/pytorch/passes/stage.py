@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import msgspec
 import torch
@@ -53,7 +54,7 @@ from kinetic.backends.pytorch.torch_internals import allow_retained_graphs, get_
 from kinetic.backends.pytorch.validation.parameter_writes import ParameterWriteChecker
 from kinetic.backends.pytorch.validation.probe import PeriodicProbe, ProbeInputs
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Dataset
+from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Gradients, Weights
 from kinetic.learning.settings import TrainingSettings
 
@@ -145,7 +146,7 @@ class PytorchStage:
         self._is_on_host = self._device.type == "cpu"
         operations = None if self._is_on_host else DeviceOperations(self._size, self._device)
         self._sums = GradientAccumulator(definition.layout, definition.head_layout, training.wire_dtype, operations)
-        self._side_sums = SideSums()
+        self._side_sums, self._early_batches = SideSums(), WeakValueDictionary[range, Batch]()
         self._active_weights: Weights | None = None
         self._head_weights: Weights | None = None
         self._named_clip_count = self._load_count = 0
@@ -159,6 +160,11 @@ class PytorchStage:
 
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
+
+    def read_examples(self, ids: range) -> Batch:
+        with lock_generators():
+            self._early_batches[ids] = batch = self._dataset.read_microbatches(ids)
+        return batch
 
     def take_update(self, *, is_remote: bool) -> bytes:
         side_sums, self._side_sums = self._side_sums, SideSums()
@@ -290,7 +296,7 @@ class PytorchStage:
             tensors = [tensor.clone() if tensor.requires_grad else tensor for tensor in tensors]
         else:
             with lock_generators():
-                batch = self._dataset.read_microbatches(ids)
+                batch = self._early_batches.pop(ids, None) or self._dataset.read_microbatches(ids)
             tensors, targets = convert_first_inputs(self._module, batch, self._device, pass_lengths=self._pass_lengths)
             targets = self._loss.prepare_targets(targets, self._device)
         targets = replace(targets, square_norm=targets.square_norm + self._square_norm)
