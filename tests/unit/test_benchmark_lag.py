@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from benchmarks.lag import generate_signals, inject_lag
+from benchmarks.multi_machine.inject import merge_intervals
 from benchmarks.schedules import (
     MACHINE_SCHEDULE_NAMES,
     SCHEDULE_NAMES,
@@ -142,3 +143,14 @@ def test_contention_shares_one_core_and_ends_with_injector(idle_process):
             injector.terminate()
     assert target.cpu_affinity() == original_cores
     assert not any(process.is_running() for process in busy_processes)
+
+
+def test_overlapping_schedules_apply_the_larger_factor_to_a_machine():
+    slot, other_slot = (1, 0), (1, 1)
+    intervals = [
+        LagInterval(0, math.inf, (slot,), 2),
+        LagInterval(3, 5, (slot, other_slot), 4),
+        LagInterval(6, 7, (other_slot,), 8),
+    ]
+    merged = merge_intervals(intervals, slot, 10)
+    assert [(item.start_s, item.end_s, item.factor) for item in merged] == [(0, 3, 2), (3, 5, 4), (5, 10, 2)]
