@@ -41,6 +41,7 @@ def read_sample(run: Run) -> dict:
         "saved_microbatches": count_microbatches(run.plan, BitMap.intersection(*ledgers * 2)) if is_started else 0,
         "first_stage_microbatches": count_microbatches(run.plan, ledgers[0]) if is_started else 0,
         "saved_steps": [state.step for state in states],
+        "steps": [commit_record.step for commit_record in commit_records.values()],
         "staleness_steps": max(
             (commit_record.step - commit_record.feedback_step for commit_record in with_predictor), default=0
         ),

@@ -11,6 +11,9 @@ verdict that no further delay confirms doubles the threshold. The stall test all
 A slow process is fast again after two consecutive windows with little delay. The scheduler favours a process that
 mostly sleeps, so the host keeps it busy during the second. A relapse doubles the time that the next verdict lasts.
 
+On shared hardware, healthy processes stall too. The *noise* of a job, from 0 to 1, follows their `stall_share`, and
+makes the stall test more tolerant and slower (journal/noisy-hosts.md).
+
 A process is also slow while its round trips to several peers are all far longer than those peers' own.
 """
 
@@ -31,6 +34,9 @@ _EXCURSION_SECONDS_MAX = 0.5  # so that one long stall is soon forgotten
 _ROUND_TRIP_COUNT = 4  # consecutive ones that change the verdict
 _BACKOFF_MAX, _NOISE_FACTOR_MAX = 16, 32
 _NOISE_HALF_LIFE_SECONDS = 30.0
+_STALL_SHARE_SECONDS = 2.0  # the time constant of `stall_share`
+_NOISY_SHARES = 0.06, 0.15  # the usual stall shares at which the noise is 0 and 1
+_NOISY_SLOWDOWNS, _NOISY_THRESHOLD_SECONDS = (2.5, 1.7), 0.032  # at a noise of 1, for the onset and the recovery
 
 
 class _DelayTest:
@@ -94,6 +100,7 @@ class LagDetector:
         self._timeout_seconds, self._contention_min = plan.failure_timeout_seconds, plan.workers_per_core
         self.usual_contention = math.inf  # of the job's other processes; see `ProcessLoad.contention`
         self.is_slow = False
+        self._stall_share = self._long_stall_share = self._noise = 0.0
         self._stalls, self._passes = _DelayTest(), _DelayTest()
         self._pass_seconds = 0.0  # the usual time of the recent passes
         self._round_trips: deque[float] = deque(maxlen=2 * _ROUND_TRIP_COUNT)
@@ -108,6 +115,16 @@ class LagDetector:
         return max(LAG_SLOWDOWN, self._stalls.slowdown, self._passes.slowdown) if self.is_slow else 1.0
 
     @property
+    def stall_share(self) -> float:
+        """The share of stalls in the recent time in which it was not slow, beyond what the job's own workers cause."""
+        return max(0.0, 1 - (1 - self._stall_share) * self._contention_min)
+
+    @property
+    def long_stall_share(self) -> float:
+        """The part of `stall_share` in long stalls. Short ones grow with the process's own network traffic."""
+        return min(self._long_stall_share, self.stall_share)
+
+    @property
     def is_probing(self) -> bool:
         """Whether the host must keep the process runnable."""
         return self._stalls.is_confirming
@@ -120,7 +137,8 @@ class LagDetector:
     @property
     def noise_seconds(self) -> float:
         """The length of the stalls that a healthy process of this job may have."""
-        return _THRESHOLD_SECONDS_MIN * self.contention * self._stalls.noise_factor
+        seconds = _THRESHOLD_SECONDS_MIN * self.contention * self._stalls.noise_factor
+        return max(seconds, _NOISY_THRESHOLD_SECONDS * self._noise)
 
     @property
     def round_trip_seconds(self) -> float:
@@ -129,6 +147,9 @@ class LagDetector:
 
     def set_usual_contention(self, contention: float) -> None:
         self.usual_contention = max(contention - _CONTENTION_SLACK, self._contention_min)
+
+    def set_usual_stall_share(self, share: float) -> None:
+        self._noise = min(1.0, max(0.0, (share - _NOISY_SHARES[0]) / (_NOISY_SHARES[1] - _NOISY_SHARES[0])))
 
     def record_stall(self, now: float, seconds: float, stall_seconds: float) -> None:
         """The process was stalled for `stall_seconds` of the `seconds` before `now`."""
@@ -140,12 +161,17 @@ class LagDetector:
                 window = min(
                     max(window * self._backoff, test.longest_delay_seconds, age_seconds), self._timeout_seconds
                 )
-            slowdown = _RECOVERY_SLOWDOWN * contention - _STALL_DISCOUNT / 2
+            slowdown = self._add_noise(_RECOVERY_SLOWDOWN * contention - _STALL_DISCOUNT / 2, _NOISY_SLOWDOWNS[1])
             test.test_recovery(now, seconds, stall_seconds, slowdown, window)
         elif contention < math.inf:
+            weight = 1 / (_STALL_SHARE_SECONDS + seconds)
+            long_seconds = stall_seconds * (stall_seconds > _THRESHOLD_SECONDS_MIN * self._contention_min)
+            self._stall_share += weight * (stall_seconds - seconds * self._stall_share)
+            self._long_stall_share += weight * (long_seconds - seconds * self._long_stall_share)
             # The tolerated share already grows with the contention.
             threshold = max(self.noise_seconds / math.sqrt(contention), self._pass_seconds / 4)
-            test.test_onset(now, seconds, stall_seconds, LAG_SLOWDOWN * contention - _STALL_DISCOUNT, threshold)
+            slowdown = self._add_noise(LAG_SLOWDOWN * contention - _STALL_DISCOUNT, _NOISY_SLOWDOWNS[0])
+            test.test_onset(now, seconds, stall_seconds, slowdown, threshold)
         if self._passes.is_slow:  # Without passes, only a trial can show that a GPU has recovered.
             hold_seconds = max(self._timeout_seconds / 2, 4 * self._passes.slowdown * self._pass_seconds)
             if now - self._passes.failed_at > hold_seconds * self._backoff:
@@ -190,6 +216,9 @@ class LagDetector:
         self._ticked_at = now
         for test in (self._stalls, self._passes):
             test.noise_factor = max(1.0, retention * test.noise_factor)
+
+    def _add_noise(self, slowdown: float, noisy_slowdown: float) -> float:
+        return slowdown + self._noise * max(0.0, noisy_slowdown - slowdown)
 
     def _update_verdict(self, now: float) -> None:
         if self.is_slow == (self._stalls.is_slow or self._passes.is_slow or self._has_slow_links):

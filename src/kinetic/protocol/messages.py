@@ -106,6 +106,7 @@ class Sync(_Message):
     children: list[Index]  # of that relay, as indices into `routing`
     reducers: list[Index] | None = None  # the fast followers, if the stage uses the reduce-scatter; see `scatter`
     quota: tuple[int, int] = (0, 0)  # the fields of `context.Quota`
+    usual_stall_share: float = 0.0  # the upper quartile of the followers' and standbys' `LagDetector.stall_share`
 
 
 class Assign(_Message):
@@ -145,6 +146,7 @@ class Transfer(Struct, array_like=True, gc=False):
     stepper: StepperState
     allocator: AllocatorState | None
     repair_seconds: float  # until the next check of the copies; 0 if some are missing
+    overload_count: int = 0  # see `HandoverCoordinator`
 
 
 class Handover(_Message):

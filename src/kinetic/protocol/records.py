@@ -179,6 +179,8 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     noise_seconds: float = 0.0  # see `LagDetector`
     is_full: bool = False  # its buffer has no space, and a later stage lags, so it will not soon have any
     has_attempts: bool = False  # it has run batches that are incomplete, so the links to their senders are open
+    stall_share: float = 0.0  # with the next field, see `LagDetector`
+    long_stall_share: float = 0.0
 
     @property
     def is_slow(self) -> bool:

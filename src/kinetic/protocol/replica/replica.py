@@ -111,6 +111,7 @@ class Replica:
     def handle_sync(self, message: Sync, leader_address: str) -> None:
         self.history.handle_sync(message, leader_address)
         self._meter.usual_capacity = message.usual_capacity
+        self._host.detector.set_usual_stall_share(message.usual_stall_share)
         if message.usual_contention:
             self._host.detector.set_usual_contention(message.usual_contention)
         previous_term, self.term = self.term, message.term
@@ -234,6 +235,8 @@ class Replica:
             noise_seconds=self._host.detector.noise_seconds,
             is_full=self.is_full,
             has_attempts=bool(self._attempts),
+            stall_share=round(self._host.detector.stall_share, 3),
+            long_stall_share=round(self._host.detector.long_stall_share, 3),
         )
 
     def get_wait_reason(self) -> str | None:

@@ -101,7 +101,10 @@ class Committer:
     @property
     def period_seconds(self) -> float:
         seconds = min(self._durations, default=0)
-        return max(self._plan.commit_seconds, min(self.period_seconds_min, seconds + _GAP_SECONDS_MAX))
+        period_seconds = min(self.period_seconds_min, seconds + _GAP_SECONDS_MAX)
+        if len(self._durations) == 1:  # A term's first commit competes with the handshakes of its followers.
+            period_seconds -= (_PERIOD_DURATIONS - 1) * min(seconds, self._plan.failure_timeout_seconds / 2)
+        return max(self._plan.commit_seconds, period_seconds)
 
     def can_save(self) -> bool:
         is_store_silent = self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds

@@ -48,6 +48,7 @@ class Divider:
 
     def _estimate_capacities(self, active: list[Follower]) -> dict[Follower, float]:
         """Leave out the slow replicas that add little. One whose pass outlasts two steps must not queue batches."""
+        active = [item for item in active if not item.is_bypassed] or active
         capacities = dict(zip(active, _estimate_free_capacities([item.report for item in active]), strict=True))
         total = sum(capacities.values())
         fast = {item: capacity for item, capacity in capacities.items() if not item.is_slow}

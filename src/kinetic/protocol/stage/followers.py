@@ -14,6 +14,10 @@ from kinetic.protocol.records import ReplicaReport
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
+# The excess of a share of long stalls over the stage's lower quartile at which a follower becomes noisy, and ceases to be.
+_NOISY_EXCESSES = 0.2, 0.1
+_NOISY_TIMEOUTS_MIN = 4  # A replica stalls less once it has no batches, so it stays noisy for this long.
+_REMAINING_COUNT_MIN, _REMAINING_LOAD_MAX = 5, 0.5  # of the replicas that take the batches of bypassed ones
 
 
 @dataclass(slots=True, eq=False)
@@ -29,6 +33,9 @@ class Follower:
     is_silent: bool = False  # its reports are late, although its link is still open
     is_asked: bool = False  # it has not reported since a `ReportRequest`
     is_unresponsive: bool = False  # for longer than `StepMonitor` allows
+    is_noisy: bool = False  # its host stalls it far more often than the others', though it may not be slow
+    noisy_until: float = -math.inf
+    is_bypassed: bool = False  # it is slow or noisy, and the stage's other replicas have time for its batches
     routed_at: float = -math.inf  # when the routing table last gave it batches
 
     @property
@@ -37,8 +44,9 @@ class Follower:
         return not isinstance(self.link, NullLink)
 
     @property
-    def relay_priority(self) -> tuple[bool, ...]:
-        return self.is_present, not self.is_slow, not self.is_retired, self.is_relay
+    def relay_priority(self) -> tuple[float, ...]:
+        is_fit = self.is_present, not self.is_slow, not self.is_retired, not self.is_noisy
+        return *is_fit, self.is_relay, -self.report.long_stall_share
 
     @property
     def is_present(self) -> bool:
@@ -47,6 +55,11 @@ class Follower:
     @property
     def is_slow(self) -> bool:
         return self.report.is_slow or self.is_silent or self.is_unresponsive
+
+
+def compute_usual_stall_share(followers: list[Follower]) -> float:
+    """Return the upper quartile."""
+    return sorted([item.report.stall_share for item in followers] or [0.0])[3 * (len(followers) - 1) // 4]
 
 
 class Followers:
@@ -66,6 +79,24 @@ class Followers:
         reports = [item.report for item in self.members if item.report.capacity and not item.report.member.is_standby]
         capacities = [report.capacity for report in reports if not report.is_slow]
         return statistics.median_high(capacities) if capacities and len(reports) > 1 else 0.0
+
+    def mark_members(self, step_seconds: float) -> None:
+        """Set `is_noisy` and `is_bypassed`. A stage that mostly waits is faster without the replicas that stall."""
+        shares = sorted(item.report.long_stall_share for item in self.members)
+        now, plan = self._context.host.now, self._context.plan
+        for item in self.members:
+            if item.report.long_stall_share - shares[len(shares) // 4] > _NOISY_EXCESSES[item.is_noisy]:
+                item.noisy_until = now + _NOISY_TIMEOUTS_MIN * plan.failure_timeout_seconds
+            item.is_noisy = now < item.noisy_until
+        own = [item for item in self.members if not item.report.member.is_standby]
+        fast = [item for item in own if not item.is_slow]
+        for remaining in ([item for item in fast if not item.is_noisy], fast, own):
+            capacity = sum(item.report.capacity * item.report.time_share for item in remaining)
+            has_time = _REMAINING_LOAD_MAX * capacity >= plan.batches_per_step / (step_seconds or 1)
+            if has_time and len(remaining) >= max(_REMAINING_COUNT_MIN, len(own) // 2 + 1):
+                break
+        for item in own:
+            item.is_bypassed = item not in remaining
 
     def add_follower(self, follower: Follower) -> None:
         count, ranks = self._context.reduction_replica_count, {other.rank for other in self.members}

@@ -23,6 +23,12 @@ from kinetic.protocol.version_format import encode_version
 
 _DIRECT_WEIGHTS_BYTES_MAX = 16 << 20  # a state is several times as large, and both ends hold a copy of it
 _WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of weights crosses a network
+# Each follower opens two links after a handover. Beyond a few, their TLS handshakes delay the successor's first step.
+_FREE_FOLLOWER_COUNT, _FOLLOWER_SECONDS = 8, 0.01
+_RETURN_COST_RATIO = 10  # a standby that only leads costs little, so it waits for this many times that delay
+_NOISY_TIMEOUTS = 2  # for which a leader that is only noisy keeps its term
+_STALL_SHARE_STEP = 0.02  # smaller differences between successors are noise
+_OVERLOAD_TIMEOUTS, _OVERLOAD_COUNT_MAX = 8, 7  # a leader that is slow this soon may be overloaded by its role
 _DETECTION_SECONDS = 0.03  # for which a leader has been slow when it learns of it
 
 
@@ -35,6 +41,8 @@ class HandoverCoordinator:
         self.is_exiting = self.is_transferring = self.is_closed = False
         self.successor: Follower | None = None
         self.suspended_until = -math.inf
+        self.overload_count = 0  # the previous leaders in a row that had to hand over soon after their start
+        self._started_at = context.host.now
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
 
@@ -50,10 +58,18 @@ class HandoverCoordinator:
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
         cost_seconds = setup_seconds + max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
+        cost_seconds += self._estimate_further_wait() if successor else 0.0
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
         # Under `backprop` the successor may have to recompute the saved version.
         must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX
         self.is_leaving = self.successor is not None and must_save
+
+    def count_overloaded_leaders(self) -> int:
+        """Return the successor's `overload_count`."""
+        is_early = self._slow_since - self._started_at < _OVERLOAD_TIMEOUTS * self._context.plan.failure_timeout_seconds
+        own = self._find_own_follower()
+        is_overloaded = is_early and own and not own.is_retired and (own.is_slow or own.is_noisy)
+        return min(self.overload_count + 1, _OVERLOAD_COUNT_MAX) if is_overloaded else 0
 
     def transfer_term(
         self, transfer: Transfer, state: StageState, dump_state: Callable[[], Tensors], save_state: Callable[[], None]
@@ -104,17 +120,33 @@ class HandoverCoordinator:
             key=lambda item: (
                 _is_fit(item),
                 item.is_present and not item.report.load.is_leaving,
+                not item.is_noisy,
                 item.report.member.is_standby == prefers_standby,
+                -round(item.report.long_stall_share / _STALL_SHARE_STEP),
                 item.report.time_share,
                 item.report.capacity,
             ),
             default=None,
         )
 
+    def _find_own_follower(self) -> Follower | None:
+        return next((item for item in self._followers.members if item.report.member == self._context.member), None)
+
     def _find_successor(self) -> Follower | None:
-        own = next((item for item in self._followers.members if item.report.member == self._context.member), None)
-        best = self._select_successor() if own and (own.is_slow or own.is_retired) else None
-        return best if best and _is_fit(best) else None
+        if not (own := self._find_own_follower()):
+            return None
+        best = self._select_successor() if own.is_slow or own.is_retired or own.is_noisy else None
+        return best if best and _is_fit(best) and not (best.is_noisy and _is_fit(own)) else None
+
+    def _estimate_further_wait(self) -> float:
+        seconds = _FOLLOWER_SECONDS * max(0, len(self._standbys.list_followers()) - _FREE_FOLLOWER_COUNT)
+        if not (own := self._find_own_follower()):
+            return seconds
+        if own.is_retired:
+            return seconds * (_RETURN_COST_RATIO if own.report.member.is_standby and not own.is_slow else 1)
+        timeout_count = (1 << max(0, self.overload_count - 1)) - 1
+        timeout_count += _NOISY_TIMEOUTS * (own.is_noisy and not own.is_slow)
+        return seconds + timeout_count * self._context.plan.failure_timeout_seconds
 
 
 def _is_fit(follower: Follower) -> bool:

@@ -39,7 +39,7 @@ from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
-from kinetic.protocol.stage.followers import Follower, Followers
+from kinetic.protocol.stage.followers import Follower, Followers, compute_usual_stall_share
 from kinetic.protocol.stage.handover import HandoverCoordinator
 from kinetic.protocol.stage.loader import Loader
 from kinetic.protocol.stage.pin_keeper import PinKeeper
@@ -135,6 +135,7 @@ class Leader:
         if self._transfer:
             self.standbys.load_state(self._transfer.followers)
             self._awaited_ids.clear()
+            handover.overload_count = self._transfer.overload_count
             self._repairer.continue_after(self._transfer.repair_seconds)
             self._writer.swapped_at = self._host.now  # The claim counts as a heartbeat.
         self._loader: Loader | None = None
@@ -380,6 +381,7 @@ class Leader:
             stepper.dump_state(),
             self._allocator.dump_state(self._host.now) if self._allocator else None,
             self._repairer.get_due_seconds(),
+            self._handover.count_overloaded_leaders(),
         )
         save_state = partial(self._start_commit, stepper, state, records)
         self._handover.transfer_term(transfer, state, stepper.optimizer.dump_state, save_state)
@@ -581,6 +583,7 @@ class Leader:
 
     def _update_routing(self) -> bool:
         optimizer_seconds = self._stepper.optimizer_seconds if self._stepper else 0.0
+        self.followers.mark_members(self._step_monitor.usual_seconds)
         has_changed = self.standbys.update_members(is_complete=self.has_members)
         accepted = self._stepper.accepted[Kind.UPDATE] if self._stepper else None
         has_changed |= self._router.update_routing(
@@ -645,6 +648,7 @@ class Leader:
             parent=self._context.member.address,
             children=[],
             quota=(self._context.quota.number, self._context.quota.replica_count),
+            usual_stall_share=compute_usual_stall_share(self.standbys.list_followers()),
         )
         if self._context.reduction_replica_count >= self._plan.scatter_replicas_min:
             self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)

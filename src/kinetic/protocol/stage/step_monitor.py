@@ -23,15 +23,15 @@ class StepMonitor:
         self._context, self._host, self._alarm = context, context.host, Alarm(context.host)
         self._step, self._stepped_at = -1, -math.inf
         self._step_seconds = deque[float](maxlen=_TIMED_STEP_COUNT)
-        self._usual_seconds = self._request_at = self._verdict_at = math.inf
+        self.usual_seconds = self._request_at = self._verdict_at = math.inf
 
     def check_followers(self, step: int, followers: list[Follower]) -> bool:
         """Return whether one has become unresponsive. `step` is the leader's."""
         now, has_changed = self._host.now, False
         if step != self._step:
             self._step_seconds.append(now - self._stepped_at)
-            self._step, self._stepped_at, self._usual_seconds = step, now, statistics.median_high(self._step_seconds)
-            self._request_at = now + max(_LATE_STEP_RATIO * self._usual_seconds, 2 * self._host.detector.noise_seconds)
+            self._step, self._stepped_at, self.usual_seconds = step, now, statistics.median_high(self._step_seconds)
+            self._request_at = now + max(_LATE_STEP_RATIO * self.usual_seconds, 2 * self._host.detector.noise_seconds)
         if now >= self._verdict_at:
             # If this process has stalled, the answers may be waiting in its sockets.
             is_delayed = now - self._verdict_at > self._host.detector.noise_seconds
@@ -45,7 +45,7 @@ class StepMonitor:
     def _request_reports(self, followers: list[Follower]) -> None:
         """The requests end after half a failure timeout, since a frozen follower is silent by then."""
         now, plan = self._host.now, self._context.plan
-        seconds = max(self._usual_seconds, _NOISE_RATIO * self._host.detector.round_trip_seconds)
+        seconds = max(self.usual_seconds, _NOISE_RATIO * self._host.detector.round_trip_seconds)
         is_long = now - self._stepped_at > plan.failure_timeout_seconds / 2
         self._request_at = math.inf if is_long else 2 * now - self._stepped_at
         for follower in followers:

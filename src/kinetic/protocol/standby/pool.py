@@ -154,7 +154,7 @@ class StandbyPool:
             candidates = near  # Every step would wait for one in another zone, so those only continue a lost stage.
         if not absent_count and all(item.is_present and item.is_slow for item in impaired):
             candidates = [item for item in candidates if item.report.time_share >= OFFERED_SHARE_MIN]
-        if deficit <= _TOLERATED_DEFICIT_SHARE * replica_count:
+        if deficit - sum(item.is_bypassed for item in impaired) <= _TOLERATED_DEFICIT_SHARE * replica_count:
             candidates = [item for item in candidates if item.report.time_share == 1]
 
         def get_rank(item: Follower) -> tuple[float, bool]:
