@@ -38,6 +38,8 @@ class Timekeeper:
             (context.member if is_return else previous).host,
         )
         self._is_first_interval = True
+        # Senders are a window ahead, so a recovered replica lacks work until this count of batches is applied.
+        self._ended_lag: tuple[Fault | None, int] = None, 0
         self._changed_at, self._state = context.host.now, ""
         self._hosts = {member.slot: member.host for member in (*record.get_members(), previous)}
 
@@ -78,7 +80,10 @@ class Timekeeper:
         elif self._idle_seconds > timeout and self._fault and _waits_for_other_stage(followers):
             return
         else:
-            self._fault = self._find_fault(followers) or self._fault
+            if (fault := self._find_fault(followers)) and fault[0] == "lag":
+                self._ended_lag = fault, account.applied_count + (plan.window_steps + 1) * plan.batches_per_step
+            fault = fault or (self._ended_lag[0] if account.applied_count < self._ended_lag[1] else None)
+            self._fault = fault or self._fault
         self._record_utilization(seconds, batch_count, followers)
         self._seconds, self._batch_count = self._seconds + seconds, self._batch_count + batch_count
         if self._fault:
