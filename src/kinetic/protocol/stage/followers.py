@@ -14,9 +14,9 @@ from kinetic.protocol.records import ReplicaReport
 # A worker counts as slow if its process gets this many times less of a core than its peers do. The cost of leading is
 # part of the process's own time, so it is no reason for a handover.
 SLOWDOWN_RATIO = 2.5
-# The excess of a share of long stalls over the stage's lower quartile at which a follower becomes noisy, and ceases to be.
+# The excess of `long_stall_share` over the lower quartile at which a follower becomes noisy, and ceases to be.
 _NOISY_EXCESSES = 0.2, 0.1
-_NOISY_TIMEOUTS_MIN = 4  # A replica stalls less once it has no batches, so it stays noisy for this long.
+_NOISY_TIMEOUTS_MIN = 4  # for which a replica stays noisy, since it stalls less without batches
 _REMAINING_COUNT_MIN, _REMAINING_LOAD_MAX = 5, 0.5  # of the replicas that take the batches of bypassed ones
 
 
