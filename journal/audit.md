@@ -134,3 +134,15 @@ The 1,200 TLS handshakes took 9 s of the client's time under the profiler, more 
 
 A status read at 48 x 20 against a local etcd took 24 ms of processor time. Reading all 960 worker records, which an
 evaluation does for each group of versions that it fetches, took 9 ms.
+
+## Cost of monitoring in release 0.3.0
+
+Measured with release 0.3.0 on AMD EPYC machines. The 48 x 20 inputs were generated, not trained.
+
+| Operation | Input | Cost |
+|---|---|---|
+| One refresh of `--watch`, the dashboard or the monitor | 48 x 20 in a local etcd, mean of 30 | 24 ms of processor time, 150 kB read |
+| One periodic held-out evaluation | A running 48 x 1 chain of width 64 on one machine, three samples | 0.7 to 1.4 s of processor time |
+| The audit | `python -m benchmarks.audit_speed DIR`: 48 x 20, 7.8 million microbatches in 50,000 steps, 960 disks over loopback TLS paced to 40 MB/s, a client with 8 cores | 83 s (median and worst of three), 1.5 GB fetched |
+
+The fullest disk of that run holds 36 MiB of records, a seventh of the default `limits.record_bytes`.

@@ -21,11 +21,11 @@ everywhere, and the simulator has no cost of a message in the kernel.
 
 | Question | Result |
 |---|---|
-| 48 stages on 120 machines, 16 microbatches a step | 284 microbatches a second without lag, and 106 in the first 14 s of a slow stage with busy hosts |
+| 48 stages on 120 machines, 16 microbatches a step | 284 microbatches a second without lag, and 106 in the first 14 s of a slow stage with busy hosts. The 24 spares confound it: each kept 48 standbys and took 2 to 3 s to claim a term, and five restarted for slots just then. |
 | 6 x 20 in two zones 40 ms apart, default placement | 4,270 against 6,880 without the delay (62%), 18 to 34 s after the start. Each stage was in one zone, but for three workers. |
 | 3 x 20 at 2,048 frames a replica, before the wait for overloaded leaders | Width 256: 591 of 7,350 bare microbatches a second (8%). Width 1,024: 24 of 139 (17%) with the reduce-scatter, and about 6 with the tree. |
 | Cold start of 120 workers to a saved step at every stage | 4 to 9 s, and up to 21 s in the first job after an installation; 3 to 7 s for 0.3.1 |
 | PyTorch's pipeline | Not run |
 
 **The run on 960 machines was not started.** It takes about 750 core-hours, and the rehearsal failed its condition: 6 x 20 did not hold 6,000 microbatches
-a second under lag, and 48 stages lost 60% of their rate to it. At such a rate 2 billion frames need about an hour, and the result would repeat what 120 machines show.
+a second under lag, and 48 stages were not shown to keep their rate. At such a rate 2 billion frames need about an hour, and the result would repeat what 120 machines show.

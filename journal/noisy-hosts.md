@@ -59,11 +59,13 @@ between the first and the fourth row. Time in which a process is slow does not c
 | | First draft* (two runs, the second still starting) | 2,680; 1,290 | 1,750; 1,880 | 3,070 | 1,240 |
 | | The same, no standbys* | 4,420 | 2,680 | | 1,120 |
 | | The same, noisy hosts keep their batches* | 2,230 | 1,720 | 3,370 | |
+| | The same with longer waits before handovers* | 3,700 | 2,910 | | 420 |
 | | The same with a window of 8 steps* | 4,140 | 3,290 | 3,250 | |
 | Second, 320 | First draft* | 4,240 | 4,060 | 3,770 | |
 | Third, 320 | Release 0.3.1 | 10,980; 10,410; 10,310 | 2,600 | | |
 | | Second draft* (three variants of timers) | 7,580; 7,940; 8,160 | 7,470; 3,430; 5,490 | | |
 | | Third draft, which marks a host noisy at an excess of 0.12 | 7,570; 6,880 | | | |
+| | The same* (three variants, the last still starting) | 6,040; 6,560; 5,230 | | | |
 | | The same without noisy hosts | 8,040 | | | |
 | | No verdict, no rerouting, no standbys | 9,200; 7,480 without whitening | | | |
 

@@ -293,7 +293,7 @@ it for 9 minutes. Neither its record nor `kinetic audit` shows a violation. All 
 
 ## Release 0.3.0 on 960 machines
 
-[scaling.md](../docs/scaling.md) has the figures. The gates were 4 x 20 at 8,285 microbatches a second and a stable 24 x 10 run.
+The figures follow this list. The gates were 4 x 20 at 8,285 microbatches a second and a stable 24 x 10 run.
 
 - **The first attempt was abandoned after 100 s.** It had steps of 240 and `fa894b9`, which refused a sum that mixes repeated and new
   true gradients. Each refusal caused a replay, and each replay more mixed sums: 55,000 restarts a second and a goodput of 2,300. The
@@ -307,3 +307,56 @@ it for 9 minutes. Neither its record nor `kinetic audit` shows a violation. All 
   Training with and without it at a low loss is the next measurement.
 - **There is no proper comparison with 48 x 2.** A short run (6M frames, steps of 16) ended at 0.507 in 45 s, which 48 x 20 passed after
   138 s. A longer run's results were lost.
+
+### 48 stages on 960 machines
+
+| Measure | 48 x 20 |
+|---|---|
+| Frames, steps and duration | 2 billion, 24,415, 1,831 s |
+| Goodput over the whole run | 4,267 |
+| Goodput under 4x lag that moves every 30 s, which ran for the first 525 s only | 3,630 |
+| Goodput with one stage 4x slower for 300 s | 4,960 |
+| Goodput in the last 9 minutes, without injected lag or faults | 5,120 |
+| Final held-out loss | 0.132 |
+| Time between a stage's saved steps, 99th percentile: last 9 minutes, whole run | 0.41 s, 0.80 s |
+| Peak staleness, and peak RSS | 340 steps, 629 MiB |
+| Store writes a second | 206 |
+| `kinetic audit` | No violation, 61 s |
+
+![Goodput, staleness, loss and faults of the 48 x 20 run against time](scaling-0.3.0.png)
+
+| Event | Result |
+|---|---|
+| Five power losses of 10 s, four of them of leaders; one leader's machine destroyed | Goodput of 1,700 to 3,900 in the next 15 s. One dip, during moving lag, lasted 30 s. Goodput was 5,110 after the last. |
+| Stage 24 cut off for 95 s | The earlier stages train until their 1 GiB buffers are full. Goodput 5,110 before, and 5,390 after. |
+| Two requested checkpoints | Exported after 37 s and 12 s; they reload with losses of 0.355 and 0.215. |
+
+### Smaller clusters
+
+| Shape | Microbatches a step | Frames | Task and events | Goodput | Final loss |
+|---|---|---|---|---|---|
+| 4 x 20 | 400 | 60M | `spectra` | 8,285 | 1.838 |
+| 4 x 20 | 80 | 25M | `spectra` | 4,536 | 1.646 |
+| 19 x 5 | 100 | 10M | `spectra` | 1,825 | 1.685 |
+| 24 x 10 | 100 | 85M | `teacher`; lag that moves every 30 s, a power loss and a cut-off of 30 s | 1,672 | 0.334 |
+
+### Limits
+
+- **960 machines did not give a better model.** Backpropagation in one process reaches 0.071 on 200 million frames, in steps of
+  4,096 frames. In smaller runs, passes with weights that are one step old cost most of that gap, and the defaults of release 0.3.0
+  lower the loss by about 30%, which would not close it. [learning.md](../docs/learning.md#large-steps) has settings for this job.
+- **The held-out loss is noisy.** 13 of 100 evaluations were more than 5% above the earlier best, at most 19%. So were 14 of the
+  baseline's first 80, at most 14%.
+- **Goodput between faults fell from about 6,800 to 5,100 at step 1,997,** when the last stage stopped overlapping its passes with
+  the reduction. **Each move of the lag cost 10 to 14 s,** in replays and in batches that waited at slow replicas.
+  [The fixes of both](moving-lag.md) have been timed in the simulator only.
+- The comparison with PyTorch on 96 machines was made with 0.2.0's engine; [the journal](scaling.md#results-of-020s-engine) has it.
+
+### Method
+
+All jobs have the built-in generator, width 64 and mutual TLS. The 48 x 20 job has three etcd members, two spares,
+`generator = "teacher"`, 320 microbatches a step, `learning_rate = 0.0015`, `weight_decay = 0.15` and `decay_fraction = 0.9`. It ran at
+commit `6770f4f` with the source changes of `fa894b9` reverted, which had AdamW and int8 activations. The lag slows the machines of one stage at a time.
+
+Workers have one-core AMD EPYC virtual machines with 4 GiB. Their speeds differ by a factor of two or more, and their traffic
+passes through tunnels that use the same core; the least round trip is 2 ms. Power losses were injected from outside the machines.
