@@ -131,7 +131,7 @@ def test_halved_pool_is_levelled_with_the_fewest_moves_and_restored(has_notice):
     assert pool.count_replicas() == [5] * 12 and pool.counts["moves"] == move_count
     assert read_pool_record(pool).replica_counts == (5,) * 12
     pool.add_machines(60, 3)
-    pool.scheduler.run_for(25)
+    pool.scheduler.run_for(7 * pool.plan.failure_timeout_seconds)  # so none has waited for a dead worker's timeout
     assert pool.count_replicas() == [10] * 12 and pool.counts["moves"] == move_count
 
 

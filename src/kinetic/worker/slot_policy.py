@@ -39,6 +39,7 @@ class Holder(NamedTuple):
     revision: int  # of the slot's record
     is_released: bool
     zone: str = ""  # known only from its claim until its next start
+    is_expired: bool = False  # An earlier observer has seen it time out, so it counts as released unless it is listed.
 
 
 class SlotPolicy:
@@ -76,6 +77,10 @@ class SlotPolicy:
                 holder = holders.get(slot := Slot(stage, member.slot))
                 if holder and holder.worker_id == member.worker_id:
                     self.listings[slot] = member
+        holders = self._holders = {
+            slot: holder._replace(is_released=True) if holder.is_expired and slot not in self.listings else holder
+            for slot, holder in holders.items()
+        }
         if not is_first:
             self.mark_present(slot for slot, holder in holders.items() if holder != previous_holders.get(slot))
             for stage in records.keys() - isolated_stages:
@@ -90,6 +95,11 @@ class SlotPolicy:
     def has_silent_holder(self) -> bool:
         """Whether a holder that no stage lists may be dead or restarting."""
         return any(not (slot in self.listings or holder.is_released) for slot, holder in self._holders.items())
+
+    def list_expired_holders(self) -> list[tuple[Slot, Holder]]:
+        return [
+            (slot, holder) for slot, holder in self._holders.items() if not holder.is_released and self._is_vacant(slot)
+        ]
 
     def get_revision(self, slot: Slot) -> int:
         return self._holders[slot].revision if slot in self._holders else 0

@@ -34,6 +34,7 @@ from kinetic.worker.spare_queue import SPARE_PREFIX, SpareQueue, decode_spares
 _STARTING_SUFFIX = b" starting"  # with the job's resume id, from the machine's start until its worker claims the slot
 _ZONE_SUFFIX = b" zone="  # with the zone, from the claim on, so that the next claims of a starting job can count it
 _LEAVING_SUFFIX = b" leaving"  # The supervisor has got SIGTERM. The worker may be too busy to say so.
+_EXPIRED_SUFFIX = b" expired"  # The pool has been divided without the holder, so a new spare need not wait for it.
 _RELEASED_SUFFIX = b" released"  # The holder has left. It gets the slot back unless a spare has taken it.
 _DELETED_SPARE_COUNT = 32  # in one observation, so that it stays short
 
@@ -240,9 +241,17 @@ class SlotFinder:
             spares = decode_spares(self._store.list_records(SPARE_PREFIX))
             commit_records = [records[stage][0] for stage in sorted(records)]
             if (proposal := self._balancer.propose_record(now, commit_records, spares, self._worker_id)) != pool:
-                self._store.swap_record(POOL_KEY, pool_revision, msgspec.msgpack.encode(proposal))
+                self._publish_pool_record(proposal, pool_revision)
             for worker_id, revision in itertools.islice(self._balancer.expired_spares.items(), _DELETED_SPARE_COUNT):
                 self._store.delete_record(SPARE_PREFIX + worker_id, revision)
+
+    def _publish_pool_record(self, pool: PoolRecord, revision: int) -> None:
+        is_published = self._store.swap_record(POOL_KEY, revision, msgspec.msgpack.encode(pool))
+        if is_published and pool.number != self._policy.pool.number:
+            assigned_slots = {Slot(move.stage, move.slot) for move in pool.moves.values()}
+            for slot, holder in self._policy.list_expired_holders():
+                if slot not in assigned_slots:
+                    self._store.swap_record(slot.key, holder.revision, holder.worker_id.encode() + _EXPIRED_SUFFIX)
 
     def _find_isolated_stages(self, records: Mapping[int, CommitRecord]) -> set[int]:
         """Return the stages whose sole replica cannot save and is unreachable, unlike another leader.
@@ -277,7 +286,8 @@ class SlotFinder:
 
 def _decode_holder(record: Record) -> Holder:
     worker_id, zone = record.value.partition(b" ")[0].decode(), record.value.partition(_ZONE_SUFFIX)[2].decode()
-    return Holder(worker_id, record.revision, record.value.endswith(_RELEASED_SUFFIX), zone)
+    is_released, is_expired = map(record.value.endswith, (_RELEASED_SUFFIX, _EXPIRED_SUFFIX))
+    return Holder(worker_id, record.revision, is_released, zone, is_expired)
 
 
 def _decode_holders(records: Mapping[str, Record]) -> dict[Slot, Holder]:
