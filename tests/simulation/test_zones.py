@@ -66,6 +66,18 @@ def test_stages_far_from_the_other_zone_send_it_one_copy():
         assert sorted(get_zone(machine.disk.host) for machine in list_holders(cluster, stage)) == ["a", "a", "b"]
 
 
+def test_window_covers_the_round_trip_to_another_zone():
+    step_counts = []
+    for is_measured in (False, True):
+        cluster = create_zoned_cluster(
+            "ab", replica_count=1, durable_copies=1, durable_zones=1, pass_seconds=0.001, latency_seconds=0.02
+        )
+        start_training(cluster).machines[0].process.detector.remote_round_trips |= {"s1r0": 0.04} if is_measured else {}
+        run_for(cluster, 3)
+        step_counts.append(cluster.commit_records[1].step)
+    assert step_counts[1] > 1.8 * step_counts[0]
+
+
 def test_slow_stage_gets_only_standbys_of_its_zone():
     cluster = start_job("aabb", replica_count=2, durable_zones=1, has_standbys=True)
     run_for(cluster, 5)

@@ -1,10 +1,15 @@
 """The division of the stages among zones, and the spread of copies."""
 
+import time
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from kinetic.network.echo import EchoReply, EchoService
+from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.zones import Spread, add_zone, divide_stages, get_zone
+from tests.simulation.scenario import DEFAULT_PLAN
 
 
 def list_spares(**worker_counts):
@@ -66,3 +71,14 @@ def test_division_covers_each_stage_once_whatever_the_order_of_the_workers():
         division = divide_stages(costs, workers)
         assert sorted(stage for stages in division.values() for stage in stages) == list(range(len(costs)))
         assert division == divide_stages(costs, random.sample(workers, len(workers)))
+
+
+@pytest.mark.parametrize(("peer_zone", "is_slow"), [("a", True), ("b", False)])
+def test_only_late_echoes_from_its_own_zone_make_a_worker_slow(peer_zone, is_slow):
+    detector, network = LagDetector(DEFAULT_PLAN), SimpleNamespace(interceptors={}, list_peer_links=dict)
+    EchoService(network, detector, lambda: 0.0, "a")
+    for index in range(4):
+        reply = EchoReply(time.monotonic() - 0.04, 0.0001, peer_zone)
+        network.interceptors[EchoReply](SimpleNamespace(probe_address=f"peer{index}"), reply)
+    assert detector.is_slow == is_slow
+    assert len(detector.remote_round_trips) == (0 if is_slow else 4)

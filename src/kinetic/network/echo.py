@@ -17,14 +17,17 @@ class EchoRequest(Struct, array_like=True, tag=True, gc=False):
 class EchoReply(Struct, array_like=True, tag=True, gc=False):
     sent_at: float
     usual_seconds: float  # the replier's `LagDetector.round_trip_seconds`
+    zone: str
 
 
 class EchoService:
     """Asks one peer after another: one at each tick, and the next at once while the detector suspects this process."""
 
-    def __init__(self, network: Network, detector: LagDetector, get_stall_seconds: Callable[[], float]) -> None:
+    def __init__(
+        self, network: Network, detector: LagDetector, get_stall_seconds: Callable[[], float], zone: str
+    ) -> None:
         self._network, self._detector, self._get_stall_seconds = network, detector, get_stall_seconds
-        self._address = ""  # of the peer that was asked last
+        self._address, self._zone = "", zone  # the former of the peer that was asked last
         network.interceptors |= {EchoRequest: self._send_reply, EchoReply: self._handle_reply}
 
     def send_request(self) -> None:
@@ -37,9 +40,12 @@ class EchoService:
         return time.monotonic() - stall_seconds
 
     def _send_reply(self, link: SocketLink, message: EchoRequest) -> None:
-        link.send_uncounted(EchoReply(message.sent_at, self._detector.round_trip_seconds))
+        link.send_uncounted(EchoReply(message.sent_at, self._detector.round_trip_seconds, self._zone))
 
     def _handle_reply(self, link: SocketLink, message: EchoReply) -> None:
         seconds = self._read_clock() - message.sent_at
-        if self._detector.record_round_trip(time.monotonic(), link.probe_address, seconds, message.usual_seconds):
+        if message.zone != self._zone:
+            round_trips = self._detector.remote_round_trips
+            round_trips[link.probe_address] = min(round_trips.get(link.probe_address, seconds), seconds)
+        elif self._detector.record_round_trip(time.monotonic(), link.probe_address, seconds, message.usual_seconds):
             self.send_request()

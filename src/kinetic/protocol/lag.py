@@ -104,6 +104,9 @@ class LagDetector:
         self._stalls, self._passes = _DelayTest(), _DelayTest()
         self._pass_seconds = 0.0  # the usual time of the recent passes
         self._round_trips: deque[float] = deque(maxlen=2 * _ROUND_TRIP_COUNT)
+        self.remote_round_trips: dict[
+            str, float
+        ] = {}  # the shortest to each peer in another zone; they are no evidence
         self._has_slow_links = False
         self._contrary_peers: list[str] = []  # of the latest round trips, which contradict `_has_slow_links`
         self._changed_at = -math.inf

@@ -27,6 +27,7 @@ from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, StageState
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.standby.group import NodeGroup
+from kinetic.protocol.zones import get_zone
 from kinetic.storage.disk import Disk
 from kinetic.storage.record_repair import RecordRepair
 from kinetic.storage.snapshot import Snapshot
@@ -63,7 +64,7 @@ class Driver(ServiceHost):
         self.record_repair = RecordRepair(job.plan, store, self.network, disk)
         self._meter, self.detector = LoadMeter(), LagDetector(job.plan)
         self._stall_meter, self._watched_until = StallMeter(self.detector), math.inf
-        self._echoes = EchoService(self.network, self.detector, self._measure_stall)
+        self._echoes = EchoService(self.network, self.detector, self._measure_stall, get_zone(disk.host))
         self._ticked_at = self._recovered_at = time.monotonic()
         self._sampled_at = time.monotonic()
         self.pass_thread = JobThread(PASS_QUEUE, self._meter, activity, self._deliver_event, self._handle_error)

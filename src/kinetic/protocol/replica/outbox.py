@@ -9,6 +9,7 @@ The *window* limits the steps whose batches wait here or in an inbox. It is open
 import heapq
 import itertools
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -23,6 +24,7 @@ from kinetic.protocol.routing import Routing
 
 _LINK_COUNT = 2  # that stay open without batches, so that a failed receiver has a substitute at once
 _STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE = 3, 8  # the most that stay open to idle standbys
+_RATE_TICK_COUNT, _TRANSIT_STEPS_MAX = 8, 64
 _IDLE_TIMEOUTS = 8  # any other link is closed after this many failure timeouts without a batch
 
 
@@ -77,6 +79,8 @@ class Outbox:
         self._accepted_step = 0  # the newest of any batch that has left a receiver's inbox
         self._disconnected_at: float | None = context.host.now
         self._is_window_open = self.has_lag_downstream = True
+        self._window_steps = self._plan.window_steps  # plus the steps on their way to another zone and back
+        self._accepted_steps: deque[tuple[float, int]] = deque(maxlen=_RATE_TICK_COUNT)  # with the time of each tick
         self._silent_ticks = 0  # since the last message of any receiver
         self._is_stalled = False
 
@@ -96,15 +100,15 @@ class Outbox:
 
     def admits_step(self, step: int) -> bool:
         """Return whether the window has space for a batch of `step`."""
-        oldest_step = step - self._plan.window_steps
+        oldest_step = step - self._window_steps
         if self._is_window_open or oldest_step < self._accepted_step:
             return True
         sent_steps = (other for receiver in self._receivers.values() for other in receiver.unaccepted.values())
-        return self.get_backlog_steps(step) < self._plan.window_steps and oldest_step < min(sent_steps, default=step)
+        return self.get_backlog_steps(step) < self._window_steps and oldest_step < min(sent_steps, default=step)
 
     def admits_overlap(self, step: int) -> bool:
         """A sender that has had no recent batch does not know whether the other senders' windows are full."""
-        return self._is_window_open or step - self._accepted_step <= self._plan.window_steps + self._plan.round_steps
+        return self._is_window_open or step - self._accepted_step <= self._window_steps + self._plan.round_steps
 
     def set_members(self, rank: int, addresses: list[str], standby_addresses: list[str]) -> None:
         start = rank % max(1, len(addresses))
@@ -125,6 +129,7 @@ class Outbox:
             self._update_lag()
         self._close_deposed_links()
         self._open_links()
+        self._update_window()
         now = self._context.host.now
         for receiver in list(self._receivers.values()):
             if receiver.attempts:
@@ -151,6 +156,15 @@ class Outbox:
         require_equal(
             "sent tickets", sorted(item.ticket for item in attempts), sorted(item.ticket for item in expected)
         )
+
+    def _update_window(self) -> None:
+        """Batches in transit are no waiting work. With a fixed window, 40 ms would allow only 75 steps a second."""
+        host, samples = self._context.host, self._accepted_steps
+        samples.append((host.now, self._accepted_step))
+        step_rate = (samples[-1][1] - samples[0][1]) / max(samples[-1][0] - samples[0][0], self._plan.tick_seconds)
+        addresses = self._routing.addresses if self._routing and host.detector.remote_round_trips else ()
+        seconds = max((host.detector.remote_round_trips.get(address, 0.0) for address in addresses), default=0.0)
+        self._window_steps = self._plan.window_steps + min(_TRANSIT_STEPS_MAX, round(seconds * step_rate))
 
     def _open_links(self) -> None:
         """Dial the first receivers of the ring, and one more for each that has failed or is not ready."""
@@ -266,7 +280,7 @@ class Outbox:
         return attempt
 
     def _dispatch_attempts(self) -> None:
-        queue, routing, window_steps = self._queue, self._routing, self._plan.window_steps
+        queue, routing, window_steps = self._queue, self._routing, self._window_steps
         while routing and self.is_connected and skip_dropped(queue):
             attempt = queue[0][2]
             address, share = routing.select_replica(attempt.batch)
