@@ -23,6 +23,7 @@ _STEP_RATE_SHARE = 2 / 3  # of the smallest step's steps a second, which a large
 _STEP_COUNT_MIN = 1000
 _OUTAGE_SECONDS = 90.0
 _SAFE_LEAD_FRACTION, _LEAD_FRACTION_MAX = 1 / 16, 1 / 4  # of the job's steps; see `Plan.get_staleness_limit`
+_MOVE_GAIN_RATIO = 1.08  # below which the balancer moves no worker
 _HEADROOM = 1.25  # on the limits, since the rate is an estimate
 _MEBIBYTE = 1 << 20
 
@@ -179,7 +180,20 @@ def _replace_step_size(job: Job, microbatches_per_step: int) -> Job:
 
 
 def _divide_workers(job: Job, model: StepModel, worker_count: int) -> list[int]:
-    return [job.plan.replica_count] * job.plan.stage_count
+    """Return each stage's replicas once a cluster's balancer has moved the workers to the slowest stages."""
+    plan, equal_counts = job.plan, [job.plan.replica_count] * job.plan.stage_count
+    if not plan.is_elastic:
+        return equal_counts
+    counts = best_counts = [1] * plan.stage_count
+    seconds = [model.predict_stage(stage, 1).seconds for stage in range(plan.stage_count)]
+    best_seconds = max(seconds)
+    for _ in range(worker_count - plan.stage_count):
+        if counts[stage := seconds.index(max(seconds))] >= plan.replica_count_max:
+            break
+        counts = [count + (index == stage) for index, count in enumerate(counts)]
+        seconds[stage] = model.predict_stage(stage, counts[stage]).seconds
+        best_seconds, best_counts = min((best_seconds, best_counts), (max(seconds), counts))
+    return best_counts if _MOVE_GAIN_RATIO * best_seconds < model.predict_step(equal_counts).seconds else equal_counts
 
 
 class _Limits(NamedTuple):
