@@ -184,16 +184,17 @@ def _divide_workers(job: Job, model: StepModel, worker_count: int) -> list[int]:
     plan, equal_counts = job.plan, [job.plan.replica_count] * job.plan.stage_count
     if not plan.is_elastic:
         return equal_counts
-    counts = best_counts = [1] * plan.stage_count
+    counts, best_counts = [1] * plan.stage_count, equal_counts
     seconds = [model.predict_stage(stage, 1).seconds for stage in range(plan.stage_count)]
-    best_seconds = max(seconds)
+    best_seconds = model.predict_step(equal_counts).seconds / _MOVE_GAIN_RATIO
     for _ in range(worker_count - plan.stage_count):
         if counts[stage := seconds.index(max(seconds))] >= plan.replica_count_max:
             break
         counts = [count + (index == stage) for index, count in enumerate(counts)]
         seconds[stage] = model.predict_stage(stage, counts[stage]).seconds
-        best_seconds, best_counts = min((best_seconds, best_counts), (max(seconds), counts))
-    return best_counts if _MOVE_GAIN_RATIO * best_seconds < model.predict_step(equal_counts).seconds else equal_counts
+        if sum(counts) >= sum(equal_counts) and max(seconds) < best_seconds:  # No replica becomes a spare.
+            best_seconds, best_counts = max(seconds), counts
+    return best_counts
 
 
 class _Limits(NamedTuple):
