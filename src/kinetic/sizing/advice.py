@@ -104,7 +104,7 @@ def plan_job(
         training = resolve_optimizer(sized.config.model, sized.config.training, config.data.microbatch_frames)
         if (key := (sized.plan.batch_microbatches, training.optimizer)) not in costs:
             costs[key] = measure_stages(sized, process_count)
-        model = StepModel(sized.plan, costs[key], handling_seconds, assumptions)
+        model = StepModel(sized, costs[key], handling_seconds, assumptions)
         counts = _divide_workers(sized, model, worker_count) if machine_count > 1 else [replica_count] * len(costs[key])
         candidates.append(_Candidate(sized, costs[key], model, counts, model.predict_step(counts)))
     chosen = [item for item in candidates if _STEP_RATE_SHARE * item.bound.seconds <= candidates[0].bound.seconds][-1]

@@ -26,6 +26,9 @@ from kinetic.worker.launcher import launch_local_run
 
 _SAMPLE_BATCH_COUNT = 4  # Batches of clips differ in size.
 _STAGE_SECONDS, _ENGINE_SECONDS = 0.5, 2.0
+_IDLE_SECONDS = (
+    0.002  # A pass that follows a wait finds cold caches, and on a virtual machine takes up to twice as long.
+)
 _SAVED_BYTES_MAX = 16 << 20  # of the passes that await their gradient, which have left the cache as in a run
 _FINAL_PROGRESS = 0.9999  # The learning rate is then near zero, so the repeated batches keep their gradients.
 BATCH_MESSAGE_COUNT, SUM_MESSAGE_COUNT = 4, 2  # handled by a middle stage for each batch, and for each sum or weights
@@ -108,6 +111,8 @@ def _measure_stage(
     seconds, call_counts, is_remote = dict[str, float](), Counter[str](), job.plan.replica_count > 1
 
     def time_call(name: str, function: Callable[..., T], *args: Any, **kwargs: Any) -> T:
+        if name in ("forward", "backward", "step") and (is_remote or job.plan.rule != "synthetic"):
+            time.sleep(_IDLE_SECONDS)  # Such a worker waits in every step.
         started_at = read_clock()
         result = function(*args, **kwargs)
         seconds[name] = seconds.get(name, 0.0) + read_clock() - started_at
