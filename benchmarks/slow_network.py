@@ -28,7 +28,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.multi_machine.timeline import open_run
-from benchmarks.wide_model import LAYER_COUNT
 from kinetic.api import audit_run
 from kinetic.errors import StoreUnavailableError
 from kinetic.job.run import Run
@@ -93,6 +92,8 @@ def relay_packets(descriptors: list[int], options: argparse.Namespace, byte_coun
 
 
 def list_overrides(options: argparse.Namespace) -> list[str]:
+    from benchmarks.wide_model import LAYER_COUNT  # `benchmarks.zones` needs no PyTorch
+
     return [
         "model.factory=benchmarks.wide_model:build_model",
         f"model.arguments.width={8 * int(math.sqrt(options.parameters / LAYER_COUNT) / 8)}",

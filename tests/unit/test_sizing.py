@@ -39,7 +39,10 @@ def create_plan(tmp_path, monkeypatch):
 def test_rate_without_other_costs_is_that_of_the_slowest_stages_passes(create_plan):
     costs = [COST, replace(COST, forward_seconds=0.016), COST, COST]
     expected = create_plan(4, "training.microbatches_per_step=8", costs=costs).expected
-    assert expected.microbatches_per_second == pytest.approx(50, rel=0.1) and expected.limit == "processor of stage 1"
+    assert (
+        expected.microbatches_per_second == pytest.approx(50 / 1.15, rel=0.02)
+        and expected.limit == "processor of stage 1"
+    )
 
 
 def test_costly_stage_gets_more_of_a_clusters_workers(create_plan):
@@ -60,7 +63,7 @@ def test_slow_links_limit_the_rate(create_plan, changes, limit):
 
 def test_backprop_waits_for_the_whole_chain(create_plan):
     expected = create_plan(4, "training.microbatches_per_step=1", "training.rule=backprop").expected
-    assert expected.steps_per_second == pytest.approx(25, rel=0.1) and expected.limit == "round trip"
+    assert expected.steps_per_second == pytest.approx(25 / 1.15, rel=0.02) and expected.limit == "round trip"
 
 
 def test_step_grows_while_that_costs_few_steps_a_second(create_plan):

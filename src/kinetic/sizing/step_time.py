@@ -23,6 +23,9 @@ from kinetic.sizing.measurement import SUM_MESSAGE_COUNT, StageCost
 
 _LATE_PERIOD_STEPS = 4  # between a follower's feedback sums
 _SCATTER_ROUND_TRIPS = 3
+_WAIT_FACTOR = (
+    1.15  # The times of passes vary, so even the slowest stage waits for its neighbours (journal/planning.md).
+)
 _COMMIT_SECONDS_PER_BYTE, _COMMIT_SHARE_MAX = 1e-8, 0.25  # of the leader's core (journal/pytorch-cost.md)
 
 
@@ -75,7 +78,7 @@ class StepModel:
         seconds += self._get_batch_seconds(self._costs[-1])
         if plan.rule == "backprop":  # The batches of one step follow each other, and then every stage steps.
             seconds += max((plan.get_share(count) - 1) * self._get_batch_seconds(cost) for cost, count in pairs)
-            seconds += self._reduce_sums(0, replica_counts[0]).latency_seconds
+            seconds = _WAIT_FACTOR * (seconds + self._reduce_sums(0, replica_counts[0]).latency_seconds)
         else:
             seconds = max(seconds / plan.max_staleness_steps, self._get_wire_seconds(0, 2) / plan.window_steps)
         bounds = [self.predict_stage(stage, count) for stage, count in enumerate(replica_counts)]
@@ -86,7 +89,9 @@ class StepModel:
         batch_seconds, share = self._get_batch_seconds(cost), plan.get_share(replica_count)
         processor_seconds = self._commit_factor * (reduction.leader_seconds + share * batch_seconds)
         for leader_share in range(share if replica_count > 1 else 0):
-            follower_share = math.ceil((plan.batches_per_step - leader_share) / (replica_count - 1))
+            mean_share = (plan.batches_per_step - leader_share) / (replica_count - 1)
+            # With overlap, the followers partly take turns at the longer shares.
+            follower_share = (math.ceil(mean_share) + mean_share) / 2 if plan.has_overlap else math.ceil(mean_share)
             leader_seconds = self._commit_factor * (reduction.leader_seconds + leader_share * batch_seconds)
             follower_seconds = reduction.follower_seconds + follower_share * batch_seconds
             processor_seconds = min(processor_seconds, max(leader_seconds, follower_seconds))
@@ -95,7 +100,7 @@ class StepModel:
         if plan.rule == "synthetic":  # Its backward passes fill the wait for the weights.
             batch_seconds = cost.forward_seconds + self._get_message_seconds(cost.output_bytes)
         return max(
-            Bound(processor_seconds, "processor", stage),
+            Bound(_WAIT_FACTOR * processor_seconds, "processor", stage),
             Bound(self._get_wire_seconds(link_bytes, 0), "bandwidth", stage),
             Bound((reduction.latency_seconds + share * batch_seconds) / (1 + plan.has_overlap), "reduction", stage),
         )
