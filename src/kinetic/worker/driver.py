@@ -301,6 +301,8 @@ class Driver(ServiceHost):
                 has_run_pass = True
                 if seconds > _LONG_PASS_SECONDS:
                     break
+                if self._passes and self._plan.replica_count == 1:  # The next turn delivers the encoded sum.
+                    continue
             elif self._steps:
                 continue
             # The next pass is chosen after the poll, which may bring new weights.

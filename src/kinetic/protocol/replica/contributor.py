@@ -26,6 +26,7 @@ from kinetic.protocol.stage.election import compute_silence_timeout
 from kinetic.protocol.subscription import Subscription, count_bytes
 
 _LATE_PERIOD_STEPS_MAX = 4
+_LONG_CHAIN_STAGES = 8  # from which that period adds little to the delay, so that a sole replica uses it too
 _PROMPT_UPDATES_MAX = 3  # pending updates, from which an incomplete share waits longer
 _GAP_TIMEOUTS_MAX = 16  # bounds that wait, in failure timeouts
 _ACCEPTED_UPDATES_MAX = 5  # that stay pending, so that a handover need not repeat their passes
@@ -53,7 +54,7 @@ class Contributor:
         self._pass_counts: Counter[int] = Counter()  # by step, of the passes that can add to the update
         self._is_taking = self._is_update_due = self._is_stalled = False
         self._synced_step, self._has_new_update = -1, False
-        # Late sums feed filters that are slower than their delay, so they cross the network only every few steps.
+        # Late sums feed filters that are slower than their delay, so they are sent only every few steps.
         self._late_period_steps = min(_LATE_PERIOD_STEPS_MAX, math.isqrt(2 * (self._plan.stage_count - context.stage)))
         self._subscription: Subscription | None = None
         self._retired: dict[Subscription, str] = {}  # with their former parents, until no sum is pending on them
@@ -165,7 +166,8 @@ class Contributor:
             return
         weights = self.version.message if self.version else None
         is_urgent = is_idle and (self._is_stalled or bool(weights and weights.needs_feedback))
-        is_deferred = self._is_remote() and weights is not None and weights.is_trusted
+        is_long_chain = self._plan.replica_count == 1 and self._plan.stage_count >= _LONG_CHAIN_STAGES
+        is_deferred = (is_long_chain or self._is_remote()) and weights is not None and weights.is_trusted
         due_count = self._share * (self._late_period_steps if is_deferred else 1)
         is_feedback_due = is_urgent or len(feedback) >= due_count
         # The leader refuses an interim gradient after the true one, so interim sums go first.
