@@ -198,5 +198,14 @@ def test_one_slow_replica_of_many_gets_no_standby_from_another_stage():
 def test_standbys_are_in_other_failure_domains_than_their_stage():
     cluster = start_chain(6, host_count=3)  # The preferred stage of each process is on its own machine.
     for stage in range(5):
-        own, standby = cluster.machines[stage].process.hosts
-        assert cluster.machines[standby.stage].disk.host != own.process.disk.host
+        own, *standbys = cluster.machines[stage].process.hosts
+        assert [cluster.machines[item.stage].disk.host != own.process.disk.host for item in standbys] == [True, True]
+
+
+def test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch():
+    cluster = start_chain(8)
+    goodput = measure_goodput(cluster, 3)
+    scale_slowdown(cluster, 2, 6)
+    run_for(cluster, 3)
+    assert [host.node.batch_share > 0 for host in list_active_standbys(cluster)] == [True] * 3
+    assert measure_goodput(cluster, 5) > 0.84 * goodput  # 0.82 with one host

@@ -34,7 +34,7 @@ def test_every_replica_has_a_standby_and_each_stage_spreads_them(stage_count, re
     ("state_gib", "slot", "expected"),
     [
         (0.001, Slot(7, 0), (7, True)),
-        (0.001, Slot(1, 0), (1, True)),
+        (0.001, Slot(1, 0), (2, True)),
         (0.001, None, (8, True)),
         (1, Slot(7, 0), (2, True)),
         (3, Slot(7, 0), (1, False)),

@@ -76,7 +76,6 @@ class Replica:
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_saved_batch = False
         self._added_at = context.host.now  # the end of the last pass that added to the update
         self._reconnect_deadline = -math.inf
-        self._serves_whole_stage = False  # as a standby
         self.time_share = 1.0  # see `ReplicaReport`
         self.blocked_at = math.inf  # since when other work occupies the pass thread, which makes the replica overdue
         self._had_lag_downstream, self._lag_change_quota = False, 0
@@ -130,8 +129,6 @@ class Replica:
         self._saved_updates, self._saved_feedback = saved_updates, decode_ids(message.saved_feedback)
         address, addresses = self._context.member.address, message.routing.addresses
         self._is_listed = address in addresses
-        has_all_batches = message.routing.get_count(address) == message.routing.ends[-1]
-        self._serves_whole_stage = has_all_batches and self._context.member.is_standby
         self._has_started |= self._context.member.is_standby and message.saved_step > 0
         self._contributor.handle_sync(message, leader_address, needs_weights=self._is_listed or bool(self._attempts))
         rank = addresses.index(address) if self._is_listed else zlib.crc32(address.encode())
@@ -175,11 +172,12 @@ class Replica:
     def start_work(self) -> None:
         """Send the sums that are due and start the next pass, unless one is running."""
         contributor, version = self._contributor, self._contributor.version
-        self.history.limit_bytes(self._buffer.free_bytes, self._buffer.free_memory_bytes)
-        self._buffer.history_bytes = self.history.byte_count if self.history.is_leading() else 0
-        while (oldest := self.inbox.get_oldest()) and oldest.batch < self._common_cut:  # every stage has saved it
-            self.inbox.pop_attempt(oldest)
-            self.inbox.report_complete(oldest)
+        if self._plan.rule == "backprop":
+            self.history.limit_bytes(self._buffer.free_bytes, self._buffer.free_memory_bytes)
+            self._buffer.history_bytes = self.history.byte_count if self.history.is_leading() else 0
+            while (oldest := self.inbox.get_oldest()) and oldest.batch < self._common_cut:  # every stage has saved it
+                self.inbox.pop_attempt(oldest)
+                self.inbox.report_complete(oldest)
         if self._meter.is_running or not (self._has_started or (version and self._start_chain(version))):
             return
         attempt = self._select_forward(version) if version else None
@@ -321,10 +319,10 @@ class Replica:
     def _is_shedding(self) -> bool:
         """A lagging stage skips its synthetic passes and steps from late gradients, provided that those arrive.
 
-        So does a standby that runs a whole stage in a shared process, which would otherwise slow the whole chain.
+        So does the standby of a sole replica in a shared process, which would otherwise slow the whole chain.
         """
         is_lagging = self.is_slow and self._sync is not None and self._sync.may_shed
-        is_lagging |= self.time_share < 1 and self._plan.replica_count == 1 and self._serves_whole_stage
+        is_lagging |= self.time_share < 1 and self._context.replica_count == 1 and self._context.member.is_standby
         can_shed = self._plan.allows_shedding and self._has_predictor
         return is_lagging and can_shed and not self._outbox.has_lag_downstream
 

@@ -9,6 +9,7 @@ from kinetic.protocol.records import CommitRecord
 
 _STANDBY_COUNT_MAX = 64  # of one process
 _LARGE_STAGE_REPLICAS = 8  # from which one standby a process is enough to spread a stage's work
+_SHORT_CHAIN_STAGES = 4  # up to which a second standby would be of the previous stage, whose replays fill the window
 
 
 class Placement(NamedTuple):
@@ -23,7 +24,9 @@ def place_standbys(plan: Plan, stage: int, slot: int, zone_stages: range = range
     """
     chain = zone_stages if stage in zone_stages and len(zone_stages) > 1 else range(plan.stage_count)
     other_count, replica_count = len(chain) - 1, plan.replica_count
-    count = 2 if 1 < replica_count < _LARGE_STAGE_REPLICAS else 1
+    count = (
+        2 if replica_count < _LARGE_STAGE_REPLICAS and (replica_count > 1 or len(chain) > _SHORT_CHAIN_STAGES) else 1
+    )
     offsets = (1 + (len(chain) // 2 - 1 + slot * count + index) % other_count for index in range(other_count))
     stages = [chain[(stage - chain.start + offset) % len(chain)] for offset in offsets]
     if stage == plan.stage_count - 1:

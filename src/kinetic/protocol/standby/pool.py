@@ -24,7 +24,8 @@ _BOTTLENECK_PASS_SHARE = 0.4  # of the time; a stage whose passes take less wait
 _BOTTLENECK_STEPS = 4  # that a bottleneck must last, and at least a failure timeout, since a few passes may be noise
 _TRIAL_TIMEOUTS = 32  # after this long without a pass, its replicas get the batches again, so that they are measured
 _RETIRED_PER_STANDBY = 2  # further slow replicas keep their batches
-_SPREAD_FACTOR = 2  # with several replicas, this many hosts share the work of one, so that each loses less time
+_SPREAD_FACTOR = 2  # this many times the missing time is taken, so that each host loses less
+_ALTERNATING_COUNT = 3  # the hosts that take turns with the steps of a sole replica, if each step is one batch
 
 
 class StandbyPool:
@@ -142,7 +143,7 @@ class StandbyPool:
         return [item for item in active + idle if self._is_healthy(item)]
 
     def _select_standbys(self, impaired: list[Follower], absent_count: int) -> list[Follower]:
-        """Take the best ones until they offer the missing time, or a step has too few batches for more."""
+        """Take the best ones until they offer the missing time, or more would get too few batches."""
         plan, replica_count = self._context.plan, self._context.replica_count
         if not (deficit := len(impaired) + absent_count + self._excess):
             return []
@@ -163,11 +164,11 @@ class StandbyPool:
             share *= _ACTIVE_PREFERENCE if is_leader or not item.is_retired else 1
             return share, item.report.member.host not in hosts
 
-        factor = _SPREAD_FACTOR if replica_count > 1 else 1
-        count_max = factor * (math.ceil(deficit) + max(0, plan.batches_per_step - replica_count))
+        count_max = _SPREAD_FACTOR * (math.ceil(deficit) + max(0, plan.batches_per_step - replica_count))
+        count_max = max(count_max, _ALTERNATING_COUNT) if replica_count == 1 else count_max
         selected: list[Follower] = []
         for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
-            shares = (item.report.time_share for item in selected)
-            if sum(share if share == 1 else share / factor for share in shares) < deficit:  # A spare loses nothing.
+            shares = (item.report.time_share for item in selected)  # A spare loses nothing.
+            if sum(share if share == 1 else share / _SPREAD_FACTOR for share in shares) < deficit:
                 selected.append(follower)
         return selected
