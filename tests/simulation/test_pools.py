@@ -1,8 +1,11 @@
 """Elastic jobs: the real slot policy and balancer, under the whole protocol and in a fluid model of large pools."""
 
+from collections import Counter
+
 import pytest
 
 from kinetic.protocol.pool_record import POOL_KEY, decode_pool_record
+from kinetic.protocol.standby.placement import place_spare_standbys
 from kinetic.protocol.zones import add_zone, get_zone
 from kinetic.worker.spare_queue import SPARE_PREFIX
 from tests.simulation.large_pools import LargePool, replay_spot_schedule
@@ -108,6 +111,15 @@ def test_workers_stay_spares_until_they_suffice_for_every_stage():
     pool.add_machines(2)
     pool.scheduler.run_for(12)
     assert count_spares(pool) == 1 and pool.count_replicas() == [5] * 6
+
+
+def test_spares_divide_the_standbys_of_48_stages():
+    pool = LargePool(48, 2)
+    pool.add_machines(24)
+    pool.scheduler.run_for(2 * pool.plan.failure_timeout_seconds)
+    ranks = [agent._finder.standby_rank for machine, agent in pool.agents.items() if machine.stage is None]
+    placements = [place_spare_standbys(pool.plan, 0, rank=rank) for rank in ranks]
+    assert Counter(stage for stages, count in placements for stage in stages[:count]) == dict.fromkeys(range(48), 3)
 
 
 def test_records_of_dead_spares_expire_and_add_no_slots():

@@ -67,7 +67,9 @@ class Handshake:
         if hello.run_id != self._run_id:
             raise PeerError(f"the peer has run id {hello.run_id!r}, expected {self._run_id!r}")
         if hello.address and self._own_address and hello.resume_id != self._resume_id:
-            raise PeerError("one of the two workers was started before the job's last resume or recovery")
+            raise PeerError(
+                "one of the two workers is still starting, or was started before the job's last resume or recovery"
+            )
         self.is_complete = True
         self._peer_nonce, self.peer_address = hello.nonce, hello.address
         return None if self._is_dialer else self._sign_hello()

@@ -56,6 +56,11 @@ class SlotFinder:
         self._move_check_at, self._zone = math.inf, ""
         self.zone_stages = range(plan.stage_count)  # as of the last claim
 
+    @property
+    def standby_rank(self) -> tuple[int, int] | None:
+        """See `SpareQueue`. A spare that does not register knows of no other."""
+        return self.spare_queue.standby_rank if self._is_elastic else (0, 1)
+
     def is_holder(self, slot: Slot) -> bool:
         record = self._store.get_records([slot.key]).get(slot.key)
         return record is not None and _decode_holder(record).worker_id == self._worker_id

@@ -16,7 +16,7 @@ from kinetic.storage.store import Record, Store
 SPARE_PREFIX = "spares/"
 SPARE_RENEWAL_TIMEOUTS = 1.5  # A spare polls once in a failure timeout, so every second poll renews its record.
 _WATCHER_COUNT = 4
-_STANDBY_HOST_COUNT = 32  # Each of these has a link to every stage, and an entry in every commit record.
+_STANDBY_HOST_COUNT = 32  # of the spares; further ones keep no standby
 
 
 class SpareRecord(Struct, frozen=True, array_like=True):
@@ -39,7 +39,7 @@ class SpareQueue:
     def __init__(self, store: Store, plan: Plan, worker_id: str) -> None:
         self._store, self._worker_id, self._key = store, worker_id, SPARE_PREFIX + worker_id
         self._timeout_seconds = plan.failure_timeout_seconds
-        self._first_revision = self._revision = self._index = 0
+        self._first_revision = self._revision = self._index = self._spare_count = self._listing_count = 0
         self._renewal_due_at = self._listing_due_at = -math.inf
 
     @property
@@ -51,8 +51,13 @@ class SpareQueue:
         return self._index < _WATCHER_COUNT
 
     @property
-    def may_keep_standbys(self) -> bool:
-        return self._index < _STANDBY_HOST_COUNT
+    def standby_rank(self) -> tuple[int, int] | None:
+        """This spare's index among those that keep standbys, and their number. None while it should build none.
+
+        The first listing may lack spares that have started at the same time.
+        """
+        is_host = self._listing_count > 1 and self._index < _STANDBY_HOST_COUNT
+        return (self._index, min(self._spare_count, _STANDBY_HOST_COUNT)) if is_host else None
 
     def renew_record(self, now: float, host: str) -> None:
         """Register or renew this spare. Its period between listings grows with its index, which bounds their sum."""
@@ -62,9 +67,10 @@ class SpareQueue:
                 self._revision = self._store.get_records([self._key]).get(self._key, Record(b"", 0)).revision
             self._first_revision, self._revision = self._first_revision or revision, revision
             self._renewal_due_at = now + SPARE_RENEWAL_TIMEOUTS * self._timeout_seconds
-        if now >= self._listing_due_at:
+        if now >= self._listing_due_at or (self._listing_count == 1 and self._index < _STANDBY_HOST_COUNT):
             worker_ids = [*decode_spares(self._store.list_records(SPARE_PREFIX)), self._worker_id]
-            self._index = worker_ids.index(self._worker_id)
+            self._index, self._spare_count = worker_ids.index(self._worker_id), len(set(worker_ids))
+            self._listing_count += 1
             self._listing_due_at = now + self._timeout_seconds * self._index / 2
 
     def delete_record(self) -> None:

@@ -22,7 +22,12 @@ def measure_standby_bytes(job: Job, worker_count: int) -> int:
 
 
 def plan_standbys(
-    job: Job, slot: Slot | None, worker_id: str, budget_bytes: int, zone_stages: range = range(0)
+    job: Job,
+    slot: Slot | None,
+    worker_id: str,
+    budget_bytes: int,
+    zone_stages: range = range(0),
+    spare_rank: tuple[int, int] = (0, 1),
 ) -> tuple[Placement, bool]:
     """Return the worker's placement, and whether its standbys can lead. A worker without `slot` is a spare."""
     plan, model, state_bytes = job.plan, job.config.model, max(1, job.model_profile.state_bytes)
@@ -39,6 +44,6 @@ def plan_standbys(
     placement = (
         place_standbys(plan, *slot, zone_stages)
         if slot
-        else place_spare_standbys(plan, zlib.crc32(worker_id.encode()), zone_stages)
+        else place_spare_standbys(plan, zlib.crc32(worker_id.encode()), zone_stages, spare_rank)
     )
     return placement._replace(standby_count=min(count, placement.standby_count)), budget_bytes >= leader_bytes

@@ -278,9 +278,7 @@ class Worker:
             control, _ = await self._call_store(partial(read_control, self._store))
             if (exit_code := _get_exit_code(control)) is not None:
                 return exit_code
-            standby_poll_count += (
-                poll_count == standby_poll_count and not self._slot_finder.spare_queue.may_keep_standbys
-            )
+            standby_poll_count += poll_count == standby_poll_count and not self._slot_finder.standby_rank
             if poll_count == standby_poll_count and self._spec.can_train:
                 await self._start_spare_standbys(driver, member)
             await asyncio.wait([driver.error], timeout=self._plan.failure_timeout_seconds)
@@ -333,8 +331,9 @@ class Worker:
         self, driver: Driver, member: Member
     ) -> tuple[Placement, Callable[[int], tuple[Node | None, bool]]]:
         """Return the placement, and a function like `_create_node` whose failure costs only that standby."""
+        finder, budget_bytes = self._slot_finder, self._spec.standby_bytes
         placement, can_lead = plan_standbys(
-            self._job, self._slot, member.worker_id, self._spec.standby_bytes, self._slot_finder.zone_stages
+            self._job, self._slot, member.worker_id, budget_bytes, finder.zone_stages, finder.standby_rank or (0, 1)
         )
         if self._spec.stage is not None:
             placement = Placement([self._spec.stage], min(placement.standby_count, 0 if self._slot else 1))

@@ -8,6 +8,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
 
 _STANDBY_COUNT_MAX = 64  # of one process
+_SPARES_PER_STAGE = 3
 _LARGE_STAGE_REPLICAS = 8  # from which one standby a process is enough to spread a stage's work
 _SHORT_CHAIN_STAGES = 4  # up to which a second standby would be of the previous stage, whose replays fill the window
 
@@ -35,11 +36,18 @@ def place_standbys(plan: Plan, stage: int, slot: int, zone_stages: range = range
     return Placement(stages, min(count, len(stages), _STANDBY_COUNT_MAX))
 
 
-def place_spare_standbys(plan: Plan, seed: int, zone_stages: range = range(0)) -> Placement:
-    """A spare has a standby of every stage. `seed` spreads the spares whose memory is too small for that."""
-    stages = [(seed + index) % plan.stage_count for index in range(plan.stage_count)]
-    stages.sort(key=lambda stage: stage not in zone_stages)
-    return Placement(stages, min(plan.stage_count, _STANDBY_COUNT_MAX))
+def place_spare_standbys(
+    plan: Plan, seed: int, zone_stages: range = range(0), rank: tuple[int, int] = (0, 1)
+) -> Placement:
+    """A few spares have a standby of every stage, and `seed` spreads those whose memory is too small for that.
+
+    More spares divide the stages by `rank`, which is this spare's index and their number, since each link costs time.
+    """
+    count = min(plan.stage_count, math.ceil(_SPARES_PER_STAGE * plan.stage_count / rank[1]), _STANDBY_COUNT_MAX)
+    own_stages = list(zone_stages or range(plan.stage_count))
+    start = (seed if rank[1] <= _SPARES_PER_STAGE else rank[0] * count) % len(own_stages)
+    other_stages = [stage for stage in range(plan.stage_count) if stage not in own_stages]
+    return Placement(own_stages[start:] + own_stages[:start] + other_stages, count)
 
 
 def list_candidate_stages(placement: Placement) -> list[int]:
