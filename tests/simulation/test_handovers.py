@@ -58,7 +58,7 @@ def test_continual_handovers_repeat_no_pass_miss_no_cut_and_keep_saving(rule):
         cluster.request_checkpoint()
         await_checkpoint(cluster)
     run_for(cluster, 2)  # Under `delayed`, no batch follows a cut until the cut is complete.
-    assert measure_longest_gap(cluster, 1, 2) < 0.5
+    assert measure_longest_gap(cluster, 1, 2) < (0.2 if rule == "backprop" else 0.5)  # It saves at each handover.
     assert count_terms(cluster) > 40 and len(cluster.checkpoints) == 4
     assert not cluster.statistics["missed cuts"]
     assert all(record.term == 1 + record.handover_count for record in cluster.commit_records.values())

@@ -469,6 +469,8 @@ class Leader:
                 self._allocator.add_complete(follower, self._early_complete)
             if transfer and transfer.allocator:
                 self._allocator.load_state(transfer.allocator, self._host.now)
+            if self._plan.rule == "backprop":  # The first poll may have ended, and no batch is issued without a limit.
+                self._has_unsaved_completion |= self._pins.update_common_cut(self._allocator)
         if self._recomputation:
             self._host.log_event(f"recomputing the weights from step {state.step} to saved step {self.saved_step}")
         else:
