@@ -76,6 +76,7 @@ The final code is the third draft with an excess of 0.2, since marking cost time
 - **Retransmission timeouts.** Late batches had waited 200 to 600 ms for input, so we lowered `TCP_RTO_MIN_US` to 20 ms. The rate did not change, and nine in ten
   retransmissions were spurious with or without it: packets were late, not lost.
 - **Ranking hosts by all their stalls** marked the leader and the relays, for their own traffic. They lost their batches, became quiet, and got them back.
+- **Cheaper certificates.** In memory, a handshake took 4.4 ms at each end, 3.9 with one self-signed certificate, and 3.7 with Ed25519.
 - **No batches for the leader:** 7,270 against 7,570.
 - **Shares by capacity alone, or scaled by the stall share; keeping idle links open; a 16 ms watch timer:** all within the noise of 8,000.
 
