@@ -101,6 +101,8 @@ Seeds 30195, 41801, 125106, 690190 and 701285, which had failed earlier, pass at
 | 2401580 | With explicit limits, the window closed during each trial of replicas that were still slow | The stage lags for 8 steps, and at least F / 2, after its standbys have left. |
 | 2401551 | The coordinator died after a recovery, and the others then waited for a disk of the pending roster | Workers that saw a recovery end need no check of the store. |
 | 2100088 | The simulator called `prepare_exit` outside the control thread, so an event interrupted it | Model corrected |
+| 698; 2603046 | A slow replica's feedback for one batch arrived before a deferred sum of 45 batches that also had it | Open. A batch that was taken from another replica would need a sum of its own. |
+| A gap of up to 0.66 s between saves under `backprop` with continual handovers | A new first-stage leader had no history limit until its second poll | 0.07 to 0.11 s in 8 seeds |
 | 583 | | Open. It repeats passes in a term whose steps the recovery discards anyway. |
 | 500, 502 | Each is identical to a history in which continuing would lose steps or take over another run | They stay. |
 
