@@ -94,7 +94,7 @@ def test_original_gives_its_versions_to_an_old_copy_that_has_taken_its_identity(
         shutil.copy(job.directory / "original/0/identity.json", job.directory / "copy/0")
         with stop_processes(job.get_pids(0)):
             job.start_worker("copy")
-            job.wait_for_commit_records(lambda commit_records: commit_records[0].leader.host == "copy")
+            wait_until(lambda: [worker.member.host for worker in job.run.read_workers().values()] == ["copy"])
         assert original.wait_for_exit() == 1 and "with an empty data directory" in original.read_output()
         shutil.rmtree(job.directory / "original")
         assert count_copies(job, 0, job.run.read_commit_records()[0].commit) == 1

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from kinetic.protocol.messages import Assign
 from tests.simulation.cluster import Cluster
 from tests.simulation.departures import remove_machines
 from tests.simulation.progress import run_for, run_until
@@ -85,6 +86,14 @@ def test_idle_standby_gets_no_weights_and_is_not_a_replica_in_the_commit_record(
     for stage, record in cluster.commit_records.items():
         assert record.get_members() == [record.leader] and record.term == 1
         assert {member.address for member in record.standbys} == {h.address for h in standbys if h.stage == stage}
+
+
+def test_standby_that_returns_a_batch_before_it_has_weights_is_idle_again():
+    cluster = start_chain(3, 2)
+    node = next(host.node for host in cluster.get_hosts(0) if host.node.context.member.is_standby)
+    node.replica.inbox.handle_assign(Assign([10**6], []))
+    node.replica.inbox.return_attempt(node.replica.inbox.attempts[10**6])
+    assert node.replica.is_idle
 
 
 def test_spare_takes_a_slow_stage_at_the_full_rate_and_stores_no_copy():

@@ -32,7 +32,8 @@ class Inbox(ABC):
         self._arrival_numbers = itertools.count()
 
     def __len__(self) -> int:
-        return len(self._new_queue) + len(self._replay_queue)
+        """Dropped attempts are skipped lazily, and a replica without weights never asks for the oldest."""
+        return len(skip_dropped(self._new_queue)) + len(skip_dropped(self._replay_queue))
 
     @property
     def has_replays(self) -> bool:
