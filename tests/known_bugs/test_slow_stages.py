@@ -5,7 +5,9 @@ import pytest
 from kinetic.config import load_config
 from kinetic.job.planning import create_plan
 from tests.known_bugs.support import PromiseError, check_promise
+from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
+from tests.simulation.runs import run_seed
 from tests.simulation.scenario import create_cluster
 
 
@@ -33,3 +35,30 @@ def test_earlier_stages_train_to_their_limit_before_a_stage_with_slow_links():
     run_for(cluster, 40)
     lead_steps = cluster.checkers.window.get_lead_steps(0, 1)
     check_promise(lead_steps >= 90, f"stage 0 leads by {lead_steps} steps with max_staleness_steps=100")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 600: these jobs have no standbys")
+@pytest.mark.parametrize(("rule", "needs_sole_replica"), [("synthetic", True), ("backprop", False), ("delayed", False)])
+def test_job_with_one_replica_has_standbys(rule, needs_sole_replica):
+    config = load_config(None, ["model.stages=4", "cluster.replicas=1", f"training.rule={rule}"])
+    plan = create_plan(config, 10**4, 1 << 30, None, None, needs_sole_replica=needs_sole_replica)
+    check_promise(plan.has_standbys, "plan.has_standbys is False")
+
+
+@pytest.mark.parametrize(
+    ("seed", "symptom"),
+    [
+        pytest.param(seed, symptom, marks=pytest.mark.xfail(raises=PromiseError, reason=f"bug {number}: {reason}"))
+        for number, reason, seed, symptom in [
+            (697, "noisy passes look like lag", 805207, "ahead of a stage that does not lag"),
+            (698, "a slow replica's batches run again", 2001319, "forward passes for"),
+        ]
+    ],
+)
+def test_seed_without_a_failure_passes_its_checkers(seed, symptom):
+    """The marks are not strict, since any change of the protocol's timing can hide a seed's bug."""
+    try:
+        run_seed(seed)
+    except Violation as violation:
+        check_promise(symptom not in str(violation), str(violation))
+        raise

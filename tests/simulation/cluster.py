@@ -7,7 +7,7 @@ import msgspec
 
 from kinetic.protocol import restore
 from kinetic.protocol.ledger import decode_ids
-from kinetic.protocol.messages import Assign, Backward, Contribution, Forward, Kind, Refusal, Report, Sync
+from kinetic.protocol.messages import Assign, Backward, Contribution, Forward, Report, Sync
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
     CONTROL_KEY,
@@ -19,7 +19,7 @@ from kinetic.protocol.roster import ROSTER_KEY
 from kinetic.protocol.version_format import decode_version
 from tests.simulation.checkers import Checkers
 from tests.simulation.environment import Disk, Scheduler, Store
-from tests.simulation.model import Blob, Registry, create_mask
+from tests.simulation.model import Blob, Registry
 from tests.simulation.network import Network
 from tests.simulation.process import Process
 from tests.simulation.recovery import RosterChecker
@@ -70,7 +70,6 @@ class Cluster:
         self.overdue_addresses = set()  # of the replicas whose batches a leader has ever had run elsewhere
         self.reroutable_count = 0  # the sum of the incomplete batches at the times when a replica became overdue
         self._overdue_by_stage, self._stalled_by_stage = {}, {}
-        self._cancelled_batches = Counter()  # by stage, a mask of those that a stalled replica had to give up
         self.standby_pass_counts = Counter()  # by stage
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, random, scenario.latency_seconds, self.plan.failure_timeout_seconds)
@@ -180,9 +179,7 @@ class Cluster:
         if type(message) is Sync:
             self.checkers.durability.check_sync(end.stage, message)
             self._record_overdue_replicas(end.stage, set(message.routing.overdue))
-            self._record_stalled_replicas(end.stage, message.routing)
-        elif type(message) is Refusal and message.kind == Kind.FEEDBACK:
-            self._record_refusal(end.stage, create_mask(message.batches))
+            self._record_stalled_replicas(end.stage, set(message.routing.stalled))
         elif type(message) is Report:
             self.checkers.window.check_report(end.stage, message.replica)
         elif type(message) in (Assign, Forward):
@@ -201,22 +198,13 @@ class Cluster:
         self._overdue_by_stage[stage] = addresses
         self.overdue_addresses |= addresses
 
-    def _record_stalled_replicas(self, stage, routing):
+    def _record_stalled_replicas(self, stage, addresses):
         """Only the batches that the stage has not accepted may run again. Any slowed replica may stall."""
-        if (addresses := set(routing.stalled)) - self._stalled_by_stage.get(stage, set()):
-            hosts = [host for host in self.get_hosts(stage) if host.address in addresses]
-            held = create_mask(batch for host in hosts for batch in +host.model.stashed_batches)
-            self._cancelled_batches[stage] |= held & ~create_mask(decode_ids(routing.accepted))
+        if addresses - self._stalled_by_stage.get(stage, set()):
             step_count = self.plan.max_staleness_steps if self.plan.rule == "delayed" else 2
             self.reroutable_count += min(step_count * self.plan.batches_per_step, self.checkers.issued_count)
         self._stalled_by_stage[stage] = addresses
         self.overdue_addresses |= addresses - {machine.address for machine in self.machines if machine.slowdown > 1}
-
-    def _record_refusal(self, stage, batches):
-        """Both attempts of a cancelled batch may compute its feedback. That costs one sum, with its other batches."""
-        if cancelled := batches & self._cancelled_batches[stage]:
-            self._cancelled_batches[stage] &= ~cancelled
-            self.reroutable_count += (batches & ~cancelled).bit_count()
 
     def _observe_receipt(self, end, message):
         if names := _COUNTED_BLOBS.get(type(message)):

@@ -414,3 +414,15 @@ def test_restored_job_in_which_a_stage_has_not_started(history):
     report = history.run_audit(is_restored=True)
     assert report.violations == [] and not report.is_verified
     assert history.run_audit().violations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 505: the audit trusts any transferred_term")
+def test_leader_that_labels_its_own_steps_with_an_earlier_term(history):
+    """Only the first commit of a term can hold steps that the previous leader has made."""
+    for block in history.blocks[0][4:]:
+        block.transferred_term, block.before = 1, replace(block.before, weights_term=1)
+        block.records[0].tags = [
+            TAG.pack(1, TAG.unpack_from(tags)[1]) + tags[TAG.size :] for tags in block.records[0].tags
+        ]
+    history.change_commit_record_state(0, weights_term=1)
+    assert_violation(history, "P1", 0, "term")

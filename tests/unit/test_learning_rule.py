@@ -56,10 +56,10 @@ def test_a_head_that_disagrees_leaves_the_late_gradient_at_a_rate_that_suits_its
 @pytest.mark.parametrize(
     ("is_trusted", "delay_steps", "expected"), [(False, 3, False), (False, 100, False), (True, 3, True)]
 )
-def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_steps, expected):
-    rule = run_rule([0.1, 0.05, 0.8], delay_steps, step_count=300, is_trusted=is_trusted, is_held=True)[
-        0
-    ]  # cosine 0.14
+@pytest.mark.parametrize("is_held", [False, True])
+def test_pretrained_weights_use_no_weak_head_at_any_delay(is_trusted, delay_steps, expected, is_held):
+    true = [0.1, 0.05, 0.8]  # a cosine of 0.14
+    rule = run_rule(true, delay_steps, step_count=300, is_trusted=is_trusted, is_held=is_held)[0]
     assert rule.is_head_useful == expected
 
 

@@ -89,10 +89,13 @@ def test_gradients_of_rank_one_and_any_scale_give_finite_results(scale):
     assert np.isfinite(values).all() and np.abs(values).max() <= 4 * scale
 
 
-@pytest.mark.parametrize(("period_steps", "is_attenuated"), [(math.inf, False), (14, True), (200, True)])
-def test_oscillating_gradient_is_attenuated_but_a_persistent_one_is_not(period_steps, is_attenuated):
+@pytest.mark.parametrize(
+    ("period_steps", "step_count", "is_attenuated"),
+    [(math.inf, 300, False), (math.inf, 990, False), (14, 300, True), (14, 990, True), (200, 990, True)],
+)
+def test_oscillating_gradient_is_attenuated_but_a_persistent_one_is_not(period_steps, step_count, is_attenuated):
     (whitener, _, values), generator = create_whitener((40, 30)), np.random.default_rng(0)
-    for step in range(990):
+    for step in range(step_count):
         values[:] = 3 * (-1) ** (2 * step // period_steps) + generator.standard_normal(len(values))
         whitener.start_step()
         whitener.whiten_gradient([True], is_squared=False)

@@ -1,0 +1,115 @@
+"""Open bugs of the store's recovery, on the simulator. All times are simulated."""
+
+import pytest
+
+from tests.known_bugs.support import PromiseError, check_promise
+from tests.simulation.copies import destroy_disks
+from tests.simulation.departures import remove_machines
+from tests.simulation.faults import Faults
+from tests.simulation.model import Violation
+from tests.simulation.progress import run_for
+from tests.simulation.runs import finish_job, start_training
+from tests.simulation.scenario import create_cluster
+from tests.simulation.test_rollbacks import restore_memory_snapshot, start_machines
+from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
+
+
+def start_stage(replica_count, **changes):
+    settings = {"stage_count": 1, "replica_count": replica_count, "microbatch_count": 10**5}
+    run_for(cluster := start_training(create_cluster(**settings | changes)), 1)
+    return cluster
+
+
+def check_saved_steps_survive(cluster, late_machines):
+    try:
+        cluster.scheduler.run_for(20)
+        start_machines(cluster, late_machines)
+        cluster.scheduler.run_for(10)
+    except Violation as violation:
+        check_promise(not str(violation).startswith("P1"), str(violation))
+        raise
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 501: the store and one volume go back together")
+@pytest.mark.parametrize("has_memory", [False, True])
+def test_late_holder_keeps_its_steps_after_snapshots_of_the_store_and_the_other_holder(has_memory):
+    cluster = start_stage(3)
+    restored, late = list_holders(cluster, 0)
+    records, files, state = dict(cluster.store.records), dict(restored.disk.files), restored.disk.state
+    stop_machines(cluster, [machine for machine in cluster.machines if machine not in (restored, late)])
+    run_for(cluster, 2)
+    stop_machines(cluster, [restored, late])
+    restored.disk.files, restored.disk.state = files, state
+    if has_memory:
+        restore_memory_snapshot(cluster, records)
+    else:
+        cluster.store.replace_server(records)
+    start_machines(cluster, [machine for machine in cluster.machines if machine is not late])
+    check_saved_steps_survive(cluster, [late])
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 501: paused workers vouch for a memory snapshot")
+def test_late_holders_keep_their_steps_after_a_memory_snapshot_of_the_store_under_paused_workers():
+    cluster = start_stage(4)
+    idle_machine = next(machine for machine in cluster.machines if machine not in list_holders(cluster, 0))
+    paused_machines, records = [cluster.get_leader(0), idle_machine], dict(cluster.store.records)
+    for machine in paused_machines:
+        machine.process.pause_for(5)
+    cluster.scheduler.run_for(4.5)
+    late_machines = list_holders(cluster, 0)
+    assert not any(machine in paused_machines for machine in late_machines)
+    stop_machines(cluster, late_machines)
+    restore_memory_snapshot(cluster, records)
+    check_saved_steps_survive(cluster, late_machines)
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 504: a restarted disk counts as missing")
+def test_restarted_leader_and_dead_follower_do_not_delay_a_recovery():
+    cluster = start_stage(3)
+    records, leader = dict(cluster.store.records), cluster.get_leader(0)
+    run_for(cluster, 1)
+    stop_machines(cluster, [leader, cluster.find_machine(0, is_leader=False)])
+    cluster.store.replace_server(records)
+    cluster.start_process(leader)
+    cluster.scheduler.run_for(20)
+    check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 500: a roster without a quorum admits no disk")
+def test_spares_replace_lost_disks_while_one_copy_survives():
+    cluster = start_stage(3)
+    destroy_disks(cluster, lost := [machine for machine in cluster.machines if machine is not cluster.get_leader(0)])
+    for machine in lost:
+        Faults(cluster).start_spare(0, machine.slot)
+    cluster.scheduler.run_for(1)
+    commit_id = cluster.commit_records[0].commit.id
+    cluster.scheduler.run_for(30)
+    check_promise(cluster.commit_records[0].commit.id > commit_id, cluster.commit_records[0].pause_reason)
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 510: disks that have left stay in the roster")
+def test_disks_that_have_left_delay_no_recovery_before_their_replacements_join():
+    cluster = start_stage(3, durable_copies=3)
+    remove_machines(cluster, machines := cluster.machines[:2])
+    cluster.store.replace_server({})
+    for machine in machines:
+        Faults(cluster).start_spare(0, machine.slot)
+    cluster.scheduler.run_for(30)
+    check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
+
+
+@pytest.mark.xfail(raises=PromiseError, reason="bug 583: each follower's restart repeats its unsaved batches")
+def test_recovery_after_an_outage_of_the_store_repeats_each_unsaved_batch_once():
+    """The mark is not strict, since the order of the restarts depends on the protocol's timing."""
+    for seed in range(6):
+        cluster = start_training(create_cluster(seed, stage_count=2, replica_count=4, microbatch_count=800))
+        run_for(cluster, 1)
+        cluster.store.outages.append(lambda _: True)
+        cluster.scheduler.run_for(2)
+        cluster.store.replace_server(cluster.store.records)
+        cluster.store.outages.clear()
+        plan, checkers = cluster.plan, cluster.checkers
+        unsaved_count = checkers.issued_count - checkers.complete.bit_count()
+        finish_job(cluster)
+        count_max = plan.batch_count + unsaved_count + plan.window_steps * plan.batches_per_step
+        check_promise(checkers.forward_counts[0] <= count_max, f"{checkers.forward_counts[0]} passes; max {count_max}")
