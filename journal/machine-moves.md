@@ -1,6 +1,6 @@
 # Machine moves
 
-Replaced by [lending](lending.md).
+Replaced by [lending](lending.md), and later by [elastic jobs](elastic-jobs.md).
 
 ## Problem
 

@@ -14,6 +14,7 @@ from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
 
 _COST_RATIO_MIN, _STANDARD_ERROR_COUNT = 1.2, 4  # A measured cost must differ from the recorded one by both.
+_LAST_STAGE_WEIGHTS = 2.0, 1.5  # without and with overlap
 _OPTIMIZER_RATIO = 2  # Up to this multiple of the median, an optimizer's time is noise, since one machine measures it.
 
 
@@ -53,7 +54,8 @@ class CostMeter:
         if self._plan.has_predictor(0) and (last_stage := len(records) - 1) in means and len(means) > 1:
             # Its steps wait for all its passes, whereas the other stages' backward passes fill the wait for weights.
             usual_mean = statistics.median_low(mean for stage, mean in means.items() if stage != last_stage)
-            means[last_stage] = max(means[last_stage], min(means[last_stage] + math.log(2), usual_mean))
+            weighted_mean = means[last_stage] + math.log(_LAST_STAGE_WEIGHTS[self._plan.has_overlap])
+            means[last_stage] = max(means[last_stage], min(weighted_mean, usual_mean))
         offset = statistics.median_high([mean - math.log(costs[stage]) for stage, mean in means.items()] or [-math.inf])
         self._unit_seconds = math.exp(offset)
         self._samples = {
