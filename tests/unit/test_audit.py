@@ -416,7 +416,6 @@ def test_restored_job_in_which_a_stage_has_not_started(history):
     assert history.run_audit().violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 505: the audit trusts any transferred_term")
 def test_leader_that_labels_its_own_steps_with_an_earlier_term(history):
     """Only the first commit of a term can hold steps that the previous leader has made."""
     for block in history.blocks[0][4:]:

@@ -135,6 +135,11 @@ class _StageAuditor:
         self._buffer_excesses: dict[tuple[int, int], BufferExcess] = {}  # by format version and limit
 
     def add_block(self, block: StoredBlock, format_version: int) -> None:
+        if (term := block.transferred_term) and not (
+            block.id.number == 1 and block.before.weights_term <= term < block.id.term
+        ):  # Only a term's first commit can hold steps of an earlier leader.
+            text = f"commit {block.id.term}-{block.id.number} cannot hold steps of term {term}"
+            self._findings.add_violation("P1", self._stage, text)
         self._check_state(block.parent, block.before)
         if block.id.number:
             self._parent_step = block.before.step
