@@ -24,3 +24,19 @@ def test_replacement_moves_to_the_stage_whose_machine_does_not_return(create_job
     job.start_worker(f"machine-{chosen_stage}", "--stage", chosen_stage)
     wait_until(lambda: job.run.read_commit_records()[1 - chosen_stage].leader.host == "replacement", job.describe_state)
     job.wait_for_progress()
+
+
+def test_replacement_that_starts_before_every_disk_ends_up_in_the_unserved_stage(create_job, cluster_settings):
+    settings = {"model.stages": 2, "cluster.durable_copies": 2, "cluster.failure_timeout_seconds": 0.75}
+    job = create_job(cluster_settings | THROTTLED | settings)
+    machines = [job.start_worker(f"machine-{stage}", "--stage", stage) for stage in range(2)]
+    job.wait_for_progress()
+    api.stop_run(job.location)
+    assert [machine.wait_for_exit() for machine in machines] == [0, 0]
+    api.resume_run(job.location)
+
+    replacement = job.start_worker("replacement")
+    wait_until(lambda: "the recovery waits" in replacement.read_output(), replacement.read_output)
+    job.start_worker("machine-0", "--stage", 0)
+    wait_until(lambda: job.run.read_commit_records()[1].leader.host == "replacement", job.describe_state)
+    job.wait_for_progress()
