@@ -101,3 +101,29 @@ No old condition that was run showed lost data or a wrong result.
 | A handover at a contention of 60 with 30 workers a core | None within 20 s, so 90 stays. |
 | Corrupt copies with standbys | Not restored. A standby may commit while the test corrupts the stopped leader's version. |
 | A stalled replica's batches, P4 at half rate, `batch_loss`, a hung pass, and the three tests of learning | Not run again. The reasons above still hold. |
+
+## After elastic jobs, zones and the check of a cold start
+
+Every test line that was removed or changed since d888251 was compared with its replacement, and so was the audit since 08ff874.
+
+| Restored | Result |
+|---|---|
+| Bug 501 is open | Snapshots of the store and of one holder, with the other holder late, lose saved steps in the simulator. So does a memory snapshot under a paused leader. Neither can be told from a failure that the job must survive, but a copy exists, so they have a row and `xfail` tests. |
+| A restarted leader and a dead follower do not delay a recovery (bug 322) | It fails since the change for 501, and its test had stopped restarting the leader. The old workload is the `xfail` test of bug 504. Two simulator tests need both late machines for the same reason. |
+| No allowance for the other batches of a refused sum | It had closed bug 698, although seed 2001319 failed with it too. Seeds 0 to 299 need none. |
+| The audit checks the term of a commit's steps | Since direct handovers it accepted any `transferred_term` (bug 505). In 120 seeds, all 62 such commits were the first of their term and named the previous one. |
+| A weak head without `is_held`; an oscillation is attenuated within 300 steps | Both pass, beside the new conditions. |
+| A replacement starts before every disk | It passes. It now claims its slot only after a disk has confirmed the store, so the test of its move needs a third stage. |
+| Each known issue has an `xfail` test | Nine had none. Those of 583, 697 and 698 are not strict, since they depend on a seed's timing. |
+
+| Knowingly weaker | Reason |
+|---|---|
+| The time to detect a slow stage counts from its first pass | No speed can be measured earlier. [The guarantee](../docs/guarantees.md#lag) now names the second pass and the machines' clocks. |
+| The first of two stages may use standbys without a slow replica | Only if two clocks differ by 15%, which makes its true ratio of 2 measure 2.5. |
+| A slow first leader without contention may hand over | By design. A contended follower no longer excuses a second term. |
+| With an explicit K, the lead before a slow stage falls to 1/16 by a third of the job | This lowers the loss (bug 45). The limits are still exact values, and the checker of an outage requires a longer lead than before. `train` no longer warns of a large K. |
+| An old copy of a data directory is only registered, not the leader, when the original returns | An empty disk cannot confirm the store. The assertions are the same. |
+| The audit of a stopped local run with an old store reports no violation of P1 | It exits 1 and audits nothing. |
+
+The audit's ranges of tags are now merged by stage and term. A merged range contains each earlier one, so it hides no invalid tag.
+The test of 517cea0 changed no existing line, and fails without that commit's fix for one of its three seeds.
