@@ -25,7 +25,9 @@ of 8 and 64 KiB. The earlier runs were known while the model was written.
 | 6 x 20, release 0.3.1 | 1,540 | 2,880 | 5,680 | 7,960 | | |
 | 48 x 20, an earlier engine | | | | | 6,800 | |
 
-The model gives the length of the chain no cost, although the slowest of 48 stages sets the rate. So it is probably too high at 48 x 20.
+**They missed.** At 6 x 20 this engine made 6,000 to 8,200 with steps of 320 on a quiet pool, so the prediction is 1.26 to 1.72 times too high. On noisy pools it made 4,240,
+and 2,700 to 4,400 with steps of 160: 1.9 to 3.0 times ([noisy-hosts.md](noisy-hosts.md)). Release 0.3.1 made 10,400 and 5,200 there. The model has no term for stalls,
+for unequal machines, or for the length of the chain. 48 x 20 was not run.
 
 ## Local runs
 
@@ -40,6 +42,7 @@ The model gives the length of the chain no cost, although the slowest of 48 stag
 | Second: whole batches, the leader's own share, commits, and passes that follow a sleep | New: 12 x 1, 5 x 3, 2 x 10, 8 x 2, 3 x 6, and `backprop` at 4 x 2 | 1.25, 0.83, 1.33, 1.36, 0.92, 1.39 |
 
 The third model lets overlap halve the cost of whole batches, and adds 15% to the processor's bound for the waits between stages. That factor is its only fitted number.
+Three further new shapes, 8 x 1, 3 x 5 and 4 x 2, gave 1.01, 1.18 and 0.92. The earlier shapes, and PyTorch, were not run again with it.
 
 **A wrong guess:** routing would keep equal replicas equally busy. In a trace at 3 x 4, one replica ran 3.7 of a step's 4 batches, and the step took 15.9 ms
 instead of about 6.5. An idle replica's pass took 5.5 ms against the busy one's 2.5, so it reports a lower capacity and gets still fewer batches. That cause
