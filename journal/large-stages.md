@@ -52,8 +52,27 @@ A third fault appeared in other seeds: a leader that had just left its term acce
 The subscription now says which kind it is. One of 1,000 further seeds then failed (701285: a window stayed closed too long in front of a slowed stage). It
 passes on a later commit, and its cause was not found.
 
-**No step time was measured in real processes.** On 32 quiet cores, `large_job --width 512 --replicas 9 --steps 60 --frames 128` exceeded its limit of 45 s,
-with start-up and evaluations, in three runs each with the tree and with the reduce-scatter.
+### On real workers
+
+The first six runs had exceeded a limit of 45 s because of what follows the training. `large_job --width 512 --replicas 9 --frames 128` takes 9 to 11 s to start, and 38 to 42 s
+from its last step to its end, which is the final export, two evaluations of 32,768 frames and the audit.
+
+Seconds a step, in alternating runs. Every completed run passed the audit.
+
+| Stages x replicas; W; links | Tree | Reduce-scatter | Copies that the leader sends and receives: tree; reduce-scatter |
+|---|---|---|---|
+| 3 x 9; 10.5 MB; loopback without TLS, 32 quiet cores | 0.44, 0.47, and a run that exceeded 75 s | 0.47, 0.39, 0.42 | Sends 5.1; 2.5 to 2.8, with commits |
+| 1 x 9; 4.6 MB; 250 Mbit/s, 4 shared cores | 1.90, 2.86 (an election), 1.74 | 0.77, 0.84, 0.97 | 11 to 12, or 24 with the election; 2.1 to 2.8 |
+| 1 x 4; likewise | 0.89, 1.02 (an election), 0.84 | 0.52, 0.53, 0.63 | 4.7 to 6.2; 2.0 to 2.9 |
+
+The first row's held-out losses were 3.295 to 3.305 with either. The others are `benchmarks.slow_network --stages 1 --parameters 2.3e6 --frames 16 --mbit 250 --mtu 60000 --loss-percent 0
+--round-trip-ms 1 --queue-ms 1000 --seconds 10 --set cluster.commit_seconds=3600`. They cover only 5 to 20 steps, and compare no held-out loss.
+So the default stays: it ties where links are free, and is 1.6 to 2.2 times faster at its smallest sizes where they are the limit.
+
+- A stage with a predictor also receives feedback sums. With an untrusted head, a 2 x 4 job's first leader sent 1.6 copies and received 3.2 (one run), so the target of 3 holds only without them.
+- A step of the second row takes five times one transfer of W, since each of its four hops waits for whole chunks. Chunks of 64 KiB did not help: 0.73 s, and 1.43 s in a run with an election.
+- With a queue of 100 ms, which is 52 packets, a step took 1.3 s with either chunk size, and 1.7 s with the tree (one run each). Packet loss at the reducers is the suspect.
+- On 3 x 20 one-core machines the built-in model reached 8% of `benchmarks.bare_passes` at width 256 and 17% at width 1,024, against targets of 60% and 85% (one run each). Saturated leaders handed over 26 and 20 times.
 
 ## Commits in a chain
 
@@ -65,7 +84,8 @@ with start-up and evaluations, in three runs each with the tree and with the red
 | One deadline, twice a direct copy's usual time, and then the rest from the leader | Chosen. It covers every kind of slow peer, at about the time at which the committer asks another disk. |
 
 With two remote disks the leader sends 1.0 files instead of 2 (`test_large_commit_leaves_the_leader_once`). A process's first commit has no
-usual time, so it goes to each disk directly. The time gained on a limited link was not measured.
+usual time, so it goes to each disk directly. On links of 400 Mbit/s (`slow_network`, 1 x 3, 2.3 million parameters, three alternating runs of 22 s), saves were 5.2, 5.4 and 5.3 s
+apart with the chain. Without it they were 10.7, 6.1 and 10.9 s apart, and the first and last of those runs had an election. Steps took 0.49 to 0.51 s against 0.49 to 0.56 s.
 
 ## Links
 
@@ -80,13 +100,41 @@ The target of 1.5 was missed, and aiofastnet was not adopted for its 19%. It hol
 cheaper, it refuses an empty `server_hostname`, and one link test failed with an error that it reported to the event loop.
 
 Each end already uses a whole core, so more connections on one event loop cannot help. OpenSSL 3.0 encrypts 3.8 GB/s here, which with the plain link's cost
-bounds one core at about 1.5 GB/s. Links on threads of their own are the remaining option, and were not built.
+bounds one core at about 1.5 GB/s. Links on threads of their own are the remaining option, and were not built. Blocking `ssl` sockets on 1, 2 and 4 threads
+made 0.92, 1.17 and 0.57 GB/s on four shared cores (one run each). Python reads one record of 16 KiB for each call, and takes the interpreter lock in between.
 
 ## Threads
 
 OpenMP's threads spin by default. On three contended cores, a pass of 40 small layers took 1.3 ms with one thread and 501 ms with two, or 3.5 ms with
 `OMP_WAIT_POLICY=PASSIVE`, which workers now have. On quiet cores, a bare forward and backward pass of the 21-million stage on 512 frames took
 0.84, 0.44, 0.35 and 0.25 s with 1, 2, 4 and 8 threads (medians of three runs; the worst were 0.86, 0.62, 0.49 and 0.25).
+
+### The optimizer's threads
+
+| Option | Verdict |
+|---|---|
+| The rule and the optimizer on the leader's device | Not built. Each kernel of the rule and of the whitening would exist twice, and no GPU was available to run the second. |
+| **Fixed slices and whole tensors on a thread pool** | Chosen. The bits do not depend on the thread count, and the saved state is unchanged. |
+
+The blocked whitening made 2,700 small calls a step that kept the interpreter lock, so it is now compiled as a whole. Milliseconds for one update, one feedback sum, the step and the weights of 21 million
+parameters, in three alternating runs on four shared cores. More threads, and a whole job, were not timed.
+
+| Before | Compiled whitening, one thread | Four threads |
+|---|---|---|
+| 287, 349, 307 | 286, 315, 308 | 244, 208, 174 |
+
+A `torch.optim` optimizer's own step is not divided.
+
+### Reading beside the passes
+
+| Option | Verdict |
+|---|---|
+| A loader thread | Not built. The contract gives the user's data code one thread, and it seeds the global generators. |
+| A loader process | Not built. It would call the factory again, and cost the memory of another PyTorch process. It is the only option for a stage whose passes never wait. |
+| **The pass thread reads the next step's examples while it waits for the weights** | Chosen. The read counts as part of its forward pass, so the lag detector sees the same times. |
+
+In the simulator, reads of four passes' length make a job with a slow optimizer over 30% longer, and under 5% with early reads (`test_early_reads.py`). 400 random seeds passed with them.
+**Real workers have not shown the gain.** With reads of 32 ms, a 3 x 1 job took 0.166, 0.138 and 0.144 s a step, against 0.148, 0.141 and 0.140 s without, on a machine with a load of 150 on 32 cores.
 
 ## Whitening
 
@@ -120,7 +168,17 @@ waiting gradients, two vectors for each filter, and half a copy of look-ahead. F
 has the module, two sums, autograd's gradients, and half a copy for each version and pending sum.
 
 - Keeping autograd's tensors as a sum's first term would save a copy. It was not built: a custom backward function that reuses its buffer would corrupt the sum.
-- Freeing a sum once it is taken does not lower the peak, because a pass needs it together with autograd's gradients.
+
+Freeing a sum once it is taken was first judged useless, because a pass needs it together with autograd's gradients. But it needs only one of the two sums. One further run each, at 2.04 and 2.07 s a step:
+
+| Stage | Leader before | Leader after | Follower before | Follower after |
+|---|---|---|---|---|
+| First | 16.1 (18.6) | 14.1 (17.5) | 8.4 (8.9) | 6.5 (7.6) |
+| Middle | 18.2 (18.7) | 14.4 (17.1) | 8.4 (8.9) | 6.5 (7.5) |
+| Last | 13.8 (14.3) | 13.2 (14.7) | 7.4 (8.3) | 6.3 (7.8) |
+
+These include the buffer's versions, which were up to 2.1 copies and may explain a part of the earlier peaks. Those of 20 to 22 did not recur here. With 9 replicas of 5 million parameters,
+a leader had 18 to 23 copies before this change.
 
 ## A wide model diverged
 
