@@ -201,6 +201,8 @@ class SlotPolicy:
             return None
         is_leader = self._records[own_slot.stage][0].leader == self.listings[own_slot]
         timeout_count = _MOVE_TIMEOUTS * (1 if counts[own_slot.stage] == max(counts.values()) else 2)
+        if self._plan.is_elastic and len(self.list_unserved_slots()) > 1:  # The balancer may just have moved it.
+            timeout_count += _PRESENCE_TIMEOUTS
         return next(iter(self.list_unserved_slots(timeout_count + RENEWAL_TIMEOUTS * is_leader)), None)
 
     def list_unserved_slots(self, timeout_count: int = _MOVE_TIMEOUTS) -> list[Slot]:
