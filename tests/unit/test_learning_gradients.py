@@ -153,7 +153,8 @@ def test_update_interim_and_feedback_sums_match_autograd(is_backlogged, interim_
         assert_close(feedback[: true.size], true)
 
         synthetic = update[: true.size]
-        assert statistics[-3:-1] == pytest.approx([synthetic @ synthetic, true @ true], rel=1e-3)
+        squares = [statistics.synthetic_square, statistics.gradient_square]
+        assert squares == pytest.approx([synthetic @ synthetic, true @ true], rel=1e-3)
         assert statistics.weight_product == pytest.approx(true @ flatten_tensors(parameters), rel=1e-3, abs=1e-4)
         assert abs(statistics.product - synthetic @ true) < 0.15 * np.linalg.norm(synthetic) * np.linalg.norm(true)
 

@@ -35,7 +35,9 @@ def test_load_hooks_run_for_initial_weights_evaluation_and_a_restore(tmp_path):
     save_file(nn.Sequential(Normalizer()).state_dict() | {"0.deviation": torch.arange(1.0, 7)}, path)
     chain = Chain(lambda: [Normalizer()], model={"initial_weights": str(path)}).train_steps(range(5))
     assert_loss_matches_pytorch(chain, [Normalizer()])
-    restored = Chain(lambda: [Normalizer()], states=chain.dump_states())
+    # A restore inherits the setting, which selects the rule for pretrained weights. Only the state has the deviation.
+    save_file(nn.Sequential(Normalizer()).state_dict(), path)
+    restored = Chain(lambda: [Normalizer()], model={"initial_weights": str(path)}, states=chain.dump_states())
     assert restored.train_steps([5]).evaluate_model() == chain.train_steps([5]).evaluate_model()
 
 
