@@ -66,6 +66,21 @@ def test_continual_handovers_repeat_no_pass_miss_no_cut_and_keep_saving(rule):
     check_audit(cluster)
 
 
+def test_successor_leads_although_the_reply_to_its_claim_is_lost():
+    cluster = start_job(stage_count=1)
+    leader, host = cluster.get_leader(0), cluster.find_machine(0, is_leader=False).process.hosts[0]
+
+    def lose_reply(key, revision, value, on_result, guards=()):
+        del host.swap_record
+        cluster.stop_process(leader, is_power_loss=False)
+        host.swap_record(key, revision, value, lambda _: on_result(None), guards)
+
+    host.swap_record = lose_reply
+    request_handover(cluster, 0)
+    cluster.scheduler.run_for(3)
+    assert host.node.leader and host.node.leader.term == 3
+
+
 @pytest.mark.parametrize("stage", range(3))
 def test_handover_does_not_wait_for_a_disk(stage):
     cluster = start_job(fsync_seconds=0.3)

@@ -147,7 +147,8 @@ class Election:
             self._claim_next_term(commit_record, revision)
             return
         self._offer, may_claim = None, may_claim and now >= self._suspended_until
-        if may_claim and ((is_own and not self.successor) or has_failed):
+        # A successor whose own claim has timed out, and has landed nevertheless, must claim again.
+        if may_claim and ((is_own and self.successor in (None, member)) or has_failed):
             self._claim_next_term(commit_record, revision, commit_record.leader if is_dead else None)
             return
         if not (is_own or commit_record.is_vacant):
