@@ -60,3 +60,6 @@ expired loses its term and its unsaved steps, as when a disk has left the roster
 
 `python -m tests.simulation.zones 0 150` had no violation, with 72 lost zones, 16 of them with the store. An earlier form of that test also restarted the surviving
 workers, and the recovery then waited, as [it must](../docs/recovery.md#when-a-recovery-waits) for disks that may be snapshots.
+
+**Missed at first (bug 700).** Spares are outside the roster, so a zone with three machines could have one roster domain, fewer than Q, and after the other zone's loss no
+disk could join. Q is now at most the domains outside the largest zone. A lower Q is safe, since each roster carries its own; a recovery then tolerates fewer missing domains.

@@ -162,6 +162,16 @@ def test_recovery_waits_for_disks_that_may_have_continued_alone(zones, further_c
     assert cluster.statistics["recoveries"] == recovery_count
 
 
+@pytest.mark.parametrize(("zones", "copy_count"), [("aab", 2), ("aaaabb", 3)])
+def test_zone_with_few_replicas_admits_replacements_after_the_loss_of_the_other(zones, copy_count):
+    cluster = start_job(zones, replica_count=1, durable_copies=copy_count, microbatch_count=200)
+    run_for(cluster, 6)
+    start_replacements(cluster, destroy_zone(cluster, "a"), "b")
+    cluster.scheduler.run_for(FAILOVER_TIMEOUT_COUNT)
+    finish_job(cluster)
+    check_audit(cluster)
+
+
 def test_zone_quorum_falls_so_that_a_second_zone_may_be_lost():
     cluster = start_job("abc")
     await_zone_quorum(cluster, 2)

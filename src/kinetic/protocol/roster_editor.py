@@ -81,7 +81,7 @@ class RosterEditor:
             all_hosts = {**others, **active.hosts, **hosts}
             if len(set(all_hosts.values())) < self._plan.durable_copies:
                 return False
-            roster = _create_successor(
+            roster = self._create_successor(
                 replace(active, epoch=epoch), all_hosts, others.keys() - await self._find_silent_disks(others)
             )
             await self._write_record(replace(self.record, pending=roster, retiring_ids=()))
@@ -102,7 +102,7 @@ class RosterEditor:
         membership = await self.read_membership()  # From now on, no commit record adds one of these disks.
         if removed_ids := self._select_removable(removed_ids, membership):
             hosts = {worker_id: host for worker_id, host in active.hosts.items() if worker_id not in removed_ids}
-            roster = _create_successor(active, hosts, membership.hosts.keys() - membership.leaving_ids)
+            roster = self._create_successor(active, hosts, membership.hosts.keys() - membership.leaving_ids)
             await self._change_roster(roster, membership)
             self._host.log_event(f"the disks of the workers {', '.join(removed_ids)} have left the roster")
 
@@ -117,7 +117,7 @@ class RosterEditor:
                 # Many workers would contend for the record. If all are leaving, the same disks may return.
                 if staying_ids and len(roster.hosts) <= self._small_disk_count:
                     await self.remove_disks([worker_id], membership)
-                successor = _create_successor(self.record.active, self.record.active.hosts, staying_ids)
+                successor = self._create_successor(self.record.active, self.record.active.hosts, staying_ids)
                 if self._has_higher_quorum(self.record.active, successor):  # Leaving disks cannot admit others.
                     await self._change_roster(successor, membership)
                 return
@@ -132,8 +132,12 @@ class RosterEditor:
             # No single-zone commit follows this read, unless `record` changes, and then the next write fails.
             is_spread = not (await self.read_membership()).has_single_zone_commit
             base = replace(active, zone_quorum=self._plan.durable_zones) if is_spread else active
-        if self._has_higher_quorum(_create_successor(base, active.hosts, present_ids), active):
-            successor = _create_successor(base, active.hosts, present_ids - await self._find_silent_disks(present_ids))
+        if self._plan.durable_zones > 1 and not active.number:  # A recovery may have made it without regard to zones.
+            await self._change_roster(self._create_successor(active, active.hosts, present_ids), membership)
+        elif self._has_higher_quorum(self._create_successor(base, active.hosts, present_ids), active):
+            successor = self._create_successor(
+                base, active.hosts, present_ids - await self._find_silent_disks(present_ids)
+            )
             if self._has_higher_quorum(successor, active):
                 await self._change_roster(successor, membership)
 
@@ -146,6 +150,17 @@ class RosterEditor:
             await self._write_record(replace(self.record, allows_single_zone=is_allowed))
             if is_allowed:
                 self._host.log_event("all replicas are in one zone, so versions are saved in that zone only", "warning")
+
+    def _create_successor(self, roster: Roster, hosts: dict[str, str], present_ids: Collection[str]) -> Roster:
+        """Its zone quorum is at most that of `roster`. Both quorums allow a change after the loss of a present zone."""
+        present_hosts = {host for worker_id, host in hosts.items() if worker_id in present_ids}
+        zone_quorum = max(1, min(roster.zone_quorum, count_zones(present_hosts) - 1))
+        counted_count = len(present_hosts)
+        if self._plan.durable_zones > 1 and count_zones(present_hosts) > 1:
+            # Counting fewer domains lowers Q, which is safe, to those that survive the loss of the largest zone.
+            surviving_count = counted_count - max(Counter(map(get_zone, present_hosts)).values())
+            counted_count = min(counted_count, surviving_count + self._plan.durable_copies - 1)
+        return Roster(roster.epoch, roster.number + 1, hosts, len(set(hosts.values())) - counted_count, zone_quorum)
 
     def _has_higher_quorum(self, roster: Roster, other: Roster) -> bool:
         quorum, other_quorum = (compute_quorum_spread(item, self._plan.durable_copies) for item in (roster, other))
@@ -208,13 +223,6 @@ class RosterEditor:
         record = replace(record, version=self.record.version + 1)
         self._revision = await swap_record(self._host, ROSTER_KEY, self._revision, msgspec.json.encode(record))
         self.record = record
-
-
-def _create_successor(roster: Roster, hosts: dict[str, str], present_ids: Collection[str]) -> Roster:
-    """Its zone quorum is at most that of `roster`, and low enough for a change after the loss of a present zone."""
-    present_hosts = {host for worker_id, host in hosts.items() if worker_id in present_ids}
-    zone_quorum = max(1, min(roster.zone_quorum, count_zones(present_hosts) - 1))
-    return Roster(roster.epoch, roster.number + 1, hosts, len(set(hosts.values()) - present_hosts), zone_quorum)
 
 
 def _order_disks(roster: Roster, membership: Membership) -> list[str]:
