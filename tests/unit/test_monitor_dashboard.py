@@ -17,6 +17,7 @@ from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_duration
 from kinetic.protocol.records import CONTROL_KEY, WORKER_PREFIX, Control, Member, WorkerRecord
 from tests.browser import open_page
+from tests.cluster.support import wait_until
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun
 
 MARKUP = '<img src="x" id="injected"><b>text</b>'
@@ -154,7 +155,7 @@ def test_selected_text_survives_redraws(run, url, page):
     page.click("h1")
     page.wait_for_selector("#replicas td:text-is('77')")
 
-    box = page.locator("#reasons li").first.bounding_box()  # a drag that spans a redraw
+    box = wait_until(page.locator("#reasons li").first.bounding_box)  # a drag that spans a redraw
     page.mouse.move(box["x"] + 11, box["y"] + 8)
     page.mouse.down()
     wait_for_redraw(page, run, 102)
@@ -183,7 +184,8 @@ def test_bottleneck_and_slow_replica_are_found_among_48_stages_on_a_phone(tmp_pa
         run.change_replicas(44, [17], capacity=20.0, slowdown=5.0)
         with api.serve_dashboard(run.directory) as url:
             page.goto(url)
-            card = page.wait_for_selector("#figures div:has-text('Stage 37')").bounding_box()
+            # A redraw between the query and the measurement detaches the element, which then has no bounding box.
+            card = wait_until(lambda: page.wait_for_selector("#figures div:has-text('Stage 37')").bounding_box())
             assert card["y"] + card["height"] < 667
             assert page.evaluate("document.documentElement.scrollWidth") == 375
             for selector in ("#overview .bottleneck", "#heat-map .bottleneck"):
