@@ -61,6 +61,20 @@ def test_run_with_heartbeats_and_no_progress_is_stalled(run, watcher):
 
 
 @pytest.mark.parametrize(
+    ("handover_count", "pause_reason", "stage_state"),
+    [(0, "the leader is handing over", "paused"), (1, "loading step 100", "starting"), (1, None, "starting")],
+)
+def test_handover_stalls_the_run_only_after_the_idle_timeout(run, watcher, handover_count, pause_reason, stage_state):
+    run.change_commit_record(1, term=1 + handover_count, handover_count=handover_count, pause_reason=pause_reason)
+    run.change_replicas(1, pause="leader")
+    assert watcher.read_events() == []
+    assert (watcher.status.state, watcher.status.stages[1].state) == ("running", stage_state)
+    watcher.read_events(10)
+    assert watcher.status.state == "stalled" and f"stage 1 is {stage_state}" in watcher.status.reason
+    assert api.get_status(run.directory).state == "stalled"
+
+
+@pytest.mark.parametrize(
     ("code", "expected"), [(errno.ENOSPC, "is full"), (errno.EDQUOT, "is full"), (errno.EACCES, "does not answer")]
 )
 def test_full_disk_explains_missing_heartbeats(watcher, code, expected):

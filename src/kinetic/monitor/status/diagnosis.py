@@ -18,6 +18,7 @@ _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
 _LOADING_REASON_PREFIX = "loading "
+_HANDOVER_REASON_PREFIX = "the leader is handing over"
 # A pass counts as hung once it exceeds both this time and this multiple of the replica's mean.
 _HUNG_PASS_SECONDS, _HUNG_PASS_RATIO = 60.0, 10.0
 _IDLE_NOTICE_SECONDS = 5.0
@@ -124,12 +125,20 @@ def diagnose_run(
         for stage, commit_record in commit_records.items()
         for report in commit_record.replicas
     )
-    if blocked := [stage for stage in stages if is_blocked(stage)]:
-        # A stage's first heartbeat can be read together with a newer one of the last stage.
-        first_terms = {stage for stage, item in commit_records.items() if item.term == resumed_terms.get(stage, 0) + 1}
+    # A stage's first heartbeat can be read together with a newer one of the last stage.
+    first_terms = {stage for stage, item in commit_records.items() if item.term == resumed_terms.get(stage, 0) + 1}
+    # Each handover briefly pauses a healthy stage and leaves it without weights, so `idle_seconds` decides for those.
+    handover_stages = {
+        stage.stage
+        for stage in stages
+        if (stage.reason or "").startswith(_HANDOVER_REASON_PREFIX)
+        or (has_started and stage.state == "starting" and stage.handover_count and stage.stage not in first_terms)
+    }
+    bottleneck_reason = f"stage {bottleneck.stage} {bottleneck.predicate}"
+    if blocked := [stage for stage in stages if is_blocked(stage) and stage.stage not in handover_stages]:
         is_starting = all(stage.state == "starting" and stage.stage in first_terms for stage in blocked)
         is_starting |= not has_started and any(stage.state == "starting" for stage in blocked)
-        return "starting" if is_starting else "stalled", f"stage {bottleneck.stage} {bottleneck.predicate}"
+        return "starting" if is_starting else "stalled", bottleneck_reason
     if not has_started:
         return "starting", "no batch has reached the last stage yet"
     is_stalled = idle_seconds > max(_IDLE_NOTICE_SECONDS, _STALL_FACTOR * _estimate_step_seconds(job, commit_records))
@@ -138,6 +147,7 @@ def diagnose_run(
         reason = f"no step has passed through the chain for {idle_seconds:,.0f} s"
         seconds, index = max((replica.running_seconds, stage.stage) for stage in stages for replica in stage.replicas)
         reason += f"; a pass of stage {index} has been running for {seconds:,.0f} s" if seconds >= 1 else ""
+        reason += f"; {bottleneck_reason}" if bottleneck.stage in handover_stages else ""
     return "stalled" if is_stalled else "running", reason
 
 
