@@ -172,6 +172,15 @@ def test_zone_with_few_replicas_admits_replacements_after_the_loss_of_the_other(
     check_audit(cluster)
 
 
+def test_job_starts_although_its_first_stage_is_long_alone():
+    cluster = create_zoned_cluster("ab", replica_count=1, durable_copies=2, microbatch_count=20)
+    cluster.machines.remove(late_machine := cluster.machines[1])
+    cluster.scheduler.run_for(10)
+    cluster.machines.append(late_machine)
+    cluster.start_process(late_machine)
+    finish_job(cluster)
+
+
 def test_zone_quorum_falls_so_that_a_second_zone_may_be_lost():
     cluster = start_job("abc")
     await_zone_quorum(cluster, 2)

@@ -132,7 +132,7 @@ class RosterEditor:
             # No single-zone commit follows this read, unless `record` changes, and then the next write fails.
             is_spread = not (await self.read_membership()).has_single_zone_commit
             base = replace(active, zone_quorum=self._plan.durable_zones) if is_spread else active
-        if self._plan.durable_zones > 1 and not active.number:  # A recovery may have made it without regard to zones.
+        if self._plan.durable_zones > 1 and active.hosts and not active.number:  # A recovery has made it.
             await self._change_roster(self._create_successor(active, active.hosts, present_ids), membership)
         elif self._has_higher_quorum(self._create_successor(base, active.hosts, present_ids), active):
             successor = self._create_successor(
