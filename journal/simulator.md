@@ -115,6 +115,32 @@ Four checks contradicted the documented design, and were changed:
 | Standbys without a slow replica (2000638) | Never | Only at the first of two stages, if the clock rates can turn its ratio of 2 into 2.5 |
 | Repeated passes after a stall (698; 2001319) | Two steps of batches | Also the other batches of one refused feedback sum for each cancelled batch. Both of its attempts had computed its feedback, and the refusal restarted six batches. |
 
+### Seeds after the check of a cold start
+
+The goal of 100,000 seeds without a failure is not met. Of 22,200 seeds, 31 failed, and none of those lost or repeated a saved step. A run that was stopped has
+a few more seeds than its row counts.
+
+| Commit | First seed | Seeds | Failed | Causes |
+|---|---|---|---|---|
+| d888251 | 2,000,000 | 4,000 | 5 | 696, 697, 698 |
+| Just before 61fd60b, and 61fd60b | 2,100,000; 2,200,000 | 2,000 | 6 | 696, 697, and three faults of the model or its operator |
+| With the trial of a check for active standbys | 2,300,000 | 1,500 | 3 | That check |
+| b02fbd5 | 2,400,000 | 3,000 | 4 | 697 twice, 2401580 and 2401551 |
+| fad26de | 2,600,000 | 4,000 | 2 | 698; 2603969, probably 697 |
+| 4d464e0 | 2,700,000 | 1,100 | 7 | A standby that had returned its only batch never became idle. Fixed |
+| 2e8bf92 | 2,800,000 | 3,000 | 1 | 2802321, a time under P4 with 15 batches whose passes vary 19-fold. Not examined |
+| 3946973 | 2,900,000; 3,100,000 | 2,400 | 3 | The next table |
+| 08604bd | 0; 3,200,000 | 1,200 | 0 | |
+
+| Seed, at 3946973 | Cause | Result |
+|---|---|---|
+| 2900653 | A successor's claim timed out but landed, and it then waited for itself for ever | Fixed |
+| 3100028 | After a pass had hung for 80 s, a sole replica did not close the job's last, partial step within 20 s. Probably it waits for one batch at its measured speed | Open |
+| 3100479 | With `durable_copies = 1` and two stores at once, the only holder ran a cold start's recovery on the old one. Its epoch is then above the new store's, which the product reports with the remedy `kinetic recover --force`. The simulated operator does not apply it | Open |
+
+A seed takes about 0.8 processor seconds. The profile is flat: no function has over 4% of the time. The same 12 seeds took 10.3 s on CPython 3.11 without
+profile-guided optimization, 9.2 s with it, and 9.0 s on 3.14, with equal statistics (one run each, on a busy machine).
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
