@@ -111,7 +111,7 @@ Every test line that was removed or changed since d888251 was compared with its 
 | Bug 501 is open | Snapshots of the store and of one holder, with the other holder late, lose saved steps in the simulator. So does a memory snapshot under a paused leader. Neither can be told from a failure that the job must survive, but a copy exists, so they have a row and `xfail` tests. |
 | A restarted leader and a dead follower do not delay a recovery (bug 322) | It fails since the change for 501, and its test had stopped restarting the leader. The old workload is the `xfail` test of bug 504. Two simulator tests need both late machines for the same reason. |
 | No allowance for the other batches of a refused sum | It had closed bug 698, although seed 2001319 failed with it too. Seeds 0 to 299 need none. |
-| The audit checks the term of a commit's steps | Since direct handovers it accepted any `transferred_term` (bug 505). In 120 seeds, all 62 such commits were the first of their term and named the previous one. |
+| The audit checks the term of a commit's steps | Since direct handovers it accepted any `transferred_term` (bug 505, now fixed). In 120 seeds, all 62 such commits were the first of their term and named the previous one. |
 | A weak head without `is_held`; an oscillation is attenuated within 300 steps | Both pass, beside the new conditions. |
 | A replacement starts before every disk | It passes. It now claims its slot only after a disk has confirmed the store, so the test of its move needs a third stage. |
 | Each known issue has an `xfail` test | Nine had none. Those of 583, 697 and 698 are not strict, since they depend on a seed's timing. |
