@@ -14,10 +14,8 @@ from tests.simulation.scenario import Scenario
 
 @pytest.fixture
 def clocks(monkeypatch):
-    clocks = SimpleNamespace(wall=100.0, process=0.0, thread=0.0)
-    fake_time = SimpleNamespace(
-        monotonic=lambda: clocks.wall, process_time=lambda: clocks.process, thread_time=lambda: clocks.thread
-    )
+    clocks = SimpleNamespace(wall=100.0, process=0.0)
+    fake_time = SimpleNamespace(monotonic=lambda: clocks.wall, process_time=lambda: clocks.process)
     monkeypatch.setattr(stall_meter, "time", fake_time)
     return clocks
 
@@ -36,7 +34,6 @@ def clocks(monkeypatch):
 )
 def test_stall_in_ten_milliseconds(clocks, monkeypatch, idle_seconds, used_seconds, queued_seconds, expected_seconds):
     meter = stall_meter.StallMeter(LagDetector(Scenario().plan))
-    meter.watch_thread(0)
     meter.start_pass()
     monkeypatch.setattr(meter, "_read_queued_seconds", lambda: queued_seconds)
     meter.idle_until = clocks.wall + idle_seconds
@@ -44,15 +41,6 @@ def test_stall_in_ten_milliseconds(clocks, monkeypatch, idle_seconds, used_secon
     clocks.process += used_seconds
     meter.finish_pass()
     assert meter.stall_seconds == pytest.approx(expected_seconds, abs=1e-9)
-
-
-@pytest.mark.parametrize(("other_seconds", "expected_seconds"), [(0.003, 0.008), (0.007, 0.001)])
-def test_only_a_busy_thread_explains_a_delay_of_brief_passes(clocks, other_seconds, expected_seconds):
-    meter = stall_meter.StallMeter(LagDetector(Scenario().plan))
-    meter.idle_until = 0.0
-    clocks.wall, clocks.thread, clocks.process = clocks.wall + 0.01, 0.002, 0.002 + other_seconds
-    meter.measure_stall()
-    assert meter.stall_seconds == pytest.approx(expected_seconds)
 
 
 def test_pass_thread_may_end_during_its_pass(clocks):

@@ -24,7 +24,6 @@ class StallMeter:
         self.stall_seconds = 0.0  # so far
         self.idle_until = math.inf  # until when the control thread may wait for events
         self._measured_at, self._process_seconds = time.monotonic(), time.process_time()
-        self._thread_seconds: float | None = time.thread_time()  # of the control thread, while that runs the passes
         self._schedstat: int | None = None  # the descriptor of the pass thread's file
         self._queued_seconds = 0.0  # that thread's time on the run queue that is accounted for
         self._unused_seconds: float | None = None  # wall time without processor time in its running pass
@@ -32,7 +31,6 @@ class StallMeter:
         self._stall_share = 0.0
 
     def watch_thread(self, native_id: int) -> None:
-        self._thread_seconds = None
         with suppress(FileNotFoundError):  # The kernel may lack CONFIG_SCHED_INFO.
             self._schedstat = os.open(f"/proc/self/task/{native_id}/schedstat", os.O_RDONLY)
 
@@ -48,12 +46,6 @@ class StallMeter:
     def measure_stall(self) -> None:
         now, process_seconds = time.monotonic(), time.process_time()
         seconds, used_seconds = now - self._measured_at, process_seconds - self._process_seconds
-        if self._thread_seconds is not None:
-            previous_seconds, self._thread_seconds = self._thread_seconds, time.thread_time()
-            own_seconds = self._thread_seconds - previous_seconds
-            # Each idle thread uses processor time to stop and continue. Only a busy one delays the control thread.
-            if self.idle_until <= self._measured_at and used_seconds - own_seconds < (seconds - own_seconds) / 2:
-                used_seconds = own_seconds
         idle_seconds = self.idle_until - self._measured_at
         if idle_seconds <= 0:
             stall_seconds = seconds - used_seconds
