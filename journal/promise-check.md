@@ -478,3 +478,23 @@ A second independent, model-run checker gives a verdict for each of 119 promises
 requests and the cases of known bugs. Its first run found bugs 340, 341 and 349. On commit c3b1f02 no promise failed, 113 passed and
 6 were not checked: the one that needs a GPU, and five on learning quality. 108 of its 143 tasks passed. The attention example timed
 out on busy cores, and the others did not fit in its 20 minutes. Over a third of the verdicts cover only a part of their promise.
+
+## Elastic jobs, zones and store recovery
+
+Another independent, model-run checker observed `kinetic worker` processes with etcd, on 8 cores shared with other work, at 877301e and 96fbcc2.
+Beside the observer's checks, it compared each commit's copies with the workers' domains and zones. No saved step was lost, and every audit of a finished run was verified.
+
+| Faults | Result |
+|---|---|
+| The pool doubles, and halves by SIGTERM or kills; pauses; lost disks | Passed, with 2 and 3 copies |
+| SIGTERM to the old holders or to a spare, just after that spare took a slot | Passed. Each disk was deleted as soon as its command had exited. |
+| Cold starts with late holders; etcd restored or deleted, also during a recovery | Passed, also under `backprop` |
+| Former machines return first, to a restored store | The recovery waited for the later machines |
+| Kills and pauses while several standbys serve a slow sole replica | Passed. BatchNorm counted each microbatch once. |
+| Restores from 3 to 4 to 2 stages and from 16 to 24 to 10 frames, with kills | The checkpoints' id ranges cover each example exactly once an epoch |
+| Tied weights and `global_clip_norm`, with four kills and a deletion of etcd | Under `backprop` with one microbatch a step, bit-identical to the fault-free run. With four, two fault-free runs already differ by 3e-4. |
+| Spoken digits through a restore, a deletion and SIGTERM to a third | Held-out loss 0.8182, against 0.8171 without faults |
+| The loss of one of three zones, also with etcd | Passed |
+| The loss of one of two zones | **Stalled for good** if the other had fewer than Q roster domains (bug 700, [zones.md](zones.md)) |
+
+The first fix of bug 700 passed its reproduction, but stalled four other jobs at their start with an empty roster. With 9d95243, those four start and survive the loss of a zone.
