@@ -93,6 +93,7 @@ def test_machine_and_monitor_refuse_an_edit_until_a_resume(create_cluster_job):
     result = run_command("resume", job.job_file)
     assert result.returncode == 0 and "edited source" in result.stderr, result.stderr
     job.start_worker("first", "--processes", 2)
+    job.start_worker("spare")  # It may have got a slot, and with it the only copy of a version.
     job.wait_for_progress()
 
 

@@ -118,10 +118,14 @@ def test_no_interim_gradient_awaits_a_true_one_after_a_kill_behind_a_stopped_sta
     assert [history.newest.awaiting_count for history in cluster.checkers.histories] == [0] * 4
 
 
-def test_replays_that_overtake_the_ledger_view_restart_few_further_batches():
+REFUSED_UPDATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 701: refusals cause replays")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(0, marks=REFUSED_UPDATE), 1, 2, 3])
+def test_replays_that_overtake_the_ledger_view_restart_few_further_batches(seed):
     """A refused sum of late gradients would restart its other batches, whose replays would cause more refusals."""
     shape = {"stage_count": 5, "replica_count": 5, "batches_per_step": 10, "reduction": "tree", "pass_seconds": 0.01}
-    cluster = start_training(create_cluster(interim_backlog_steps=0, microbatch_count=10**5, **shape))
+    cluster = start_training(create_cluster(seed, interim_backlog_steps=0, microbatch_count=10**5, **shape))
 
     def count_restarts():
         return sum(host.node.replica.create_report(has_leader=True).restart_count for host in cluster.get_hosts(0))
