@@ -103,3 +103,10 @@ gradients, with a weight of 0, 1 and 10 times its loss. The cosine of the weight
 
 Whitening a stage of width 32 and its head takes 0.22 ms a step on a busy machine, and 2.6 more copies of their parameters in the state. For 20 million parameters it takes 190 ms and
 1.05 copies. On 32 idle cores, the headline job ran at 175,000 to 194,000 frames a second instead of 216,000 to 234,000, and ended at 0.181 to 0.186 instead of 0.217 to 0.220.
+
+## Lag by signals on oversubscribed cores
+
+The SGD jobs with replicas took 1.7 to 4.6 times as long under moving lag, with 6 or 12 workers on about two cores. They kept stepping, and their losses did not change. A process that the
+injector resumes for 2.5 ms must first wait for a core, which is the likely cause: `status` measured 7 to 11 times instead of 4. Standbys have no idle core there, and each move costs a handover.
+The two were not separated. Likewise `late_last` slowed one of 48 workers on 4 cores 47 times instead of 20, so the run in `docs/learning.md` adjusted that stage's duty cycle to hold the
+lead at its limit. It had `commit_seconds = 5`, `failure_timeout_seconds = 30` and no standbys, and its reference had the same learning rate of 0.002.
