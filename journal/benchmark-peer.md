@@ -69,7 +69,7 @@ Thousand frames a second on 24 quiet cores, from single runs of 1 to 20 s:
 | Pipeline, whitened SOAP, best message size | 8,192; 16,384 | 71; 116 | 50; 75 | |
 
 The ring took 64 ms a step at any step size. With two all-to-all exchanges and one shard of the optimizer on each rank, a step of 8,192 takes 32 ms.
-These rates and budgets imply about 20 s for data parallel without lag and 68 s under signals. They are estimates, not runs to the target.
+These rates and budgets imply about 20 s for data parallel without lag and 68 s under signals. Runs to the target took 18 and 56 s, and the pipeline's 60 and 98 s instead of the estimated 69 and 107.
 
 ### Why DiLoCo timed out
 

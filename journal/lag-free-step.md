@@ -41,6 +41,35 @@ At width 32, packing takes back a third of the gain. The input layer's gradient 
 Twelve stages in one process, 3,000 steps at a delay of 20, nine seeds: 0.471 against 0.469 on the depth task, and 0.386 against 0.387 on the pendulum, with standard
 errors of 0.002. Zen 2 multiplies integers at half this rate and Intel was not measured, so they keep float32.
 
+## Retuning
+
+Final losses of one process on 4.1M frames of the tuning seed, with a first-stage delay of 32 steps. There were 37 runs of settings, against the peers' 36, and 11 of other delays and constants of the rule.
+
+| Frames a step | Base | Changes, each by itself |
+|---|---|---|
+| 1,024 | 0.243: rate 0.003, weight decay 0.2, decay over the whole job | Rate 0.0045: 0.248. Weight decay 0.4: 0.238. First beta 0.8; 0.95: 0.240; 0.315. Head width 32; 128: 0.266; 0.241. Half the head's rate: 0.254. Whitened SOAP: 0.260. A delay of 4: 0.218. |
+| 1,024 | **0.232**: weight decay 0.4, first beta 0.85, 12 times the rate for the head, the default decay | The head's default rate: 0.237 |
+| 1,536 | 0.268: rate 0.0045 | |
+| 2,048 | 0.295: rate 0.005 | Rate 0.009: 0.307. Whitened SOAP: 0.310 to 0.334. A delay of 17; 4: 0.280; 0.264. |
+| 4,096 | 0.379 to 0.400 with SOAP | |
+
+**Wrong guess:** the peers' large steps and SOAP would help Kinetic too. A step of 2,048 frames takes 5.2 ms instead of 3.5, which saves 27% of the time for a frame, but it needs about 60% more frames.
+The rule's corrections take a number of steps, not of frames. Its constants are at their optimum: a filter of 3 or 10 delays instead of 6 gave 0.280 and 0.249, and
+half or twice the direct term 0.245 and 0.251. No default changed, since only this task was tried.
+
+## Fewer turns of the protocol
+
+A middle stage called `NodeGroup.advance` 7.2 times a step. Seconds for 3M frames, from runs in turn on a host that lost processor time to other tenants:
+
+| Change | Seconds | Median step, ms |
+|---|---|---|
+| None | 12.1, 12.8 | 3.4, 3.5 |
+| The pass that is queued behind the encoding of a sum runs without a turn between them | 12.0, 12.2 | 3.3, 3.3 |
+| **... and a sole replica hands over its late sums every 4 steps, as followers do** (5.4 calls) | 11.0, 11.5 | 3.1, 3.2 |
+| ... and backward passes always go first, to shorten the delay. Not kept. | 12.2, 11.4 | 3.2, 3.1 |
+
+The losses were 0.314 to 0.330, in no order. Chains of under 8 stages keep prompt sums: their delay is short, and the change was not measured there.
+
 ## What failed or gained nothing
 
 - A commit period of 2 s instead of 0.5 s: 5.46 against 5.30 ms. The store's and the disk's threads have 15% of py-spy's samples, but 5% of the processor time.
