@@ -29,7 +29,7 @@ verdict on a replica that has no batches. The [earlier rule](lag-detection.md) a
 - **A process's own optimizer is no delay.** It shares the interpreter lock with the passes, and a host of several stages gave them away again. Its processor time is now subtracted.
 - **A duty cycle of 75% measures 75%.** It measured 59 to 63% at 24 x 1, with 32 to 38% of processor time. The tolerated share was then 44%, and is now 37%.
 - **The rest of that difference is noise.** Later the verdicts of a run measured a slowdown of 1.7 to 2.1, took 60 to 430 ms, and one never came. A worker has about 20 threads by then, and their
-  processor time counted against the stall; we infer that each spends some to stop and continue. In a stage with brief passes, other threads now explain a delay only if they ran for half of it.
+  processor time counted against the stall; we infer that each spends some to stop and continue. Letting other threads explain a delay only if they ran for half of it gave mostly verdicts within 40 ms, but also false ones, and [more time](standbys.md#hosts-that-take-turns). It was reverted.
 
 ## Measurements
 

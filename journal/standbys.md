@@ -52,7 +52,24 @@ The last stage's 23 idle standbys raised its processor use from 51% to 59%, incl
 - With three PyTorch stages on loaded cores, each host became slow under the stages that it took, and they moved on together: 173 handovers in 69 s. Withholding a host's time after repeated overloads left 52 in 43 s, with lag that moved every 2 s.
 - Many cluster tests stop a stage and wait for a limit to bind. Standbys took the stage over, so those tests now turn them off.
 
+## Hosts that take turns
+
+**Wrong guess:** a step of one batch cannot be spread. Its forward passes form one sequence, but successive ones and their late backward passes can run on different hosts.
+Seconds for 2.5M frames of 24 x 1 on a quiet host, for two seeds, from alternating runs:
+
+| Code | No lag | Moving lag | Handovers under lag |
+|---|---|---|---|
+| d888251 | 10.0, 9.9 | 18.5, 17.7 | 24, 16 |
+| **Three hosts** | | 15.9, 16.4 | 15, 17 |
+| ... with the stall test that [was reverted](lag-verdict.md#wrong-guesses) | 9.9, 9.9 | 16.8, 17.4 | 33, 25 |
+| That test with one host | | 16.2, 18.7 | 24, 21 |
+
+So spreading gains no more than the runs differ. In the simulator, a stage of 8 that stays slow keeps 86% of the goodput instead of 82% with three hosts, and 74% with two.
+The cheaper step of [lag-free-step.md](lag-free-step.md) does not show here; the rows differ in all other changes since d888251 too. The retuned settings gained 4.5% of loss in one process and
+nothing visible on workers. Times to the target did not improve: 22.1 s and 41.8 s against 21.5 s and 38.6 s, on other hosts.
+
 ## Not done
 
-With one batch a step, a stage cannot be spread: its passes and its optimizer form one sequence. So without a spare the chain runs at the
-rate of a process that serves two stages. Rotating the stage among hosts that catch up in turn would need open windows, and was not tried.
+- The first standby to lead keeps the term. In about half of the spells that is not the last stage's host, which is still finishing the previous spell.
+- Under lag the first stage's delay stays near its limit of 51 steps, against about 38 without. A lower limit is untried.
+- A leaving sole replica keeps the batch that it holds until it exits, which stalls its stage for up to 0.9 s in the simulator.
