@@ -35,7 +35,7 @@ def test_goodput_follows_a_pool_that_is_doubled_and_halved(rule):
     goodput = measure_goodput(cluster, 10)
     pool.add_machines(6)
     wait_for_replica_count(cluster, pool, 4)
-    assert measure_goodput(cluster, 10) > (1.8 if rule == "synthetic" else 1.2) * goodput  # its pipeline drains
+    assert measure_goodput(cluster, 10) > (1.8 if rule == "synthetic" else 1.3) * goodput  # its pipeline drains
     pool.terminate_machines([*cluster.get_machines(0)[1:], *cluster.get_machines(2)[1:], *cluster.get_machines(1)][:6])
     cluster.scheduler.run_for(5)
     wait_for_replica_count(cluster, pool, 2)
