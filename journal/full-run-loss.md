@@ -107,3 +107,7 @@ A NumPy imitation of the rounding, on the final weights of L and on the second b
 | The same with int16 products, as on Zen 3 | 0.03376 | 0.1379 |
 
 The weight gradients of both roundings are about equally far from float32's. No run trained with int16 products.
+
+## The baselines near their end
+
+After 7,900 of their 8,600 s, the run with 4,096 frames a step had a held-out loss of 0.071 on 140M frames, and the one with 8,192 and whitening 0.057 on 146M.
