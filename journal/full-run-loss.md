@@ -108,6 +108,7 @@ A NumPy imitation of the rounding, on the final weights of L and on the second b
 
 The weight gradients of both roundings are about equally far from float32's. No run trained with int16 products.
 
-## The baselines near their end
+## The baselines' results
 
-After 7,900 of their 8,600 s, the run with 4,096 frames a step had a held-out loss of 0.071 on 140M frames, and the one with 8,192 and whitening 0.057 on 146M.
+After 8,600 s, the run with 4,096 frames a step had a held-out loss of 0.047 on 150M frames, and the one with 8,192 and whitening 0.042 on 157M.
+We had guessed 0.06, so the 0.04 that the proxies predict for the cluster is no clear win.
