@@ -126,7 +126,9 @@ def diagnose_run(
         for report in commit_record.replicas
     )
     # A stage's first heartbeat can be read together with a newer one of the last stage.
-    first_terms = {stage for stage, item in commit_records.items() if item.term == resumed_terms.get(stage, 0) + 1}
+    first_terms = {
+        stage for stage, item in commit_records.items() if item.term == max(item.epoch, resumed_terms.get(stage, 0)) + 1
+    }
     # Each handover briefly pauses a healthy stage and leaves it without weights, so `idle_seconds` decides for those.
     handover_stages = {
         stage.stage
