@@ -57,3 +57,12 @@ with one; 80%, 85% and 98% at 12 x 2 with one. These shares of the lag-free rate
 A step costs each replica about six messages, and its critical path has four hops: weights to a relay and to a follower, and the sum back. In the
 simulator that is 11 ms with one batch a replica and exact steps, and 6 ms with overlap, against 13 ms on machines. Neither the window nor the lead limit
 binds there. Without relays the leader's link would take 10 ms for 19 copies of 50 kB. The simulator does not explain the rest, and nothing was changed for it.
+
+## The rules of release 0.4.0
+
+| Replica | Response |
+|---|---|
+| Slow | It returns its queued batches and stops relaying. The slow replicas get further batches only if together they add an eighth to the capacity. |
+| **Stalled**: it does not answer while a step is late, or it is slow and one pass has lasted two batches of the fastest replica | The routing table names it, with the batches that the stage has accepted. Its senders give its other batches to the rest, and its group sends the pending sums to a new relay. The ledgers count whichever sum arrives first. |
+| **Noisy**: its long stalls take a fifth more of its time than the stage's quiet replicas' | It neither leads nor relays. Noisy and slow replicas get no batches, and need no standbys, if five or more others, and a majority, have time for them. |
+| Recovered | It gets its share with the next table. Shares are equal unless others are 10% faster. |

@@ -104,3 +104,16 @@ Steps of `backprop` in 40 simulated seconds, with 3 stages of one replica and pa
 A small buffer is the cost: the first stage waits until a cut is common. The default buffer holds at least 16 versions, and 2 more for each stage.
 The rate of real processes was not compared, because the machine was too busy. A dense job that was killed three times, and a PyTorch job that
 was killed in a backward pass, ended with the bits of an uninterrupted one. Back-to-back samples with an `fsync` of 1 s cost under 1% of the simulated steps.
+
+## The rules of release 0.4.0
+
+| Part | Rule |
+|---|---|
+| Common cut | The first stage places a cut in every commit period, and publishes the newest that all stages have pinned. A batch is complete once it precedes that cut. |
+| History | Each leader keeps its weights of every step from the common cut on, on disk above the spill threshold. Followers keep those that fit, and request the others from it. |
+| Bound | The first stage issues only the steps whose weights fit in half of every stage's `buffer_bytes`, or those up to the next cut. A cut takes one to two seconds to become common, so a buffer of fewer steps than that slows the job. |
+| Recomputation | A new leader that lacks some of the history starts from its pin of the common cut, and recomputes the weights as the chain replays those steps. It saves nothing meanwhile, and then continues from its saved version, which it holds in memory. |
+
+A recovery of the store finds the common cut and its pins on the disks (`protocol/recovery/common_cut.py`). A leader waits for a copy of
+its pin for any length of time, unless the common cut passes it. A replay uses newer weights only after the operator has
+[accepted that](../docs/recovery.md#when-backprop-waits), and only until the common cut reaches the newest step that was then saved.

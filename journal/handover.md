@@ -71,3 +71,19 @@ stage waited for ever. The last copy now goes to the next stage if one of its di
 
 With F = 1.5 s, a stopped leader costs 0.4 s of silence and a probe of 0.5 s. A shorter silence would need a store read and a probe from
 every follower whenever a stage waits for input.
+
+## The rules of release 0.4.0
+
+1. In one turn, the leader sends its successor its unsaved state, step records, announced cuts and followers, and redirects all other replicas.
+2. The successor raises the term by compare-and-swap, and steps on from that state. It routes batches to the followers before they have joined.
+   Those that are slow keep only the batches that the stage has counted.
+3. It commits the state at once, beside its steps. If it fails first, an election rolls the stage back to its saved version.
+
+| Rule | Reason |
+|---|---|
+| A leader transfers no unsaved pin, and no unsaved step of an earlier term | Steps and checkpoints are saved however often terms change. |
+| It first makes a step, or leads for a heartbeat. After a recomputation it waits for the next common cut | Handovers cannot stop the steps. |
+| It waits until it has been slow for as long as the transfer would take | A large stage does not move for a short lag. |
+| That wait includes its followers' handshakes, and doubles if the previous leaders were slow soon after their start | The role itself may overload a machine. |
+| Under `backprop`, above 16 MiB of weights, and at an exit, it saves its steps first | The successor may have to recompute them, and neither process holds a further copy of a large state. |
+| After a successor has failed to claim the term, it does not hand over for 4 F, doubled by each repeat | Each such failure rolls steps back. |

@@ -76,3 +76,16 @@ The column "before" is from slightly earlier code, with truths of 5.8 to 6.4 and
 | Without lag: 24 x 1; 6 x 4 | 0; 0 | 0.04; 3.0 |
 
 Frequent handovers are waits, so the bound misses them. That part of bug 590 is open.
+
+## The thresholds of release 0.4.0
+
+F is the failure timeout.
+
+| Evidence | Sees | The process is slow when | It is fast again after |
+|---|---|---|---|
+| Stalls: time in which it was runnable or stopped and did not run | Contention, throttling and SIGSTOP, also from its start and without batches | They take 37% of the time, and 8 ms more in at least two stalls. The share rises with the other stages' contention and with the job's workers per core. | 30 ms or its longest stall with under a quarter of that time lost, and 30 ms more in which it polls without sleeping |
+| Passes on their own thread, without stalls and the optimizer's time, against the median of their kind and size | A slow GPU or data source | They take twice as long, and two passes more. One pass suffices after a heartbeat and four usual ones. A replica that is usually 3 times slower than its stage's others is compared with those. | About six passes below 1.5 times. Without passes it gets a trial after F / 2. |
+| Round trips, to one peer of its zone at each tick | A slow network interface | Four in a row, to at least two peers, exceed twice those peers' own by 16 ms and four passes. | Four short ones |
+
+A verdict that no further delay confirms doubles the threshold, which halves again in 30 s. A relapse doubles the wait for recovery, up to 16 times.
+Where healthy processes lose 6 to 15% of their time, as on shared hardware, the stall test's limits rise to 60% and 32 ms.

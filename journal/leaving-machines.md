@@ -147,3 +147,16 @@ all three, because its replacements start with their slots.
 | 510 | The window starts before any replacement has joined. Its end has moved from 12 failure timeouts after that to about 2. |
 | 502 | An emptied store looks like a new one. Only a wait at the start of every new job would help, and no length is provably enough. |
 | 503 | The true counters are on the disks, and the recovery is what reads them. |
+
+## The rules of release 0.4.0
+
+F is the failure timeout.
+
+A leader that gets SIGTERM or sees `stop` saves its steps, and the other exiting workers keep their disks available for it.
+Only the watchdog limits the wait for a running optimizer step. Commits get up to 40 F, unless their disks or the store keep failing.
+
+On a cluster, a worker that gets SIGTERM also **evacuates** its disk (`protocol/evacuation.py`), which needs no leader. It
+reports that it is leaving, so that commits and repairs use its disk last. For each stage of which it has files, it works in rounds: it asks
+the listed disks and some replicas' which files they hold, makes one copy, and swaps the changed locations into the commit record. A leader
+adopts them when its own next swap fails. A disk is dropped from the locations only in a later round, in which `durable_copies`
+staying failure domains have answered with the file. The worker also waits for the swap of a commit whose file it has just written.

@@ -90,3 +90,36 @@ passes were 90% of a step at 2,048 frames a replica (14 steps, loss 3.26) and 68
 step cost a leader about 300 ms of processor time on the control thread, 160 in the optimizer, 150 to take its own sums and 125
 on disk threads, and a follower 170 and 150 on the control and disk threads. 2 x 2 stages of 100 million parameters made their
 8 steps with a clean audit, no election and 6.1 GiB of peak RSS; that is too short to judge the loss (4.00).
+
+## The timers of release 0.4.0
+
+Safety depends on none of them. F is `failure_timeout_seconds`, and a heartbeat is F / 6.
+
+| Timer | Length |
+|---|---|
+| Silence that closes a link | F, checked every F / 8; up to 8 F while the process's links have round trips above 50 ms |
+| A process whose probe says that its event loop is busy | 40 F, or 4 times its longest such stall |
+| A request to etcd | 1 s; up to 8 s with its recent latency, and doubled by each timeout. A new client repeats its first read with 8 s, and gives its first write as long. |
+| A disk operation that counts as hung | 8 F |
+| Reports, syncs, store heartbeats and polls, and redials | A heartbeat, or a small multiple |
+| A probe of the leader | F / 3, or up to F for long steps or commit periods. A replica that was deposed while it ran sends none for 4 F, doubled by each repeat. |
+| An unchanged commit record before an election | F / 2, or 4 F if the leader is still heard; 4 F also before it resigns |
+| Being cut off before giving batches back | F from the next stage (2 F from the end of an outage of all replicas), 3 F from the leader |
+| Silence, or one pass, that makes a replica overdue | F / 2, or F; at least 4 times the stage's longest recent pass |
+| A new leader's wait for the earlier replicas | F |
+| A new chain's wait for a stage that has not started | 8 F |
+| Checks of a version's copies | Every F, and a repair follows the second that fails. A disk hashes a file when its metadata changes, and every 400 F. |
+| An unchanged commit record before another stage repairs its copies | 10 F |
+| A failing relay before it is bypassed | F |
+| Commit period, from start to start | `commit_seconds`, whose default grows with the stage up to 30 s. Slow commits extend it to 4 times their duration, but to at most 60 s after the end of the previous one. |
+| A late last copy before another disk is asked | As long again as the others took |
+| An incomplete share's wait; a relay's wait for its group | One step, or F / 24 if that is less, but at least one batch; one step. Both are a tenth of a step for six steps after the table changes. |
+| A late step before the leader asks for reports; the wait for an answer | Two usual steps; one step, and at least 32 ms, two passes and four round trips |
+| Syncs and tables after changes of speed or membership | At most one in 0.5 ms for each follower |
+
+A worker's control thread handles links and metadata. Passes run on a second thread and the optimizer on a third, and
+their completions are events, so a long pass closes no link and causes no election. Only the
+[watchdog](../docs/cluster.md#crashes-and-hangs) limits its length. Only a built-in stage whose passes take
+under about 10 ms runs them between polls instead. While a pass holds the interpreter lock, a native thread answers the peers' probes.
+Gradient sums and weights use other links than the leader's control
+messages. Disks pull version files in chunks, on links of their own.

@@ -73,3 +73,20 @@ nothing visible on workers. Times to the target did not improve: 22.1 s and 41.8
 - The first standby to lead keeps the term. In about half of the spells that is not the last stage's host, which is still finishing the previous spell.
 - Under lag the first stage's delay stays near its limit of 51 steps, against about 38 without. A lower limit is untried.
 - A leaving sole replica keeps the batch that it holds until it exits, which stalls its stage for up to 0.9 s in the simulator.
+
+## The rules of release 0.4.0
+
+F is the failure timeout.
+
+| Part | Rule |
+|---|---|
+| Placement | Each process decides alone. It keeps one standby, or two with 2 to 7 replicas or with one in a chain of over 4 stages, of stages about half its zone's stages away, and prefers stages without a replica in its failure domain. The last stage is the least busy, so its processes also share one standby of every stage. A spare keeps one of every stage, but a cluster's spares divide the stages so that each has three. |
+| Memory | A standby counts as twice the largest stage's state. The first needs that much beside the own stage, its buffer and a build of the whole model, and further ones twice as much. With half as much, the process gets one that never leads. On a GPU, they get at most an eighth of the free memory. |
+| Build time | A build stops the process's passes. The first standby is built at once if the own stage's build took under 4 F. Other builds get F / 2 in all, plus 2% of the process's time. |
+| Activation | The leader activates standbys in the turn in which it learns that a replica is slow, silent, leaving or gone. If those are at most an eighth of the stage, it takes only spares. |
+| Choice | Each standby offers a share of its process's time: all of it on a spare, and less the busier its own stage and the process's other standbys are. The leader takes the largest offers until they cover twice the missing time, so that each host loses less, or a step has too few batches for more. Up to three take turns with the steps of a sole replica. A leading standby yields only to a spare or twice its offer. It replaces a standby whose process becomes slow. If that keeps happening, the process withholds its time from slow stages, for up to 64 F. |
+| The slow replicas | They are *retired*: they get no new batches, finish their backward passes, and a retired leader hands over. The stage then no longer lags, unless the user has set K or `buffer_bytes`. |
+| The host's own stage | Its replica reports less time, so that stage's other replicas take more batches. With one replica, the standby sheds. |
+| Return | Once the replicas are healthy, the standbys are retired in the same way, and then become idle. |
+| A bottleneck | A stage whose passes always take 2.5 times as long as a step of each of its neighbours, and 40% of its time, gets standbys beside its replicas. If those then get no batch for 32 F, they are measured again. |
+| Elections | A standby claims the term of a dead leader after the stage's own replicas. It never starts a stage that it has not seen running. One copy of each version goes to another stage's disk if one answers, so standbys can continue a stage that is cut off as a whole. |

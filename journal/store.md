@@ -69,3 +69,39 @@ deleted (6 cases). A real power loss was not tested here.
 - **Client certificates.** With etcd authentication enabled, the gateway refuses a client certificate that has a common
   name (`server/embed/serve.go` in etcd). Such clusters need a certificate without one, plus a user name and password.
 - Only etcd 3.4.23 was run. 3.5 and 3.6 are untested, and the tests imitate their refusal to compact at the HTTP layer.
+
+## The rules of release 0.4.0
+
+F is the failure timeout.
+
+Workers need only get, list and compare-and-swap. A new machine also deletes the oldest unused `workers/*` records.
+Only leaders, spares and the holders of versions use the store regularly, so its traffic grows
+with stages, not replicas. In each F, about two workers and four spares read the whole job and run the [balancer](../docs/cluster.md#elastic-jobs), which swaps the `pool` record. Leaders poll it and tell their followers. A cluster uses etcd. One machine uses immutable revision files in the run directory, which a
+stopped process cannot lock.
+
+Every request is conditional on the job record's run id. A worker's is also conditional on its resume id and its **epoch**, which
+the handshake between workers compares too, and on a key that names the etcd process which executes it. That key exists for the
+process that created the job, and a process that has one adds those of its peers. A restored etcd is a new process without a
+key, so it gets no request of a worker until it is [rebuilt](../docs/recovery.md).
+
+### Roster
+
+Leaders add the disks of their candidates to the roster, and the first stage's leader removes absent ones. A change only
+adds or only removes, and takes effect once Q domains of the previous roster have synced it. Q is max(1, min(D, n - D + 1)) for n domains
+with a running member and D `durable_copies`. Each disk of the roster has a key in the store, and a swap that lists a further disk in a commit is conditional
+on that key. So neither a commit nor an election reads the roster.
+
+A failure domain's name ends with its **zone**. With `durable_zones = 2`, the swap of a commit in one zone is conditional on a flag in the roster's record, which is set
+while all members are in one zone. With three zones and no such commit, a change needs two zones, and so a recovery can do without one.
+
+### Rebuilding the store
+
+All workers restart and register, and one coordinates. Another starts again if it is silent for 2 F.
+
+1. Mark the store as recovering, and then add the key of its process.
+2. Ask every disk for its roster and its files, whose own checksums it verifies. Wait until fewer than Q domains of the newest roster are missing.
+3. Choose the epoch: a term 10,000 to 20,000 above every term seen. Each disk syncs it, refuses lower terms from then on, and reports again.
+4. Take each stage's valid file with the highest id, acknowledged or not, and save it in D domains as commit (epoch, 0). A disk that has it adds a hard link.
+5. Write the roster to all but Q - 1 of its domains, then the commit records, and clear the mark.
+
+A stage commits at least once in 5,000 terms and stops at 10,000, so no term or tag is ever reused.
