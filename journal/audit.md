@@ -146,3 +146,13 @@ Measured with release 0.3.0 on AMD EPYC machines. The 48 x 20 inputs were genera
 | The audit | `python -m benchmarks.audit_speed DIR`: 48 x 20, 7.8 million microbatches in 50,000 steps, 960 disks over loopback TLS paced to 40 MB/s, a client with 8 cores | 83 s (median and worst of three), 1.5 GB fetched |
 
 The fullest disk of that run holds 36 MiB of records, a seventh of the default `limits.record_bytes`.
+
+## The checks of release 0.4.0
+
+| Promise | Checks |
+|---|---|
+| P1 | Steps are consecutive. No id is applied twice. The replayed ledger equals every saved one, including the commit record's. That record names `durable_copies` disks. Every complete id is applied at every stage. The store has lost no commit that the records prove acknowledged. |
+| P2 | No id is fed back twice, and every complete id is fed back at every boundary. Each gradient has one tag for each stage from its boundary on, and each tag names a saved version or, at a later stage, one of the `max_unsaved_steps` after its term's last saved one. An interim gradient is counted at most once, and never after the true one. |
+| P3 | The newest feedback step, recomputed from the tags, equals the saved one. Each step used a predictor that existed before it and was within its lead limit and the K that the job record gives for its term. |
+| P4 | Recorded buffer use is within `buffer_bytes`, unless one batch and its weights exceed that alone, which is recorded as a full buffer. Records of format 2 may hold one batch and its weights more, and those of format 1 a step's batches. No id is dropped. |
+| P5 | Every exported checkpoint and every pin names acknowledged versions that have applied exactly the ids below one cut. |

@@ -119,3 +119,24 @@ All models ran under autocast, with their own and with drawn fixed tensors. Ever
 | wav2vec2, three of its stages | 0.010 | 0.009 | 0.013 | 10 |
 | Whisper: two encoder layers and the decoder | 0.010 | 0.012 | 0.000 | 10 |
 | An LSTM and a Transformer layer | PyTorch has no such LSTM kernel | 0.001 | 0.000 | 17 |
+
+## The checks of release 0.4.0
+
+| When | Compared | After a mismatch |
+|---|---|---|
+| At start and at each resume | Outputs, loss and gradients of a new build, with those of one that has made other passes, and with the counters among its layers' attributes advanced to the job's end | The job is refused. |
+| After each later build | Outputs and loss, and the floats in the optimizer's groups, with the job record. Evaluators compare only evaluation mode. | That machine's workers exit with the cause. On one machine, that ends the job. |
+| Within 1% of a worker's time, so about every 100 passes | Outputs, loss and gradients, with that worker's first probe | The job stops. The steps since the previous probe stay saved. |
+| Before each load of a weight version | A checksum of the parameters | The job stops. |
+
+Between builds the tolerance is 0.0001 of the norm, or higher for a stage that amplifies rounding errors. A stage that uses bfloat16, float16
+or a GPU repeats that probe in full precision. Within a process the tolerance is 0.0001 on a CPU and 0.02 on a GPU. A pass that draws random
+numbers is compared only on the same model of processor or GPU. A warning names a stage that fails on drawn values or in full precision.
+`Pipeline(verify_passes=False)` disables all but the checksum.
+
+A job with `model.initial_weights`, or whose factory returns other buffers or frozen parameters each time, also records probes with those drawn.
+A worker or an evaluator that lacks the recorded values compares these, which takes one more build unless the factory caches its modules.
+
+A probe calls `forward` and the loss, so a counter or a log in them sees a few more calls. It never compiles.
+
+An evaluator builds the model once. Each evaluation calls `load_state_dict`, makes one training pass, loads the state again and calls `eval()`.

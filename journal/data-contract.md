@@ -58,3 +58,42 @@ as its passes.
 - The 71 tests of 0.3.1's `test_data_digest.py` were run on the new code, and 25 failed: 20 edit an example during a job or on one
   machine, 3 mask one example in place where the sample does not look, and 2 depend on the thread count. `test_contract_data.py` has each
   kind beside a plain `DataLoader`.
+
+## The checks of release 0.4.0
+
+| Process | Reads | Refuses |
+|---|---|---|
+| The one that creates, resumes or restores a job | Epoch 0, once, on all cores if that takes over 20 s | Other training data than the job's, even one edited example |
+| | A factory's sample three times; with `set_epoch`, also in up to 128 later epochs | An example that differs between reads, or depends on earlier calls of `set_epoch` |
+| A machine that joins, and a first-stage worker that starts | The sample | Another sample, count of examples, lengths or tokens |
+| A running first-stage worker | One microbatch of the sample at a time, and a factory's current one again: within 1% of its time and 4% of its loading time | The same faults, by stopping the job |
+
+So an edit outside the sample, during a run or on one machine, is trained on, and only a resume that reads it refuses it. Put data
+that must not change on a read-only mount.
+
+A factory's floats may differ by rounding. An invalid example may change if it keeps its length, so that you can repair the one on
+which a job failed. With more than 4,096 of them, each of the 128 compared blocks that held one may change. A worker or a resume
+retries a read that raises an exception for 5 s.
+
+With `data.verify_values = false`, no process reads the epoch, running workers compare nothing, only a new job checks that
+examples repeat, and 5% of the sample may differ.
+
+`evaluate` compares the held-out examples with those of the job. If they have changed, it compares all training data, and refuses
+if that has changed too.
+
+**Checks,** with `python -m benchmarks.data_checks RECORDINGS` on one busy core: CPU time in ms a microbatch of 64 frames from memory, or of
+about 16 WAV files as spectrograms. The range is that of three rounds, in which the three readers take turns. Augmentation is
+noise with `set_epoch`.
+
+| Examples | Plain `DataLoader` | Kinetic | Over `verify_values = false` | Start of a job + a worker, s |
+|---|---|---|---|---|
+| 2,000 in memory | 0.56–0.70 | 1.53–1.95 | 3.2% | 0.3 + 0.1 |
+| The same, augmented | 1.46–1.57 | 2.76–3.02 | 3.1% | 1.9 + 0.1 |
+| 100,000 in memory | 0.57–0.78 | 1.63–2.16 | 2.6% | 4.5 + 0.4 |
+| The same, augmented | 1.30–1.55 | 2.41–2.87 | 3.3% | 6.9 + 0.4 |
+| 300 from files | 3.64–4.82 | 4.61–6.12 | 3.4% | 1.1 + 0.3 |
+| The same, augmented | 4.91–5.27 | 6.17–6.54 | 2.8% | 5.0 + 0.5 |
+| 15,000 from files | 5.04–5.17 | 6.07–6.20 | 2.8% | 11.0 + 1.1 |
+| The same, augmented | 5.45–7.02 | 6.36–8.30 | 3.2% | 15.9 + 1.0 |
+
+Seeding, converting and naming the examples take the other 1 ms. A start reads one epoch, so it doubles the loading of a job of one epoch.

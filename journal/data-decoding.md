@@ -71,3 +71,13 @@ the block's index, and the segments at 60 to 3,400 s are exact.
 
 A clip kept only the last rate of a chain, so 16 to 8 to 16 kHz, which imitates a telephone, did nothing. It now keeps each
 step's rate with the speed until then, and is resampled through the narrowest. sox's `-r` applies after its effects.
+
+## Times, splits and truncation in release 0.4.0
+
+- In a video, times count from its start, also if the audio begins later. A channel index follows the stored order, also in Ogg.
+- Without a unit in the column's name, a start and an end in milliseconds or samples are recognised by the `duration` beside them.
+- `train_dev` and `dev_test` mark validation rows, and `train_without_dev` training rows. `train_val` is the training split, and is refused beside another one.
+  In JSON, a recording or a group passes its split to its clips.
+- `5`, `05`, `5.0` and `5E+00` are one class. Typographic quotation marks in a transcript become ASCII.
+- MPEG-TS, MPEG-PS, raw AC-3, MP2, MP3 without a Xing header and Ogg from FFmpeg show a truncation only if they end within a packet.
+  A file that was split there on purpose needs the clip's end.

@@ -85,3 +85,19 @@ microbatch, or 5%, may differ. Hashing the whole corpus would have the same faul
 
 Detecting a channel-first layout changes the lengths, and with them the order of examples. A job from before that keeps
 `data.time_axis = 1`.
+
+## Labels and lazy cuts in release 0.4.0
+
+| Key | Also accepted | Value |
+|---|---|---|
+| `features` | `input_values`, `input_features`, `input_ids`, `inputs` | Floats or integer tokens. For clips, (clips, time, ...) or (clips, ..., time), padded at the end. |
+| `labels` | `label`, `targets`, `text` | Classes or float targets, for each example or each frame; or transcripts, as token ids or text. A class of -100 is not scored. Integers mixed with floats are targets if one has a fraction or most are floats, and otherwise classes. |
+| `lengths` | `input_lengths`, `attention_mask` | Optional. With it, the single label of a clip applies to each of its frames. |
+| `label_lengths` | `target_lengths` | Marks integer labels as transcripts, or under a loss for frames as classes at another frame rate, and float targets as having another frame rate. Such classes may be 0 if the batch has this key or is padded with -100. Optional if the labels' length differs from that of the features, and transcripts are padded with 0 or -100, or float targets not at all. |
+| Any other key | | An extra input, for the stages that [ask for it by name](../docs/own-model.md). `train` names the keys whose values are not numeric arrays, which no stage gets. With `decoder_input_ids`, the labels are a decoder's targets: id 0 is a token, and only -100 is padding. |
+
+Kinetic iterates a lazy `CutSet` that mixes, maps, filters or multiplexes once an epoch. Each epoch has the first one's
+number of microbatches, or one for each cut if it has fewer cuts. A new job therefore counts the cuts of every epoch if
+their number can vary: with `stop_early`, or with a filter that is random, follows a random step, or could depend on
+`set_epoch`. Filter before you mix or perturb to avoid that. Workers hold the cuts' manifests in
+memory. Shar audio stays in its tar files, if they are local and uncompressed and Lhotse has Shar pointers (2.0 does).

@@ -60,3 +60,30 @@ machine, the new code under `ulimit -n 64`:
 
 The first version cost 0.046 against 0.033 with one shard, which is what `prepare` writes. Skipping the search and using
 scalar offsets there recovered about half of that.
+
+## Read times of release 0.3.0
+
+CPU time in µs a frame, from the page cache: the range of three runs on a shared AMD EPYC machine, without the data checks.
+
+**Shards,** with `python examples/spoken_digits/measure_reads.py [DIRECTORY]`:
+
+| Source | 64 frames a read | 256 | 1,024 |
+|---|---|---|---|
+| Generator | 0.34–0.36 | 0.13–0.14 | 0.07–0.09 |
+| Spoken digits, 440 features, 26 MB | 0.34–0.38 | 0.21–0.23 | 0.18–0.20 |
+| Spoken digits as bucketed clips, 40 features | 1.21–1.23 | 0.56 | 0.41 |
+
+With 65,536 frames of 96 features in 1, 128 and 4,096 shards, reads of 256 frames take 0.15–0.28, 0.21–0.40 and 0.27–0.45 µs
+a frame. Opening 4,096 shards takes 1.0 to 1.7 s.
+
+On three cores, `kinetic prepare` takes 3.3 to 3.7 s for the 3,000 spoken digits.
+
+**A factory,** with `python examples/spoken_digits/measure_loading.py RECORDINGS WORK_DIRECTORY`: 1,500 FLAC clips of
+log-normal length as a `CutSet`, with 80 filter banks computed on the fly and 4,000 frames a microbatch.
+
+| Loading | µs a frame | Padding |
+|---|---|---|
+| `bucket_clips = false` | 8.9–9.3 | 53.0% |
+| Default | 7.0–8.3 | 2.8% |
+| `K2SpeechRecognitionDataset` with SpecAugment | 9.6–10.7 | 2.8% |
+| The same, as the shares of 20 replicas in 20 processes on three cores | 12.2–12.6 | 2.8% |

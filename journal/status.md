@@ -80,3 +80,53 @@ Two runs of 0.3.1 on three shared cores were recorded once a second, and replaye
 - The 4 x 3 run also reproduces loans without lag: in each of the five reads before the throttle, one or two stages had guests. The wall time of
   sub-millisecond passes varied tenfold between reads, while the processes' contention stayed below 2. Requiring contention as well would stop those
   loans, but it took 2 s to reach 3 under the throttle, which is the whole spell of the moving-lag benchmark. Lending was left unchanged.
+
+## The rules of release 0.4.0
+
+The bottleneck is the first unresponsive stage, or else one that is paused for a reason of its own, or else the working
+stage whose backlog takes longest at its present speed, or else the busiest. Another backlog must take twice as long to replace it, and
+another stage becomes the busiest only with a lasting lead of 15 points of utilization. The stage at fault is the bottleneck among the stages after the one that is held back.
+
+| State of a live run | Meaning |
+|---|---|
+| `starting` | No batch has reached the last stage since the start or the resume. |
+| `running` | Steps pass through the chain. If none has for 5 s, `reason` says so and names the longest running pass. |
+| `stalled` | A stage is unresponsive or cannot advance for a reason of its own other than a handover; others may still train, up to their limits. Or no step has passed through the chain for four times the longest that a step, a failover and a commit should take: about 6 s for a small model, and more with long passes or large stages. |
+
+Clocks of different machines are never compared. A single `status` watches the store until every stage's heartbeat has
+arrived or is overdue, which takes up to two thirds of `cluster.failure_timeout_seconds`, and for up to 10 s until it
+sees progress. While most stages' heartbeats are late, their timeout grows, up to 8 failure timeouts. A spare is listed if it
+answers a connection; a client that reaches no worker lists every spare that has registered.
+
+The loss is the wall time of training minus what the last stage's steps take at the lag-free rate. The leaders keep the
+figures in their commit records, so they need no client and outlast restarts. Starts, and time in which no leader runs, do not count.
+
+| Field of `lost_time` | Meaning |
+|---|---|
+| `lag_seconds` | Lost while a replica was slow or had 1.4 times the other stages' contention, or during a handover |
+| `failure_seconds` | Lost while a stage had no leader, lacked a replica or was frozen, including the unsaved steps that it repeats |
+| `other_seconds` | The rest: noise, a GPU that is less than twice as slow, one slow link between two machines, and outages of disks or the store. The text shows it from 10% of `wall_seconds`. |
+| `stages[]`, `hosts[]` | Two divisions of the lag and failure seconds. A machine is a failure domain, and on one machine a worker. Each stage keeps its 24 longest faults, and sums the rest as `others`. |
+| `lag_free_microbatches_per_second` | The usual rate while a stage shows no fault. `lost_time` is null until one has run so for 2 s. |
+| `is_rate_uncertain` | Lag was present for most of the run, and the text says "roughly". The lag-free rate is then also inferred from the work of the stages without lag, and the higher rate counts. |
+
+A fault that does not slow the chain costs nothing, and faults that overlap share the loss. The figures can fall, when the
+chain catches up or the rate's estimate changes. A run has one lag-free rate, even if a resume changes its machines.
+Other programs that slow a worker count as lag. A job with one stage does not see the time in which it has no leader.
+
+### The verdict
+
+They also score the final model on the last 32 training microbatches, which shows a collapse in the last steps. Noise,
+evaluation mode or averaged weights can raise that score, so alone it gives a warning. It counts as above the best if the
+held-out loss has clearly risen too, or if the steps of the run's best period, run again in training mode with the final
+weights, lose clearly more in three quarters of them than nearly all did then, and the held-out loss shows half of the rise. In a noisy
+run, it is enough that all of them are above the best mean loss, and their mean by half. In a job of 4 to 7 steps, every step must be far
+above the lowest two consecutive ones, and in one of 3 steps above the lowest.
+
+On those 32 microbatches, three results exit 1 even if the loss never rose. `predictor.drift_monitor = false` makes them warnings.
+
+| The model | Only a warning if |
+|---|---|
+| Has the same output for every example, although the labels differ | Its initial weights did too |
+| Decodes 95% of the clips to one transcript, such as the empty one, in every CTC term, although most differ. This does not count if another term of the loss rises with other clips' features, as a decoder's does. | It has trained for under 256 steps, from weights that did not recognize the clips |
+| Is at chance after 256 steps or more: its plain cross-entropy or squared error is at least 98% of a constant prediction's, although a linear fit of the features explains 20% of the labels' variance. The fit needs 256 label changes between consecutive sampled examples, so a job with long clips of one label or with a rare class can escape it. Above 110%, the held-out loss must also have fallen by under 2%. | |
