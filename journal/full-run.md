@@ -14,6 +14,8 @@ everywhere, and the simulator has no cost of a message in the kernel.
    give the 6,000 microbatches a second under lag without which 2 billion frames do not fit in 25 minutes? What does a chain of 48 stages lose against one of 6?
    The same machines answer three questions that need separate links: the default placement in two zones 40 ms apart, the share of bare passes at 3 x 20,
    and the rate of PyTorch's pipeline.
+4. **The second rehearsal, on 120 machines.** Where does a worker's time go at 6 x 20, and which part is the quarter that 0.3.1 does not lose? What does the depth
+   cost at 48 x 2 without spares? `benchmarks.multi_machine.time_use` records that in every worker, since a trace changes the rate.
 
 ## Answers
 
