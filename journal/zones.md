@@ -63,3 +63,18 @@ workers, and the recovery then waited, as [it must](../docs/recovery.md#when-a-r
 
 **Missed at first (bug 700).** Spares are outside the roster, so a zone with three machines could have one roster domain, fewer than Q, and after the other zone's loss no
 disk could join. Q is now at most the domains outside the largest zone. A lower Q is safe, since each roster carries its own; a recovery then tolerates fewer missing domains.
+
+## A zone that joins late (bug 702)
+
+A real job of 2 x 2 failed in CI: the second zone's two workers stayed spares for 180 s. The first diagnosis, that it takes one replica a stage, was too narrow.
+The balancer had measured unequal costs, and so had moved both vacant slots to the first stage. The new zone's stage had no slot, its last replica of the old zone could not leave,
+and a spare got a new slot only for a gain in speed, which needed that replica's move. Costs of 4 and 1 reproduce it in 8 of 8 simulated pools.
+
+| Option | Verdict |
+|---|---|
+| Move a stage's last replica too | No. The stage would roll back, and wait for its new worker. |
+| Count the stage as empty, so that the gain is infinite | Not built. One stage that cannot be served would block every other move. |
+| Only let a spare replace a live worker, as for a missing failure domain | Not alone: it gives copies, but leaves the zone's other workers idle. Kept for jobs whose stages cannot grow. |
+| **Admit a zone's spares up to `cluster.replicas` a stage, without a gain** | Chosen. The old replica is then no longer the last, and leaves in the next division. |
+
+Only four spares watch the job, so the oldest of each zone now come first. Otherwise a late zone behind four older spares would never replace a worker.

@@ -25,9 +25,11 @@ def destroy_zone(job, machines):
 
 
 def wait_for_zones(job, expected):
+    """`expected` has the zones of each stage's replicas, sorted, since either zone may get the first stage."""
+
     def list_zones(records):
-        members = (records[stage].get_members() for stage in sorted(records))
-        return ["".join(item.zone for item in items if not item.is_standby) for items in members]
+        members = (record.get_members() for record in records.values())
+        return sorted("".join(item.zone for item in items if not item.is_standby) for items in members)
 
     job.wait_for_commit_records(lambda records: list_zones(records) == expected)
 

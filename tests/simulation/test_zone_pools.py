@@ -5,6 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from kinetic.protocol.pool_record import decode_pool_record
 from kinetic.protocol.zones import add_zone, get_zone
 from tests.simulation.large_pools import LargePool
 
@@ -103,3 +104,43 @@ def test_small_zone_serves_a_stage_if_the_job_needs_its_disks():
     pool.start_zones(a=46, b=2)
     pool.scheduler.run_for(40)
     assert pool.list_runs() == [("a", 5), ("ab", 1)]
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("busy_share", [1.0, 0.01])
+def test_later_zone_gets_its_slots_although_the_vacant_ones_were_in_a_costly_stage(busy_share, seed):
+    """With idle workers, no spare adds speed."""
+    pool = ZonedPool(2, 2, costs=[4.0, 1.0], seed=seed)
+    pool.plan, pool.busy_share = replace(pool.plan, durable_zones=2), busy_share
+    pool.start_zones(a=2)
+    pool.scheduler.run_for(40)
+    assert decode_pool_record(pool.plan, pool.store.records).slot_counts == (3, 1)
+    pool.start_zones(10 * seed, b=2)
+    pool.scheduler.run_for(90)
+    assert pool.list_runs() == [("a", 1), ("b", 1)] and pool.count_replicas() == [2, 2]
+
+
+@pytest.mark.parametrize("durable_zones", [1, 2])
+def test_later_zone_takes_its_stages_from_their_only_replicas(durable_zones):
+    pool = ZonedPool(4, 1)
+    pool.plan = replace(pool.plan, durable_zones=durable_zones, has_standbys=True)
+    pool.start_zones(a=4)
+    pool.scheduler.run_for(20)
+    pool.start_zones(b=4)
+    for _ in range(60):
+        pool.scheduler.run_for(1)
+        assert all(pool.count_replicas())
+    assert pool.list_runs() == [("a", 2), ("b", 2)]
+
+
+@pytest.mark.parametrize("durable_zones", [1, 2])
+@pytest.mark.parametrize("is_elastic", [False, True])
+def test_later_zone_replaces_one_worker_if_the_job_needs_its_disks_and_no_stage_can_grow(is_elastic, durable_zones):
+    pool = ZonedPool(4, 1)
+    pool.plan = replace(pool.plan, durable_zones=durable_zones, is_elastic=is_elastic, has_standbys=False)
+    pool.start_zones(a=10)
+    pool.scheduler.run_for(20)
+    pool.start_zones(b=3)
+    pool.scheduler.run_for(60)
+    assert pool.list_runs() == ([("a", 3), ("b", 1)] if durable_zones == 2 else [("a", 4)])
+    assert pool.count_replicas() == [1] * 4

@@ -187,6 +187,8 @@ class _Division:
         self._domain_count_min = plan.durable_copies
         self._members = [[member for member in items if not member.is_pinned] for items in members]
         self._running_counts = Counter(stage for _, stage in workers)
+        self._zone_counts = Counter(workers)  # by zone and stage
+        self._replica_count = plan.replica_count
         self._spares: defaultdict[str, list[str]] = defaultdict(list)  # by zone
         for worker_id, host in hosts.items():
             self._spares[get_zone(host)].append(worker_id)
@@ -195,6 +197,8 @@ class _Division:
     def select_transfers(self) -> tuple[list[_Transfer], bool]:
         """Return the transfers, and whether a replica moves within its zone."""
         self._return_workers_to_zones()
+        if len(self.zone_stages) > 1:
+            self._admit_spares_to_zones()
         length, seconds = len(self._transfers), self._predict_seconds(self._find_slowest(range(len(self._counts))))
         sequence = [(seconds, False)]  # the step's duration after each further transfer, and whether a replica moved
         while self._relieve_slowest_stage():
@@ -226,15 +230,38 @@ class _Division:
             self._counts[stage] -= len(others)
             misplaced += [(member, stage) for member in others]
         for member, source_stage in misplaced:
-            stages = [item for item in self.zone_stages[get_zone(member.host)] if self._counts[item] < self._count_max]
-            if stages:
-                self._counts[stage := self._find_slowest(stages)] += 1
-                self._transfers.append((member.worker_id, source_stage, stage))
-            elif len(host_counts := self._host_counts - Counter([member.host])) >= self._domain_count_min:
+            zone = get_zone(member.host)
+            if self._transfer_to_zone(zone, self.zone_stages[zone], member.worker_id, source_stage):
+                continue
+            if len(host_counts := self._host_counts - Counter([member.host])) >= self._domain_count_min:
                 self._host_counts = host_counts
                 self._transfers.append((member.worker_id, source_stage, NO_STAGE))
             else:
                 self._counts[source_stage] += 1
+
+    def _admit_spares_to_zones(self) -> None:
+        """Give each zone a replica in each of its stages and `cluster.replicas` on average, even without a gain.
+
+        The vacant slots may all be in other zones. A stage's last replica of another zone can leave only afterwards.
+        """
+        for zone, stages in self.zone_stages.items():
+            while spares := self._spares[zone]:
+                counts = [self._zone_counts[zone, stage] for stage in stages]
+                is_full = sum(counts) >= self._replica_count * len(stages)
+                candidates = [stage for stage, count in zip(stages, counts, strict=True) if not (is_full and count)]
+                if not self._transfer_to_zone(zone, candidates, spares[-1], None):
+                    break
+                spares.pop()
+
+    def _transfer_to_zone(self, zone: str, stages: Sequence[int], worker_id: str, source_stage: int | None) -> bool:
+        """Add a transfer to the slowest of `stages`, unless all are full. One without a replica in `zone` is first."""
+        if not (stages := [stage for stage in stages if self._counts[stage] < self._count_max]):
+            return False
+        stage = self._find_slowest([stage for stage in stages if not self._zone_counts[zone, stage]] or stages)
+        self._counts[stage] += 1
+        self._zone_counts[zone, stage] += 1
+        self._transfers.append((worker_id, source_stage, stage))
+        return True
 
     def _relieve_slowest_stage(self) -> bool:
         """Add a transfer, and return True, if a worker can go there without making its own stage as slow."""

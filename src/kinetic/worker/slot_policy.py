@@ -23,6 +23,7 @@ RENEWAL_TIMEOUTS = 2  # the period with which a starting worker renews its slot
 _PRESENCE_TIMEOUTS = 2 * RENEWAL_TIMEOUTS
 REPLACEMENT_TIMEOUTS = 7  # outlasts a restart
 _MOVE_TIMEOUTS = REPLACEMENT_TIMEOUTS + 3  # so that spares go first
+_ZONE_TIMEOUTS = 2 * REPLACEMENT_TIMEOUTS  # so that the balancer, which adds a slot instead, goes first
 
 
 class Slot(NamedTuple):
@@ -248,8 +249,8 @@ class SlotPolicy:
         return (slots or (expired[:1] if len(expired) == len(holders) else []))[:vacant_count]
 
     def _update_surplus_slot(self, host: str) -> Slot | None:
-        """Return a slot whose disk is failing or redundant, once the job has long needed the failure domain `host`."""
-        records, slot = [record for record, _ in self._records.values()], None
+        """Return a slot whose disk is failing or redundant, once the job has long needed `host` or its zone."""
+        records, slot, timeout_count = [record for record, _ in self._records.values()], None, REPLACEMENT_TIMEOUTS
         is_listed = all(slot in self.listings or self._is_vacant(slot) for slot in self._holders)
         if is_listed and len(records) == self._plan.stage_count:
             failed_ids = set.intersection(*(set(record.failed_disks) for record in records))
@@ -260,18 +261,19 @@ class SlotPolicy:
                 if member.stores_copies
             }
             counts = Counter(other_host for worker_id, other_host in hosts.items() if worker_id not in failed_ids)
-            if host not in counts and len(counts) < self._plan.durable_copies:
+            if self._plan.copy_spread.is_useful(host, counts):
                 members = self.listings
-                failed_slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
-                slot = max(failed_slots or [slot for slot in members if counts[members[slot].host] > 1], default=None)
+                slots = [slot for slot, member in members.items() if member.worker_id in failed_ids]
+                slots = slots or [slot for slot, member in members.items() if counts[member.host] > 1]
+                if len(counts) >= self._plan.durable_copies:  # Only the zone is missing, so any one domain can go.
+                    slots, timeout_count = slots or list(members), _ZONE_TIMEOUTS
+                slot = max(slots, default=None)
         if not slot:
             self._surplus = None
             return None
         if not self._surplus or self._surplus[:2] != (slot, self._holders[slot].revision):
             self._surplus = slot, self._holders[slot].revision, self._now
-        return (
-            slot if self._now - self._surplus[2] > REPLACEMENT_TIMEOUTS * self._plan.failure_timeout_seconds else None
-        )
+        return slot if self._now - self._surplus[2] > timeout_count * self._plan.failure_timeout_seconds else None
 
 
 def _is_heartbeat(previous: tuple[CommitRecord, int] | None, current: tuple[CommitRecord, int]) -> bool:

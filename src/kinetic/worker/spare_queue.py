@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from kinetic.protocol.plan import Plan
+from kinetic.protocol.zones import get_zone
 from kinetic.storage.store import Record, Store
 
 SPARE_PREFIX = "spares/"
@@ -25,13 +26,15 @@ class SpareRecord(Struct, frozen=True, array_like=True):
 
 
 def decode_spares(records: Mapping[str, Record]) -> dict[str, tuple[str, int]]:
-    """Return each spare's failure domain and revision by worker id. The oldest of each domain come first."""
+    """Return each spare's failure domain and revision by worker id. The oldest of each zone, then domain, lead."""
     spares = {key: msgspec.msgpack.decode(value, type=SpareRecord) for key, (value, _) in records.items()}
-    counts, indices = Counter[str](), {}
+    counts, zones, ranks = Counter[str](), set[str](), {}
     for key in sorted(spares, key=lambda key: spares[key].first_revision or records[key].revision):
-        indices[key] = counts[spares[key].host]
-        counts[spares[key].host] += 1
-    keys = sorted(indices, key=indices.__getitem__)
+        host = spares[key].host
+        ranks[key] = get_zone(host) in zones, counts[host]
+        counts[host] += 1
+        zones.add(get_zone(host))
+    keys = sorted(ranks, key=ranks.__getitem__)
     return {key.removeprefix(SPARE_PREFIX): (spares[key].host, records[key].revision) for key in keys}
 
 
