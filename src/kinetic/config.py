@@ -51,6 +51,9 @@ class LimitSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # K; under the `delayed` rule, the steps in flight. None: 2,000, or under `delayed` twice the stages.
     max_staleness_steps: PositiveInt | None = None
     buffer_bytes: Size | None = None  # per replica; None: sized to the stage and to the machine's memory
+    # Whether earlier stages run ahead of any stage that is twice as slow, up to the limits above. If false, they use
+    # those limits only in an outage. None: true if either is set. A long lead costs loss (journal/long-leads.md).
+    outrun_slow_stages: bool | None = None
     # Buffered bytes above which a replica holds further batches in files, so that `buffer_bytes` may exceed its memory.
     # None: the part of the default buffer that is meant for memory (journal/spilling.md).
     spill_threshold_bytes: Size | None = None

@@ -91,7 +91,13 @@ def test_output_is_a_job_file_that_keeps_the_given_limits(create_plan, tmp_path)
     config = api.load_config(path)
     assert (config.cluster.replicas, config.limits.max_staleness_steps, config.limits.buffer_bytes) == (2, 77, "5MiB")
     assert tomllib.loads(path.read_text()).keys() == {"model", "training", "cluster", "limits"}
-    assert "needs more than its 100MiB" in plan.warnings[0]
+    assert "needs more than its 100MiB" in plan.warnings[0] and config.limits.outrun_slow_stages is True
+
+
+def test_planned_limits_apply_only_in_an_outage(create_plan, tmp_path):
+    (path := tmp_path / "planned.toml").write_text(format_plan(create_plan(4)))
+    limits = api.load_config(path).limits
+    assert limits.max_staleness_steps and limits.buffer_bytes and limits.outrun_slow_stages is False
 
 
 @pytest.mark.parametrize(

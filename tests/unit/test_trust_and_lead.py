@@ -126,6 +126,14 @@ def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     assert "400 steps in an outage and 400 before" in describe_binding_limit(explicit, [Footprint(10, 10)] * 3)
 
 
+def test_outrun_slow_stages_separates_the_lead_before_a_slow_stage_from_that_in_an_outage():
+    limits = "limits.max_staleness_steps=4000", "limits.buffer_bytes=4GiB"
+    plan = plan_job(*limits, "limits.outrun_slow_stages=false", step_count=50_000)
+    assert (plan.get_staleness_limit(0), plan.get_lag_limit(0), plan.outruns_slower_stages) == (4000, 390, False)
+    plan = plan_job("limits.outrun_slow_stages=true", step_count=50_000)
+    assert (plan.get_staleness_limit(0), plan.get_lag_limit(0), plan.outruns_slower_stages) == (2000, 2000, True)
+
+
 def test_audit_reports_a_step_beyond_the_lead_limit():
     history = History()
     history.get_record(0, 5).staleness_limit = 1

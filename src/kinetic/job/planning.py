@@ -126,7 +126,8 @@ def create_plan(
     size_seconds = min(_COMMIT_SECONDS_MAX, state_bytes / _COMMITTED_BYTES_PER_SECOND)
     commit_seconds = max(0.5 if is_local else 0.25, size_seconds)
     step_count = (microbatch_count - first_microbatch) // config.training.microbatches_per_step
-    has_explicit_limit = bool(limits.max_staleness_steps or limits.buffer_bytes)
+    if (outruns_slow_stages := limits.outrun_slow_stages) is None:
+        outruns_slow_stages = bool(limits.max_staleness_steps or limits.buffer_bytes)
     plan = Plan(
         stage_count=stage_count,
         replica_count=cluster.replicas,
@@ -137,9 +138,9 @@ def create_plan(
         batches_per_step=config.training.microbatches_per_step // batch_microbatches,
         max_staleness_steps=limits.max_staleness_steps or staleness_steps,
         lead_fraction_max=_select_lead_fraction(limits.max_staleness_steps, step_count),
-        has_lag_limit=not has_explicit_limit,
+        has_lag_limit=not outruns_slow_stages,
         allows_old_weights=_allows_old_weights(config),
-        outruns_slower_stages=has_explicit_limit,
+        outruns_slower_stages=outruns_slow_stages,
         reads_ahead=bool(config.model.factory and config.data.factory) and config.training.rule == "synthetic",
         allows_shedding=_has_lookahead(config),
         max_unsaved_steps=limits.max_unsaved_steps or _UNSAVED_STEPS,

@@ -215,6 +215,7 @@ def _size_limits(candidate: _Candidate, available_bytes: int, outage_seconds: fl
         steps_max = int(plan.step_count * (_SAFE_LEAD_FRACTION if outage_seconds is None else _LEAD_FRACTION_MAX))
         lead_steps = limits.max_staleness_steps or max(plan.round_trip_steps, min(needed_steps, steps_max))
         settings["limits.max_staleness_steps"] = lead_steps
+        settings["limits.outrun_slow_stages"] = plan.outruns_slower_stages
         if lead_steps > max(plan.round_trip_steps, _SAFE_LEAD_FRACTION * plan.step_count):
             warnings.append(f"K is over 1/16 of the job's {plan.step_count:,} steps, so a long lag can raise the loss.")
     pairs = list(zip(candidate.costs, candidate.replica_counts, strict=True))
