@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic.protocol.messages import Handover, Join
-from kinetic.protocol.records import get_commit_record_key
+from kinetic.protocol.records import LOADING_REASON, get_commit_record_key
 from kinetic.protocol.stage.election import Election
 from kinetic.protocol.stage.leader import Leader
 from tests.simulation.faults import Faults
@@ -39,6 +39,21 @@ def measure_step_gap(cluster, stage, seconds):
     cluster.checkers.check_step = record_step
     cluster.scheduler.run_for(seconds)
     return max(end - start for start, end in zip(times, [*times[1:], cluster.scheduler.now], strict=True))
+
+
+def test_claim_of_a_term_does_not_repeat_the_state_of_the_previous_leader():
+    cluster = start_job()
+    term = cluster.commit_records[1].term
+    cluster.stop_process(cluster.find_machine(1, is_leader=True), is_power_loss=False)
+    first_records, check_record = {}, cluster._handle_commit_record
+
+    def record_claim(stage, commit_record):
+        first_records.setdefault((stage, commit_record.term), commit_record)
+        check_record(stage, commit_record)
+
+    cluster._handle_commit_record = record_claim
+    run_for(cluster, 10)
+    assert first_records[1, term + 1].pause_reason == LOADING_REASON and cluster.commit_records[1].pause_reason is None
 
 
 def test_promises_hold_under_two_thousand_handovers_with_kills_partitions_and_checkpoints():

@@ -12,7 +12,7 @@ from kinetic.job.run import Run
 from kinetic.monitor.outputs.reasons import list_reasons
 from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
 from kinetic.monitor.status import observer
-from kinetic.protocol.records import CONTROL_KEY, Control
+from kinetic.protocol.records import CONTROL_KEY, LOADING_REASON, Control
 from tests.monitor_support import SyntheticRun
 from tests.unit.test_monitor_status import render_text
 
@@ -138,6 +138,41 @@ def test_resumed_run_is_starting_until_its_new_leaders_work(run, watcher):
     for stage in range(4):
         run.change_commit_record(stage, term=2)
     assert watcher.read_events(3) == ["Run started"]
+
+
+def resume_after_recovery(run, watcher, resumed_term):
+    """The commit records keep the reports of the stopped run."""
+    run.write_record(CONTROL_KEY, Control(is_stopped=True))
+    watcher.read_events()
+    for stage in range(4):
+        run.change_commit_record(stage, term=20_000, epoch=20_000)
+    run.write_record(CONTROL_KEY, Control(resume_count=1, resumed_terms=dict.fromkeys(range(4), resumed_term)))
+
+
+@pytest.mark.parametrize("pause_reason", [None, "max_unsaved_steps=100 steps are not yet saved", LOADING_REASON])
+@pytest.mark.parametrize("stages", [(0, 1, 2, 3), (3, 2, 1, 0)])
+def test_reports_from_before_a_resume_make_no_stall_or_election(run, watcher, stages, pause_reason):
+    run.change_replicas(0, round_trips={8: 100})
+    resume_after_recovery(run, watcher, 20_000)
+    events = watcher.read_events()
+    for stage in stages:
+        run.change_commit_record(stage, term=20_001, pause_reason=pause_reason)
+        events += watcher.read_events()
+    for stage in stages:
+        run.change_commit_record(stage, pause_reason=None, step=101)
+    events += watcher.read_events()
+    assert events == ["Run resumed after 2,000 microbatches", "Run started"]
+
+
+@pytest.mark.parametrize(("term", "expected_state"), [(20_001, "starting"), (20_002, "stalled")])
+def test_first_term_after_a_recovery_is_a_start(run, watcher, term, expected_state):
+    """A cluster's workers rebuild the store after the resume, so the resumed terms are lower than the epoch."""
+    resume_after_recovery(run, watcher, 1)
+    for stage in range(4):
+        run.change_commit_record(stage, term=20_001)
+    run.change_commit_record(1, term=term, pause_reason=LOADING_REASON)
+    watcher.read_events()
+    assert watcher.status.state == expected_state
 
 
 def test_goodput_leaves_out_the_time_in_which_the_run_was_starting(run, watcher):

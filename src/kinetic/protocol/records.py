@@ -27,6 +27,7 @@ TERM_MAX = 2**32 - 1
 UNCOMMITTED_TERMS_MAX = 10_000
 
 STANDBY_SLOT = -1
+LOADING_REASON = "loading the model"  # a `pause_reason`
 
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
 

@@ -120,7 +120,8 @@ def diagnose_run(
 ) -> tuple[RunState, str | None]:
     """Return the state and reason of a run that has not ended. `commit_records` postdate the last resume."""
     # Until a batch has passed through the chain, the stages load their weights for as long as that takes.
-    has_started = any(
+    # A new leader's record has reports from before the resume, which count for nothing while a stage has no leader.
+    has_started = len(commit_records) == len(stages) and any(
         report.round_trips or (stage == len(stages) - 1 and report.forward_count)
         for stage, commit_record in commit_records.items()
         for report in commit_record.replicas

@@ -17,6 +17,7 @@ from kinetic.protocol.messages import Handover, Sync
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import (
     CONTROL_KEY,
+    LOADING_REASON,
     UNCOMMITTED_TERMS_MAX,
     CommitRecord,
     Control,
@@ -182,7 +183,9 @@ class Election:
         deposed = deposed if deposed and deposed.address != member.address else None
         is_handover = record.term == self.offered_term and self._offer is not None and self._offer.transfer is not None
         record = replace(record, term=record.term + 1, handover_count=record.handover_count + is_handover)
-        self._claim_term(replace(record, leader=member, replicas=replicas), revision, deposed, is_early)
+        # Until the first heartbeat the reports are the previous leader's, so they must not pass for the stage's state.
+        record = replace(record, leader=member, replicas=replicas, pause_reason=LOADING_REASON)
+        self._claim_term(record, revision, deposed, is_early)
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:
         """Return whether the leader makes no step and lacks half of its stage, although it reaches the store."""

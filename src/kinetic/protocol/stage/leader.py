@@ -25,6 +25,7 @@ from kinetic.protocol.messages import (
     Weights,
 )
 from kinetic.protocol.records import (
+    LOADING_REASON,
     UNCOMMITTED_TERMS_MAX,
     Commit,
     CommitRecord,
@@ -681,7 +682,7 @@ class Leader:
         commit_record = replace(commit_record, standbys=self.standbys.list_idle_members())
         if not (stepper := self._stepper):
             loader = self._recomputation if self._recomputation and self._recomputation.loader else self._loader
-            return replace(commit_record, pause_reason=loader.describe_wait() if loader else "loading the model")
+            return replace(commit_record, pause_reason=loader.describe_wait() if loader else LOADING_REASON)
         reason = self._committer.describe_stall()
         if self._recomputation:
             reason = self._recomputation.describe_wait()
