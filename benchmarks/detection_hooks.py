@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks import worker_hooks
-from kinetic.network.links import SocketLink
+from kinetic.network.connection import Connection
 from kinetic.protocol.lag import LagDetector
 from kinetic.worker.driver import Driver
 
@@ -35,7 +35,7 @@ class _DelayedStream(worker_hooks.DelayedStream):
 
 
 def install_detection_hooks() -> None:
-    update_verdict, run_pass, connection_made = LagDetector._update_verdict, Driver.run_pass, SocketLink.connection_made
+    update_verdict, run_pass, connection_made = LagDetector._update_verdict, Driver.run_pass, Connection.connection_made
 
     def log_verdict(detector: LagDetector, now: float) -> None:
         was_slow = detector.is_slow
@@ -52,4 +52,6 @@ def install_detection_hooks() -> None:
 
     LagDetector._update_verdict = log_verdict
     Driver.run_pass = lambda driver, function, *arguments: run_pass(driver, partial(call_slowly, function), *arguments)
-    SocketLink.connection_made = lambda link, transport: connection_made(link, _DelayedStream(link, transport))
+    Connection.connection_made = lambda connection, transport: connection_made(
+        connection, _DelayedStream(connection, transport)
+    )

@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from kinetic.network.links import SocketLink
+from kinetic.network.connection import Connection
 from kinetic.protocol.stage.allocator import Allocator
 from kinetic.protocol.stage.stepper import Stepper
 from tests.hooks import create_hook_environment
@@ -80,19 +80,19 @@ def install_start_barrier() -> None:
 
 
 def install_slow_links() -> None:
-    connection_made = SocketLink.connection_made
+    connection_made = Connection.connection_made
 
-    def connect_delayed_stream(link: SocketLink, transport: Any) -> None:
-        connection_made(link, DelayedStream(link, transport))
+    def connect_delayed_stream(connection: Connection, transport: Any) -> None:
+        connection_made(connection, DelayedStream(connection, transport))
 
-    SocketLink.connection_made = connect_delayed_stream
+    Connection.connection_made = connect_delayed_stream
 
 
 class DelayedStream:
     """Delays the writes and the close of a transport whose peer is behind the slow link, and keeps their order."""
 
-    def __init__(self, link: SocketLink, transport: asyncio.Transport) -> None:
-        self._link, self._transport = link, transport
+    def __init__(self, connection: Connection, transport: asyncio.Transport) -> None:
+        self._connection, self._transport = connection, transport
         self.queue: deque[Callable[[], None]] = deque()
 
     def __getattr__(self, name: str) -> Any:
@@ -101,7 +101,11 @@ class DelayedStream:
 
     def get_delay(self) -> float:
         start = _read_start()
-        return start.delay_s if start and self._link.probe_address in start.slow_addresses.get(os.getpid(), ()) else 0.0
+        return (
+            start.delay_s
+            if start and self._connection.probe_address in start.slow_addresses.get(os.getpid(), ())
+            else 0.0
+        )
 
     def _queue_call(self, delay_s: float, method: Callable[..., None], *arguments: Any) -> None:
         self.queue.append(partial(method, *arguments))

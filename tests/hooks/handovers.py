@@ -4,7 +4,7 @@ import os
 import random
 from pathlib import Path
 
-from kinetic.network.links import SocketLink
+from kinetic.network.connection import Connection
 from kinetic.protocol.stage.handover import HandoverCoordinator
 from tests.hooks import create_hook_environment
 
@@ -28,13 +28,13 @@ def install_handovers() -> None:
         return random.choice(others) if others else find_successor(coordinator)
 
     def add_partition(method):
-        def call_method(link, *arguments, **options):
-            method(link, *arguments, **options)
+        def call_method(connection, *arguments, **options):
+            method(connection, *arguments, **options)
             if get_partition_path(directory, os.getpid()).exists():
-                link.abort("the test has cut this worker off")
+                connection.abort("the test has cut this worker off")
 
         return call_method
 
     HandoverCoordinator._find_successor = find_random_successor
-    SocketLink.connection_made = add_partition(SocketLink.connection_made)
-    SocketLink.check_liveness = add_partition(SocketLink.check_liveness)
+    Connection.connection_made = add_partition(Connection.connection_made)
+    Connection.check_liveness = add_partition(Connection.check_liveness)

@@ -11,9 +11,9 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from kinetic.network import handshake
-from kinetic.network.framing import HEARTBEAT, FrameReader, PeerError, append_frame
+from kinetic.network.connection import Connection
+from kinetic.network.framing import HEARTBEAT, LINK_END, LINK_START, FrameReader, PeerError, append_frame
 from kinetic.network.handshake import Handshake
-from kinetic.network.links import SocketLink
 from tests.network_support import Endpoint
 
 fuzz_settings = settings(max_examples=300, deadline=None, suppress_health_check=[HealthCheck.too_slow])
@@ -56,14 +56,15 @@ def receive_stream(data, sizes, *, is_authenticated):
 
     async def feed_link():
         endpoint = Endpoint({"message_type": Sample}, [])
-        link = SocketLink(endpoint.network)
-        link.connection_made(stream)
+        connection = Connection(endpoint.network)
+        connection.connection_made(stream)
         hello_frame = bytearray()
         if is_authenticated:
             dialer = create_handshake(is_dialer=True, acceptor_address="[::1]:1")
             append_frame(hello_frame, dialer.process_frame(stream.write.call_args.args[0][4:]))
-        for byte_count in iterate_reads(link, bytes(hello_frame) + data, sizes):
-            link.buffer_updated(byte_count)
+            hello_frame += LINK_START
+        for byte_count in iterate_reads(connection, bytes(hello_frame) + data, sizes):
+            connection.buffer_updated(byte_count)
             if stream.abort.called:
                 break
         return [message for end in endpoint.accepted for message in end.messages]
@@ -138,6 +139,22 @@ def test_oversized_frame_of_an_unauthenticated_peer_is_refused_at_its_header(len
 def test_invalid_payload_length_closes_the_link(body):
     _, stream = receive_stream(struct.pack("!I", (1 << 31) + len(body)) + body, [100], is_authenticated=True)
     assert stream.abort.called
+
+
+@fuzz_settings
+@given(st.lists(st.lists(samples, max_size=3), min_size=1), read_sizes)
+def test_messages_of_consecutive_links_are_delivered_in_any_segmentation(links, sizes):
+    frames = [b"".join(build_frame(msgspec.msgpack.encode(message)) for message in link) for link in links]
+    messages, stream = receive_stream(b"".join([LINK_END, LINK_START]).join(frames), sizes, is_authenticated=True)
+    assert (messages, stream.abort.called) == (list(itertools.chain(*links)), False)
+
+
+@pytest.mark.parametrize(
+    "frames", [[LINK_START], [LINK_END, LINK_END], [LINK_END, build_frame(msgspec.msgpack.encode(Sample("", [], b"")))]]
+)
+def test_marker_or_message_out_of_order_closes_the_connection(frames):
+    messages, stream = receive_stream(b"".join(frames), [100], is_authenticated=True)
+    assert (messages, stream.abort.called) == ([], True)
 
 
 def test_unencodable_message_leaves_the_send_buffer_unchanged():

@@ -78,7 +78,9 @@ def test_link_carries_ordered_messages_of_any_size_in_both_directions(loopback):
         assert receiver.messages == messages
         assert all(type(message.tags) is bytes for message in receiver.messages)
         assert all(np.frombuffer(m.gradient, np.uint8).ctypes.data % 16 == 0 for m in receiver.messages[2:6])
-        assert sender.link._stream.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+        assert sender.link.connection._stream.get_extra_info("socket").getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NODELAY
+        )
     for endpoint in loopback.endpoints:
         assert endpoint.event_count and endpoint.network.messages_sent >= len(messages)
         assert endpoint.network.bytes_sent > sum(sizes)
@@ -88,17 +90,17 @@ def test_payload_for_many_slow_readers_is_not_copied_and_arrives_later(loopback)
     pairs = [connect_pair(loopback) for _ in range(4)]
     message = Backward(1, random.Random(0).randbytes(1 << 20) * 32, None)
     for _, receiver in pairs:
-        loopback.call(receiver.link._stream.pause_reading)
+        loopback.call(receiver.link.connection._stream.pause_reading)
     tracemalloc.start()
     try:
         for sender, _ in pairs:
             loopback.send_messages(sender, message, Receipt(2))
-        loopback.wait_until(lambda: all(sender.link._is_paused for sender, _ in pairs))
+        loopback.wait_until(lambda: all(sender.link.connection._is_paused for sender, _ in pairs))
         assert tracemalloc.get_traced_memory()[1] < len(message.gradient)
     finally:
         tracemalloc.stop()
     for _, receiver in pairs:
-        loopback.call(receiver.link._stream.resume_reading)
+        loopback.call(receiver.link.connection._stream.resume_reading)
         loopback.wait_until(lambda receiver=receiver: len(receiver.messages) == 3)
         assert (bytes(receiver.messages[1].gradient), receiver.messages[2]) == (message.gradient, Receipt(2))
 
@@ -121,7 +123,9 @@ def test_close_delivers_queued_messages_and_notifies_only_the_peer(loopback):
     first, second = connect_pair(loopback)
     first.link.send(Receipt(1))
     loopback.call(first.link.close)
-    loopback.wait_until(lambda: second.close_count and not any(each.network._links for each in loopback.endpoints))
+    loopback.wait_until(
+        lambda: second.close_count and not any(each.network._connections for each in loopback.endpoints)
+    )
     assert (second.messages, second.close_count, first.close_count) == ([Receipt(0), Receipt(1)], 1, 0)
 
 
@@ -146,7 +150,7 @@ def test_close_at_any_phase_of_the_dial_releases_both_ends(loopback, iteration_c
         await asyncio.sleep(0.02)
 
     loopback.run(dial_and_close())
-    loopback.wait_until(lambda: not dialer.network._links and not acceptor.network._links)
+    loopback.wait_until(lambda: not dialer.network._connections and not acceptor.network._connections)
     assert acceptor.accepted == []
 
 
@@ -156,7 +160,7 @@ def test_dial_that_is_refused_or_unanswered_closes(loopback):
         addresses = [f"{HOST}:{refusing.getsockname()[1]}", f"{HOST}:{silent.getsockname()[1]}", "no port"]
         ends = [loopback.open_link(dialer, address, Receipt(0)) for address in addresses]
         loopback.wait_until(lambda: all(end.close_count == 1 for end in ends))
-    assert not dialer.network._links
+    assert not dialer.network._connections
 
 
 def test_idle_link_survives_a_stall_of_this_process(loopback):
@@ -230,7 +234,7 @@ def test_stall_above_the_limit_closes_the_links_only_the_first_time():
 
 def test_silent_link_to_a_responsive_peer_outlasts_the_timeout_and_closes_later(loopback):
     first, _ = connect_pair(loopback, failure_timeout_seconds=0.4)
-    loopback.call(first.link._stream.pause_reading)  # like a connection whose retransmissions are lost
+    loopback.call(first.link.connection._stream.pause_reading)  # like a connection whose retransmissions are lost
     started_at = time.monotonic()
     loopback.wait_until(lambda: first.close_count)
     assert time.monotonic() - started_at > 4 * 0.4
@@ -268,8 +272,8 @@ def test_peer_from_another_run_exchanges_nothing(loopback, tmp_path, mismatch):
 def test_silent_unauthenticated_connection_is_closed(loopback):
     endpoint = loopback.add_endpoint(failure_timeout_seconds=0.2)
     with socket.create_connection(parse_address(endpoint.network.address)) as client:
-        loopback.wait_until(lambda: endpoint.network._links)
-        loopback.wait_until(lambda: not endpoint.network._links)
+        loopback.wait_until(lambda: endpoint.network._connections)
+        loopback.wait_until(lambda: not endpoint.network._connections)
         client.settimeout(60)
         assert len(client.recv(100)) < 30  # the admission byte and the nonce
 
@@ -307,7 +311,7 @@ def test_closed_network_runs_no_callback_and_frees_its_port(loopback):
 def test_timeout_grows_with_the_round_trip_of_a_congested_link(
     loopback, monkeypatch, round_trip_seconds, expected_factor
 ):
-    link = connect_pair(loopback)[0].link
+    link = connect_pair(loopback)[0].link.connection
     assert 0 < loopback.call(link.read_round_trip_seconds) < 10
     monkeypatch.setattr(link._network, "failure_timeout_seconds", 1.0)
     monkeypatch.setattr(link, "read_round_trip_seconds", lambda: round_trip_seconds)

@@ -162,7 +162,7 @@ def test_disk_pulls_the_rest_from_the_leader_if_its_peer_fails(cluster, monkeypa
 def test_small_commit_is_one_request_and_one_reply_on_a_reused_link(cluster):
     for _ in range(3):
         assert not cluster.copy_version(1, cluster.publish_version(SMALL_BYTES)).error
-    assert [(network.messages_sent, len(network._links)) for network in cluster.networks[:2]] == [(3, 1), (3, 1)]
+    assert [(network.messages_sent, len(network._connections)) for network in cluster.networks[:2]] == [(3, 1), (3, 1)]
 
 
 def test_large_version_is_not_held_in_memory(cluster):

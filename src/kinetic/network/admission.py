@@ -22,6 +22,8 @@ from kinetic.network.responder import StallResponder
 _WAIT, _ADMIT, _BUSY = b"w", b"a", b"b"
 _HANDSHAKES_MAX = 64
 _LISTEN_BACKLOG = 4096
+# Idle connections have no heartbeats. The probes also keep them in the tables of firewalls and address translators.
+_KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 30, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 6}
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +91,7 @@ class Listener:
                     if not tcp_socket.recv(1, socket.MSG_PEEK):
                         raise ConnectionError("the dialer has closed the connection")
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                _enable_keepalive(tcp_socket)
                 tcp_socket.send(_ADMIT)
             except OSError:
                 tcp_socket.close()
@@ -114,6 +117,7 @@ async def connect_socket(address: str, on_progress: Callable[[], None]) -> socke
                 raise ConnectionError("the peer closed the connection, or is not a worker of this release")
             on_progress()
             if signal == _ADMIT:
+                _enable_keepalive(tcp_socket)
                 stack.pop_all()
                 return tcp_socket
 
@@ -127,6 +131,12 @@ async def probe_process(address: str, timeout_seconds: float) -> Literal["busy",
                 signal = await asyncio.get_running_loop().sock_recv(tcp_socket, 1)
                 return "busy" if signal == _BUSY else "responsive"
     return None
+
+
+def _enable_keepalive(tcp_socket: socket.socket) -> None:
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in _KEEPALIVE_OPTIONS.items():
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 async def _open_socket(address: str) -> socket.socket:

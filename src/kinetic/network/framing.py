@@ -2,6 +2,7 @@
 
 An empty body is a heartbeat. If the length's highest bit is set, the body ends in the 8-byte length of a raw payload,
 which follows the frame. Such a payload is sent from the caller's buffer and received into a buffer of its own.
+Two headers without a body mark the start and the end of a link.
 """
 
 import struct
@@ -19,6 +20,9 @@ _READ_BYTES_MAX = 1 << 20
 
 HEADER_BYTES = _HEADER.size
 HEARTBEAT = bytes(HEADER_BYTES)
+# No frame with a payload has so short a body.
+_MARKERS = {length: memoryview(_HEADER.pack(length)) for length in (_PAYLOAD_FLAG + 1, _PAYLOAD_FLAG + 2)}
+LINK_START, LINK_END = _MARKERS.values()
 
 
 class PeerError(Exception):
@@ -65,6 +69,11 @@ class FrameReader:
         self._has_payload = False
         self._body: memoryview | None = None
 
+    @property
+    def missing_bytes(self) -> int:
+        """Of the incomplete body or payload."""
+        return 0 if self._target is None else len(self._target) - self._filled_bytes
+
     def get_buffer(self) -> memoryview:
         """Return the non-empty buffer for the next read."""
         if self._target is not None:
@@ -72,7 +81,10 @@ class FrameReader:
         return self._shared_buffer[len(self._header) :] if self._header else self._shared_buffer
 
     def iterate_frames(self, byte_count: int) -> Iterator[tuple[memoryview, memoryview | None]]:
-        """Yield each body and payload that a read of `byte_count` bytes completed. The next read reuses the body."""
+        """Yield each body and payload that a read of `byte_count` bytes completed. The next read reuses the body.
+
+        The body of a marker is the object `LINK_START` or `LINK_END`.
+        """
         buffer = self._shared_buffer
         if (target := self._target) is not None:
             self._filled_bytes += byte_count
@@ -96,6 +108,10 @@ class FrameReader:
             if self.frame_bytes_max is not None and length > self.frame_bytes_max:
                 raise PeerError(f"a frame of {length} bytes exceeds the limit of {self.frame_bytes_max} bytes")
             start = offset + HEADER_BYTES
+            if length in _MARKERS:
+                offset = start
+                yield _MARKERS[length], None
+                continue
             offset = start + length % _PAYLOAD_FLAG
             if offset > byte_count:
                 self._has_payload = length >= _PAYLOAD_FLAG

@@ -16,7 +16,7 @@ import msgspec
 
 from kinetic.network.framing import PeerError
 
-WIRE_VERSION = 5
+WIRE_VERSION = 6
 HANDSHAKE_FRAME_BYTES_MAX = 1024
 _NONCE_BYTES = 16
 
@@ -73,6 +73,11 @@ class Handshake:
         self.is_complete = True
         self._peer_nonce, self.peer_address = hello.nonce, hello.address
         return None if self._is_dialer else self._sign_hello()
+
+    def is_valid_for(self, resume_id: str) -> bool:
+        """Return whether it would have the same result now that this process has `resume_id`."""
+        has_client = self.is_complete and not (self.peer_address and self._own_address)
+        return has_client or resume_id == self._resume_id
 
     def _sign_hello(self) -> tuple[bytes, bytes]:
         encoded_hello = msgspec.msgpack.encode(

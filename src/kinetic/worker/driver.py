@@ -57,7 +57,7 @@ class Driver(ServiceHost):
         self.network = access.create_network(job, self._accept_link, self._schedule_turn, self._handle_error)
         super().__init__(job.plan, store, VersionService(self.network, disk))
         self._tracer.serve_requests(self.network, self._schedule_turn)
-        self.open_link: Callable[[str], Link] = self.network.open_link
+        self.open_link: Callable[[str], Link] = self.network.open_pooled_link
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True
