@@ -117,7 +117,7 @@ def install_recorder() -> None:
             recorder.times.setdefault("first pass", recorder.times["last pass"])
 
     def flush_recorded(network: Network) -> None:
-        if network.unflushed_links:
+        if network.unflushed_connections:
             started_s = time.thread_time()
             flush(network)
             recorder.totals["sending"] += time.thread_time() - started_s
