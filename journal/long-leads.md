@@ -83,3 +83,38 @@ The wait for the first true gradient does not count as an outage, since most PyT
 
 With three workers, `durable_copies` is 3, so no stage can save while one is cut off. The stages before it stopped at `max_unsaved_steps` = 1,000, before K = 2,000.
 The default is now 1,000 plus the longest lead. A crash during an outage of the store can therefore repeat up to 3,000 steps.
+
+## A lasting lead drains
+
+A lead gains time only while it grows. At its limit the slow stage sets the rate, and the backlog only delays the true gradients. Yet P4 promises that a user's limit
+is reached. So the lead first reaches its limit, and then drains (`protocol/backlog.py`).
+
+The figures here are final held-out losses x 1,000 of the regression in `tests/known_bugs/test_lasting_lag_loss.py`: 4 stages, 3,000 steps, one process, no interim gradients, the mean of seeds 0 to 2.
+
+| Lead | Loss |
+|---|---|
+| Always 3; 5; 8; 11 | 1.40; 1.44; 1.50; 1.53 |
+| Always at the limit: by default; with K = 1,000 | 1.57; 2.46 |
+| Up to the limit from step 0, then drained to 5: by default; with K = 1,000 | 1.45; 1.73 |
+| ... with K = 1,000 from step 1,500; 2,400 | 1.45; 1.41 |
+| The limit of an outage instead of the falling one, from step 0; 1,500; 2,400 | 1.84; 1.52; 1.46 |
+| ... from step 0, draining by 1 step for each step made; by 3; at once | 2.02; 1.84; 1.78 |
+| ... from step 0, with K = 100; 500 | 1.70; 1.81 |
+
+With the simulator's leads before a last stage that is 8 times slower, six seeds ended at 1.458 without lag, 1.461 by default and 1.676 with K = 1,000.
+That job leads by 7 or 8 without lag; at a lead of 3 the same seeds end at 1.363.
+
+| Option | Verdict |
+|---|---|
+| Lower the limit to twice the stage count plus 3 | That floor alone costs 6% over a lead of 5. It can also be too low for slow links, and nothing would raise it again. |
+| Close the window before a stage that stays slow | It needs no message, but pushback then fills every earlier window, so the lead is 3 or 4 steps a stage. Not built. |
+| Estimate the lead from the shortest round trip, as BBR does | A job that lags from its start never sees an empty queue, and an old minimum throttles a chain whose links have become slower. Not built. |
+| **Report the backlog with the true gradients, and lower the first stage's limit in proportion** | The limit rises whenever no backlog is reported, so it cannot hold the slow stage back for long. |
+| Drain in any lag | A backlog gains time when the lag moves ([lag-levers.md](lag-levers.md)). So only the sender at the slow boundary decides, after 1/32 of the job without growth. |
+
+In five simulated shapes of 4 and 16 stages, slowed 2 to 8 times, the job's time changed by under 0.6%, and the lead ended below that without lag: 5 to 7 against 7 or 8, and 14 against 35 to 43.
+
+**Wrong guess:** with the drain, the fixed fractions can go. One limit for outages and slow stages costs 4 to 6% more loss, so they stay as the bounds on a lead that still grows.
+
+**Wrong guess:** a lead is most harmful late in a job. One excursion costs most at the start, where even 100 steps cost 17% over a lead of 5. That remains as bug 45, since P4 rules out
+a limit that rises with the job's progress. `limits.outrun_slow_stages = false` keeps a large K for outages alone.

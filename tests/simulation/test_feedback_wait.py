@@ -98,7 +98,7 @@ def test_long_lead_before_a_slow_stage_reaches_k_and_falls_while_the_stage_keeps
         machine.slowdown = 8
     finish_job(cluster)
     leads = list(map(get_lead_steps, states))
-    assert max(leads[:120]) == 79 and max(leads[200:]) == 24 and len(leads) == 600
+    assert max(leads[:120]) == 79 and max(leads[200:]) == cluster.plan.window_steps and len(leads) == 600
 
 
 def test_stage_of_release_0_2_0_resumes_beyond_its_own_limit_with_its_next_step_fed_back():

@@ -155,6 +155,15 @@ def test_status_names_the_limit_and_the_stage_that_is_cut_off(tmp_path, pause, l
     assert (stage.state, stage.limit, stage.reason) == ("paused", limit, f"{reason}; stage 1 does not answer")
 
 
+def test_status_names_the_lead_limit_of_a_draining_backlog(tmp_path):
+    with SyntheticRun(tmp_path) as run:
+        run.change_commit_record(0, is_draining=True)
+        run.change_replicas(0, pause="staleness")
+        stage = read_status(run).stages[0]
+    assert (stage.state, stage.limit) == ("waiting", "lead")
+    assert stage.reason.startswith("staleness is 10 steps, the lead limit before a stage that stays slow; stage ")
+
+
 @pytest.mark.parametrize("has_parameters", [False, True])
 def test_stage_without_trainable_parameters_never_waits_for_true_gradients(has_parameters):
     def build_stages():

@@ -53,6 +53,7 @@ class Backward(_Message):
     ticket: Index
     gradient: bytes
     tags: bytes | None  # None for an interim gradient
+    backlog_steps: Index = 0  # the longest before a later stage whose lag is lasting; see `backlog`
 
 
 class Acknowledge(_Message):
@@ -180,6 +181,7 @@ class Contribution(_Message):
     cut_batches: list[Index]  # those that announce a checkpoint cut at the end of their step
     buffer_bytes: int
     data: bytes
+    backlog_steps: Index = 0  # see `Backward`
 
 
 class Weights(_Message):

@@ -245,6 +245,7 @@ class CommitRecord(Struct, frozen=True):
     has_low_disk: bool = False  # a worker of this stage or of a later one reports `is_disk_low`
     history_limit: int = 0  # under `backprop`, the leader can keep the weights of the batches below this one
     time_account: TimeAccount = field(default_factory=TimeAccount)
+    is_draining: bool = False  # a lasting lag has lowered the staleness limit; see `backlog`
 
     @property
     def is_vacant(self) -> bool:

@@ -62,7 +62,7 @@ class Diagnoser:
                 plan, stage, silence_seconds, commit_records.get(stage.stage), stale_commit_records.get(stage.stage)
             ):
                 stage.stage_at_fault = None
-                _find_pushback(plan, stage)
+                _find_pushback(plan, stage, commit_records[stage.stage])
             # Silence that began while this stage was itself cut off or slow is no evidence against the next one.
             if is_blocked(stage) or stage.is_lagging:
                 self._blocked_at[stage.stage] = now
@@ -233,7 +233,7 @@ def _find_own_cause(
             commit_record.pause_reason.startswith(_LOADING_REASON_PREFIX),
             [commit_record.pause_reason],
         )
-        _find_pushback(plan, stage)
+        _find_pushback(plan, stage, commit_record)
         if not is_loading and stage.state == "paused":
             reasons.append(str(stage.reason))
         elif not is_loading and stage.step - stage.saved_step >= plan.max_unsaved_steps:
@@ -266,7 +266,7 @@ def _has_lead_limit(plan: Plan, stage: StageStatus) -> bool:
     return plan.get_lag_limit(open_step + 1) < plan.max_staleness_steps
 
 
-def _find_pushback(plan: Plan, stage: StageStatus) -> None:
+def _find_pushback(plan: Plan, stage: StageStatus, commit_record: CommitRecord) -> None:
     """Set the state of a stage that is healthy itself: it runs, or a declared limit makes it wait for a later one."""
     # A step needs the share of each replica in the routing table, so one that is held back holds its stage.
     routed = [item for item in stage.replicas if not (item.pause == "buffer" and item.batch_share == 0)]
@@ -277,9 +277,10 @@ def _find_pushback(plan: Plan, stage: StageStatus) -> None:
     elif has_work and stage.staleness_steps >= plan.max_staleness_steps:
         stage.state, stage.limit = "paused", _STALENESS_LIMIT
         stage.reason = f"staleness is {stage.staleness_steps} steps, max_staleness_steps={plan.max_staleness_steps}"
-    elif has_work and "staleness" in pauses and _has_lead_limit(plan, stage):
+    elif has_work and "staleness" in pauses and (commit_record.is_draining or _has_lead_limit(plan, stage)):
         stage.state, stage.limit = "waiting", _LEAD_LIMIT
-        stage.reason = f"staleness is {stage.staleness_steps} steps, the lead limit for the rest of the job"
+        scope = "before a stage that stays slow" if commit_record.is_draining else "for the rest of the job"
+        stage.reason = f"staleness is {stage.staleness_steps} steps, the lead limit {scope}"
     elif "buffer" in pauses:
         stage.state, stage.limit = "paused", _BUFFER_LIMIT
         stage.reason = (

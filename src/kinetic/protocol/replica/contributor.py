@@ -70,6 +70,7 @@ class Contributor:
         self._gap_seconds = self._longest_gap_seconds = 0.0
         self.timer = ShareTimer(context)
         self._share = 1  # of the newest attempt's step
+        self.backlog_steps = 0  # as of the newest true gradient; see `Backward`
 
     @property
     def has_sums(self) -> bool:
@@ -247,7 +248,7 @@ class Contributor:
         batches, steps = [item.batch for item in attempts], [item.weights_step for item in attempts]
         tags = [item.tags for item in attempts] if kind == Kind.FEEDBACK else []
         cut_batches = [item.batch for item in attempts if item.cuts and max(item.cuts) > item.batch]
-        message = Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, b"")
+        message = Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, b"", self.backlog_steps)
         self._pending.append(_PendingSum(message))
 
         def send_contribution(data: bytes) -> None:

@@ -162,10 +162,10 @@ class HopInbox(Inbox):
         if attempt.needs_credit:
             self._send_acknowledgement(attempt.sender)
 
-    def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes | None) -> None:
+    def return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes | None, backlog_steps: int) -> None:
         attempt.sender.gradient_sizes.append(len(gradient))
         attempt.sender.gradient_bytes += len(gradient)
-        attempt.sender.link.send(Backward(attempt.sender_ticket, gradient, tags))
+        attempt.sender.link.send(Backward(attempt.sender_ticket, gradient, tags, backlog_steps))
 
     def report_lost(self, attempt: Attempt) -> None:
         del attempt.sender.attempts[attempt.sender_ticket]

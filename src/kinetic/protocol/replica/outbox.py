@@ -14,6 +14,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from kinetic.protocol.backlog import BacklogMeter
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
 from kinetic.protocol.invariants import require_equal
@@ -83,6 +84,7 @@ class Outbox:
         self._accepted_steps: deque[tuple[float, int]] = deque(maxlen=_RATE_TICK_COUNT)  # with the time of each tick
         self._silent_ticks = 0  # since the last message of any receiver
         self._is_stalled = False
+        self._submitted_step, self._backlog_meter = 0, BacklogMeter(context.plan)
 
     def __len__(self) -> int:
         return len(self._queue)
@@ -97,6 +99,12 @@ class Outbox:
     def get_backlog_steps(self, step: int) -> int:
         """Return by how many steps the oldest batch that waits here precedes `step`."""
         return step - self._queue[0][2].step if skip_dropped(self._queue) else 0
+
+    def measure_lasting_backlog(self, step: int) -> int:
+        """Observe a true gradient of `step`. Return the steps that wait here if the next stage's lag is lasting."""
+        backlog_steps = self.get_backlog_steps(self._submitted_step + 1)
+        now = self._context.host.now
+        return self._backlog_meter.measure_backlog(now, step, backlog_steps, is_lagging=self._is_window_open)
 
     def admits_step(self, step: int) -> bool:
         """Return whether the window has space for a batch of `step`."""
@@ -140,6 +148,7 @@ class Outbox:
 
     def submit_attempt(self, attempt: Attempt) -> None:
         attempt.ticket, attempt.receiver = next(self._tickets), None
+        self._submitted_step = max(self._submitted_step, attempt.step)
         heapq.heappush(self._queue, (attempt.batch, attempt.ticket, attempt))
         self._dispatch_attempts()
 

@@ -440,6 +440,9 @@ class Replica:
         if message.tags is not None:
             attempt.gradient, attempt.output = message.gradient, b""
             attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
+            if self._has_predictor and self._plan.lead_fraction_max:
+                backlog_steps = self._outbox.measure_lasting_backlog(attempt.step)
+                self._contributor.backlog_steps = max(message.backlog_steps, backlog_steps)
             if self._returnable and self._buffer.is_spilling:
                 self._passes.spill_gradient(attempt)
             self._returnable.add_attempt(attempt)
@@ -481,7 +484,7 @@ class Replica:
 
     def _return_gradient(self, attempt: Attempt, gradient: bytes, tags: bytes | None) -> None:
         if isinstance(self.inbox, HopInbox):
-            self.inbox.return_gradient(attempt, gradient, tags)
+            self.inbox.return_gradient(attempt, gradient, tags, self._contributor.backlog_steps)
         elif tags is not None:
             milliseconds = max(1.0, 1000 * (self._host.now - attempt.forwarded_at))
             self._round_trips[int(8 * math.log2(milliseconds))] += 1

@@ -693,7 +693,9 @@ class Leader:
         feedback_step = stepper.step - stepper.staleness_steps
         commit_record = replace(commit_record, step=stepper.step, feedback_step=feedback_step, pause_reason=reason)
         failed_disks = self._committer.list_failed_disks()
-        commit_record = replace(commit_record, optimizer_seconds=stepper.optimizer_seconds)
+        commit_record = replace(
+            commit_record, optimizer_seconds=stepper.optimizer_seconds, is_draining=stepper.is_draining
+        )
         return replace(commit_record, metrics=stepper.metrics, warning=stepper.warning, failed_disks=failed_disks)
 
     def _handle_poll(self, records: Iterable[CommitRecord]) -> None:

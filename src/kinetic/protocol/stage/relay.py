@@ -110,7 +110,9 @@ class Relay:
             tags = [tags for message in messages for tags in message.tags]
             cut_batches = [batch for message in messages for batch in message.cut_batches]
             buffer_bytes = max(message.buffer_bytes for message in messages)
-            self._parent.send_data(Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data))
+            backlog_steps = max(message.backlog_steps for message in messages)
+            total = Contribution(kind, batches, steps, tags, cut_batches, buffer_bytes, data, backlog_steps)
+            self._parent.send_data(total)
 
         if sums := [message.data for message in messages]:
             self._scatter.merge_sums(sums, min(batches), send_sum, is_feedback=kind != Kind.UPDATE)

@@ -7,9 +7,10 @@ behind it matches them. P3 rests on `is_stale`, since the predictor's feedback i
 The *open step* follows from the number of applied batches alone, so it survives a restore with another step size. Sums
 that miss their step join the next one, and those that overtake it join the open one.
 
-The *staleness limit* is the lower of the plan's lag limit and the optimizer's `LeadLimit`. In an *outage*, when true
-gradients are overdue, it rises to the plan's staleness limit. It falls only when weights are published, since they tell
-the replicas whether the stage needs feedback. The job's last step waits for all feedback, as no later one follows.
+The *staleness limit* is the lowest of the plan's lag limit, the `BacklogLimit` and the optimizer's `LeadLimit`. In an
+*outage*, when true gradients are overdue, it rises to the plan's staleness limit. It falls only when weights are
+published, since they tell the replicas whether the stage needs feedback. The job's last step waits for all feedback,
+as no later one follows.
 """
 
 import math
@@ -23,6 +24,7 @@ from pyroaring import BitMap
 
 from kinetic.errors import NonFiniteError
 from kinetic.interfaces import Arrival, LeadLimit, StageOptimizer
+from kinetic.protocol.backlog import BacklogLimit
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
@@ -66,6 +68,7 @@ class Stepper:
         self._interim = decode_ids(state.interim)
         self.metrics: dict[str, float] = {}
         self._lead_limit = LeadLimit()  # as of the newest published weights
+        self._backlog_limit = BacklogLimit(context.plan)
         self._feedback_at, self._is_outage = context.host.now, False  # when `feedback_step` last rose
         self._feedback_intervals = deque[float](maxlen=_TIMED_STEP_COUNT)
         self.warning: str | None = None
@@ -100,6 +103,10 @@ class Stepper:
     @property
     def is_stale(self) -> bool:
         return self._has_predictor and self.staleness_steps >= self.staleness_limit
+
+    @property
+    def is_draining(self) -> bool:
+        return not self._is_outage and self._lag_limit < self._plan.get_lag_limit(self._open_step)
 
     @property
     def is_finished(self) -> bool:
@@ -236,7 +243,7 @@ class Stepper:
             interim_count=self._interim.intersection_cardinality(batches),
             awaiting_count=len(self._interim),
         )
-        record = self._open_correction_record()
+        record, staleness_steps = self._open_correction_record(), self.staleness_steps
         self.accepted[Kind.INTERIM] |= batches
         if message.kind == Kind.FEEDBACK:
             record.fed_back += message.batches
@@ -246,6 +253,8 @@ class Stepper:
             if max(message.steps) > self.feedback_step:
                 self._feedback_intervals.append(self._host.now - self._feedback_at)
                 self.feedback_step, self._feedback_at = max(message.steps), self._host.now
+            if not self._stage and (step_count := staleness_steps - self.staleness_steps):
+                self._backlog_limit.update_limit(message.backlog_steps, staleness_steps, step_count)
         else:
             record.interim += message.batches
             self._interim |= batches
@@ -282,7 +291,7 @@ class Stepper:
         closed_count = (len(self.applied) - plan.quorum) // plan.batches_per_step + 1
         cut_steps = (cut // plan.batches_per_step - 1 for cut in self.cuts)
         self._open_step = min(closed_count, plan.step_count - 1, *cut_steps)
-        self._lag_limit = plan.get_lag_limit(self._open_step)
+        self._lag_limit = min(plan.get_lag_limit(self._open_step), self._backlog_limit.steps)
 
     def _queue_publication(self, apply_update: Callable[[], None] | None) -> None:
         plan, weights_term, step, step_limit = self._plan, self._weights_term, self.step, self.step_limit
