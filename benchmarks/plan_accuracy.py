@@ -52,7 +52,7 @@ def main() -> None:
             config = api.load_config(job_file, overrides := job.split())
             worker_count = (config.model.stages or 1) * config.cluster.replicas
             plan = api.plan_job(job_file, 1, process_count=worker_count, overrides=overrides, assumptions=_LOCAL_LINKS)
-            overrides += [f"{name}={value}" for name, value in plan.settings.items()]
+            overrides += [f"{name}={json.dumps(value)}" for name, value in plan.settings.items()]
             rate = measure_step_rate(job_file, overrides, options.seconds)
         expected, cost = plan.expected, plan.stages[0].cost
         result = {"job": job, "expected": round(expected.steps_per_second, 2), "measured": round(rate, 2)}
