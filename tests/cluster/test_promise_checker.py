@@ -44,6 +44,16 @@ def show_abandoned_commit(record):
     change.commit = replace(change.commit, id=CommitId(0, 1))
 
 
+def remove_copy_of_commit(record):
+    change = list_changes(record)[-1]
+    change.commit, change.epoch = replace(change.commit, locations=change.commit.locations[:2]), change.term + 1
+
+
+def remove_copy_of_pin(record):
+    change = list_changes(record)[-1]
+    change.pins = (replace(change.commit, locations=change.commit.locations[:2]),)
+
+
 def set_field(event_type, name, value):
     return lambda record: setattr(select_events(record, event_type)[-1], name, value)
 
@@ -55,6 +65,8 @@ def edit_field(name, function):
 FALSIFICATIONS = [
     (lose_saved_batch, "P1", "were lost"),
     (show_abandoned_commit, "P1", "not an ancestor"),
+    (remove_copy_of_commit, "P1", "with the copies"),
+    (remove_copy_of_pin, "P1", "with the copies"),
     (set_field(events.End, "readable_stages", [0, 1]), "P1", "no valid copy"),
     (edit_field("applied", lambda batches: batches * 2), "P1", "recorded twice"),
     (edit_field("fed_back", lambda batches: batches and [0] * len(batches)), "P2", "recorded twice"),

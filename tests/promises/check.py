@@ -95,7 +95,9 @@ class Checker:
                     known = self._seen[stage].setdefault(saved.id, saved)
                     if (known.sha256, known.state) != (saved.sha256, saved.state):  # a pin's locations may change
                         yield "P1", f"{name}: {saved.id} names two different versions"
-                    if len(set(saved.locations)) < self._plan.durable_copies:
+                    # A recovery saves only the commit again, and lists the disks on which each pin has survived.
+                    is_recovered_pin = saved is not commit and saved.id.term < commit_record.epoch
+                    if len(set(saved.locations)) < (1 if is_recovered_pin else self._plan.durable_copies):
                         yield "P1", f"{name}: {saved.id} was acknowledged with the copies {saved.locations}"
             for stage, (applied, fed_back, _) in ledgers.items():
                 if not complete <= (applied & fed_back if self._plan.has_predictor(stage) else applied):

@@ -30,6 +30,7 @@ class CommitRecordChange(Struct):
     commit: Commit | None
     pins: tuple[Commit, ...] | None  # None if unchanged
     is_led_by_guest: bool = False
+    epoch: int = 0
 
 
 class Poll(Event):

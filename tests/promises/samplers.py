@@ -89,10 +89,9 @@ class CommitRecordSampler:
             previous = self._commit_records.get(stage)
             if not previous or (previous.term, previous.commit) != (commit_record.term, commit_record.commit):
                 pins = None if previous and previous.pins == commit_record.pins else commit_record.pins
-                is_led_by_guest = commit_record.leader.is_standby
-                changes.append(
-                    events.CommitRecordChange(stage, commit_record.term, commit_record.commit, pins, is_led_by_guest)
-                )
+                change = events.CommitRecordChange(stage, commit_record.term, commit_record.commit, pins)
+                change.is_led_by_guest, change.epoch = commit_record.leader.is_standby, commit_record.epoch
+                changes.append(change)
         self._commit_records = commit_records
         yield events.Poll(changes)
         if time.monotonic() - self._sampled_at < STAGE_SAMPLE_SECONDS:
