@@ -33,7 +33,14 @@ T = TypeVar("T")
 
 # Sums round differently with more threads, and threads that wait for each other are very slow on a busy machine.
 THREAD_LIMITS = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
-THREAD_DEFAULTS = {"OMP_WAIT_POLICY": "PASSIVE"}  # Threads that spin on shared cores make a pass 100 times slower.
+ENVIRONMENT_DEFAULTS = {
+    "OMP_WAIT_POLICY": "PASSIVE",  # Threads that spin on shared cores make a pass 100 times slower.
+    # Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+    "MALLOC_ARENA_MAX": "2",
+    "THP_MEM_ALLOC_ENABLE": "1",  # larger tensors are still returned, so PyTorch asks for huge pages, as NumPy does
+}
 _COMMAND = f"from {__name__} import serve_calls; serve_calls()"  # `-m` would define its classes twice
 _LIMIT_NAME = "KINETIC_CALLER_THREADS"
 _POLL_SECONDS = 0.1
@@ -50,7 +57,6 @@ class _Reply(NamedTuple):
     value: Any
     error: KineticError | None
     sources: dict[str, bytes]  # of the user's modules that the call has imported
-    module_names: set[str]  # of all those modules
 
 
 class _CancelledError(BaseException):
@@ -62,7 +68,6 @@ class UserProcess:
 
     def __init__(self, import_paths: list[str]) -> None:
         self.sources: dict[str, bytes] = {}  # by file, the user's modules as they were first imported
-        self.module_names: set[str] = set()  # of all modules that the calls have imported
         self._import_paths, self._working_directory = import_paths, Path.cwd()
         self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
         self._lock = threading.Lock()  # held during a call
@@ -88,7 +93,6 @@ class UserProcess:
                     raise KineticError(f"the process that runs the job's factories has ended: {cause}") from None
                 raise
         self.sources |= reply.sources
-        self.module_names |= reply.module_names
         if failure := cancellation or reply.error:
             raise failure
         value: T = reply.value
@@ -116,7 +120,7 @@ class UserProcess:
                 stdout=None if sys.__stdout__ else subprocess.DEVNULL,
                 stderr=None if sys.__stderr__ else subprocess.DEVNULL,
                 cwd=self._working_directory,
-                env={**THREAD_DEFAULTS, **os.environ, **THREAD_LIMITS, _LIMIT_NAME: str(count_threads())},
+                env={**ENVIRONMENT_DEFAULTS, **os.environ, **THREAD_LIMITS, _LIMIT_NAME: str(count_threads())},
                 pass_fds=[child_connection.fileno()],
                 start_new_session=True,  # Ctrl-C is for the parent.
             )
@@ -228,11 +232,11 @@ def serve_calls() -> None:
         activate_import_paths(import_paths)
         while True:
             if request := connection.recv():  # None is a cancellation.
-                known_files, known_names, value, failure = set(sources), set(sys.modules), None, None
+                known_files, value, failure = set(sources), None, None
                 try:
                     value = request[0](on_wait=raise_if_cancelled) if request[1] else request[0]()
                 except BaseException as error:
                     failure = _convert_error(error)
                 new_sources = {file: source for file, source in sources.items() if file not in known_files}
-                forwarder.send_message(_Reply(value, failure, new_sources, set(sys.modules) - known_names))
+                forwarder.send_message(_Reply(value, failure, new_sources))
                 del request, value, failure

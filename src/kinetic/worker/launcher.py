@@ -43,7 +43,7 @@ from kinetic.storage.disk import DiskReader, read_identity
 from kinetic.storage.files import create_directory, lock_directory, write_file
 from kinetic.storage.store import GuardedStore, Store
 from kinetic.worker.slots import SlotFinder, renew_slots
-from kinetic.worker.supervisor import prepare_supervisor, start_supervisor
+from kinetic.worker.supervisor import list_shared_modules, prepare_supervisor, start_supervisor
 from kinetic.worker.worker import ExitCode, WorkerSpec
 from kinetic.worker.worker_records import prune_worker_records
 
@@ -63,7 +63,7 @@ def launch_local_run(
     """Create or resume the run and start its workers. Yield it with a function that raises once the job has failed."""
     if config.cluster.store:
         raise ConfigError("the job sets cluster.store, so start `kinetic worker` on each machine instead")
-    with prepare_supervisor(imports_torch=bool(config.model.factory)) as supervisor:
+    with prepare_supervisor(list_shared_modules(config.model)) as supervisor:
         yield from _run_locally(supervisor, config, run_directory.absolute(), import_paths, checkpoint)
 
 
@@ -166,7 +166,7 @@ class Machine:
         access.load_tls()
         checkpoint = _retry_store(open_checkpoint)
         with (
-            prepare_supervisor(imports_torch=bool(config.model.factory)) as supervisor,
+            prepare_supervisor(list_shared_modules(config.model)) as supervisor,
             closing(access.open_store()) as unfenced_store,
             ExitStack() as startup,
         ):
@@ -240,7 +240,7 @@ class Machine:
             raise ConfigError("the store has no job")
         require_same_credentials(job, self.config)
         specs = self._create_specs(is_leaving=True)
-        with prepare_supervisor(imports_torch=False) as supervisor, start_supervisor(supervisor, access, job, specs):
+        with prepare_supervisor() as supervisor, start_supervisor(supervisor, access, job, specs):
             return supervisor.wait()
 
     def _list_directories(self) -> list[Path]:

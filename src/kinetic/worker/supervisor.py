@@ -20,7 +20,7 @@ import subprocess
 import sys
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,7 +36,8 @@ from kinetic.job.fenced_store import FencedStore
 from kinetic.job.model_sources import freeze_sources
 from kinetic.job.planning import select_spill_threshold
 from kinetic.job.record import Job
-from kinetic.job.user_process import THREAD_DEFAULTS, THREAD_LIMITS, get_user_process
+from kinetic.job.user_process import ENVIRONMENT_DEFAULTS, THREAD_LIMITS, get_user_process
+from kinetic.learning.settings import ModelSettings
 from kinetic.learning.threads import set_thread_count
 from kinetic.native.loader import load_kernels
 from kinetic.resources import count_cores
@@ -54,14 +55,6 @@ from kinetic.worker.worker import ExitCode, WorkerSpec, run_worker
 _PR_SET_CHILD_SUBREAPER = 36
 _CRASH_COUNT_MAX = 5  # of one worker, since a batch that it ran was last saved
 _ERROR_BYTES_MAX = 1024
-_SLOW_TORCH_MODULES = ("torch.fx.experimental.symbolic_shapes", "torch._dynamo")  # each takes over a second
-# Without these, glibc returns each freed tensor to the kernel, and the next one pays for page faults.
-_ALLOCATOR_SETTINGS = {
-    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-    "MALLOC_ARENA_MAX": "2",
-    "THP_MEM_ALLOC_ENABLE": "1",  # larger tensors are still returned, so PyTorch asks for huge pages, as NumPy does
-}
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +64,6 @@ class Assignment(Struct, frozen=True):
     job: Job
     workers: list[WorkerSpec]
     sources: dict[str, bytes]  # by file, the user's modules with which the launcher has checked the job
-    shared_modules: list[str]  # imported once, before the workers are forked
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,19 +79,27 @@ class _Child:
         return text or (f"{signal.strsignal(-exit_code)}" if exit_code < 0 else f"exit code {exit_code}")
 
 
+def list_shared_modules(model: ModelSettings) -> list[str]:
+    """Return the slow imports of the workers of `model`, which can precede their fork."""
+    if not (model.factory and importlib.util.find_spec("torch")):  # The launcher reports a missing PyTorch.
+        return []
+    # `torch.optim` imports the compiler, and autograd a part of it. That import might initialize CUDA.
+    return ["kinetic.backends.pytorch.model", *["torch._dynamo"] * (model.device == "cpu")]
+
+
 @contextmanager
-def prepare_supervisor(*, imports_torch: bool) -> Iterator["subprocess.Popen[bytes]"]:
+def prepare_supervisor(shared_modules: Sequence[str] = ()) -> Iterator["subprocess.Popen[bytes]"]:
     """Yield a process for `start_supervisor`. It imports and compiles while the launcher checks the job."""
     # The supervisor inherits the mask, so Ctrl-C cannot interrupt its imports.
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     try:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, str(os.getpid()), *["torch"] * imports_torch],
+            [sys.executable, "-P", "-m", __name__, str(os.getpid()), *shared_modules],
             stdin=subprocess.PIPE,
             # A file that a worker opens would take the descriptor of a closed stream.
             stdout=None if sys.__stdout__ else subprocess.DEVNULL,
             stderr=None if sys.__stderr__ else subprocess.DEVNULL,
-            env={**_ALLOCATOR_SETTINGS, **THREAD_DEFAULTS, **os.environ, **THREAD_LIMITS},
+            env={**ENVIRONMENT_DEFAULTS, **os.environ, **THREAD_LIMITS},
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
@@ -115,16 +115,13 @@ def start_supervisor(
     process: "subprocess.Popen[bytes]", access: Access, job: Job, workers: list[WorkerSpec]
 ) -> Iterator[None]:
     """Run the workers while the context is open. On exit they save their steps and stop."""
-    sources, shared_modules = user_process.sources if (user_process := get_user_process()) else {}, []
-    # An import might initialize CUDA.
-    if job.config.model.factory and not workers[0].is_leaving and job.config.model.device == "cpu" and user_process:
-        shared_modules = [name for name in _SLOW_TORCH_MODULES if name in user_process.module_names]
+    sources = user_process.sources if (user_process := get_user_process()) else {}
     threshold_bytes = select_spill_threshold(job.config, job.plan.buffer_bytes, job.spill_threshold_bytes, len(workers))
     job = replace(job, spill_threshold_bytes=threshold_bytes)
     try:
         if process.stdin:
             with suppress(BrokenPipeError), process.stdin:  # The caller reports its exit code.
-                process.stdin.write(msgspec.json.encode(Assignment(access, job, workers, sources, shared_modules)))
+                process.stdin.write(msgspec.json.encode(Assignment(access, job, workers, sources)))
         yield
     finally:
         try:
@@ -319,15 +316,13 @@ def main() -> ExitCode:
     sys.stdout, sys.stderr = (stream and ignore_write_errors(stream) for stream in (sys.stdout, sys.stderr))
     die_with_parent(int(sys.argv[1]))
     load_kernels()  # once, so that no worker loads LLVM
-    for name in filter(importlib.util.find_spec, sys.argv[2:]):  # The launcher reports a missing one.
+    for name in sys.argv[2:]:
         importlib.import_module(name)
     del sys.argv[1:]
     assignment = msgspec.json.decode(sys.stdin.buffer.read(), type=Assignment)
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     freeze_sources(assignment.sources)  # A worker that restarts must not import an edit.
-    for name in assignment.shared_modules:
-        importlib.import_module(name)
     # A full collection would touch every shared page, and later every buffered batch.
     gc.freeze()
     gc.set_threshold(20_000, 20, 100)

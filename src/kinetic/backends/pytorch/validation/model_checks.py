@@ -99,7 +99,8 @@ class ModelValidator:
             prepared_runs = self._check_loss(pipeline, batches, runs)
             if is_trained:
                 return
-            head_sizes = self._check_heads(pipeline, prepared_runs)
+            with limit_threads(self._thread_count):
+                head_sizes = self._check_heads(pipeline, prepared_runs)
             if any(map(takes_model, pipeline.metrics.values())):
                 with borrow_module(model := get_unsplit_model(pipeline), devices[-1]), use_evaluation_mode([model]):
                     ModelMetrics(pipeline, devices[-1]).add_batch(batches[range(1)])
