@@ -77,7 +77,8 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     spares: Annotated[int, Meta(ge=0, le=256)] = 0
     durable_copies: Annotated[int, Meta(gt=0, le=9)] | None = None  # None: 3, or every worker of a smaller job
     # With 2, a copy of each saved version is in another zone, so the job survives the loss of a zone. It is off because
-    # each commit then waits for that zone, and sends it the stage's whole state (journal/zones.md).
+    # each commit then waits for that zone, and sends it the stage's whole state. Turn it on if a zone can lose its
+    # disks at once, as when all its spot machines are removed (journal/zones.md).
     durable_zones: Annotated[int, Meta(gt=0, le=2)] = 1
     commit_seconds: Seconds | None = None  # None: 0.5 on one machine, 0.25 with etcd, or more for a large stage
     failure_timeout_seconds: Seconds | None = None  # None: 1.5, or more if processes far outnumber cores
@@ -97,7 +98,8 @@ class MonitorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     best_metric: str = "loss"  # the held-out metric that selects `checkpoints/best`
     best_mode: Literal["min", "max"] | None = None  # None: "min" for a loss or an error rate, "max" for an accuracy
     # Stop once a checkpoint this many steps after the best one is no better. It saves the rest of an overfitting run,
-    # and is off because a decaying learning rate often improves a model after a plateau (docs/recipe.md).
+    # and is off because a decaying learning rate often improves a model after a plateau. Set it for many epochs of a
+    # small corpus. The scores that it compares are those of journal/status.md.
     early_stopping_steps: PositiveInt | None = None
     callback: str | None = None  # "package:function", called as function(metrics, step)
 

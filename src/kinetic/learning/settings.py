@@ -38,7 +38,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     warmup_steps: Annotated[int, Meta(ge=0)] = 200  # linear warm-up, ended early at a tenth of the job
     decay_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.7  # final fraction of the job with a decay to zero
     # The exponent of that decay. With 2, a job of tens of thousands of steps passes each loss earlier and ends about 6%
-    # lower. It is 1 because a job of 3,000 steps ended 11% higher (journal/full-run-loss.md).
+    # lower. It is 1 because a job of 3,000 steps ended 11% higher; use 2 for long jobs with large steps
+    # (journal/full-run-loss.md).
     decay_power: Annotated[float, Meta(gt=0, le=10)] = 1.0
     # Passes use the weights plus this multiple of the last step, which damps the oscillation that late gradients cause.
     # None: see `select_lookahead_steps`.
@@ -48,8 +49,9 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # compare rules (journal/one-learning-rule.md).
     whitening: bool | None = None
     clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
-    # Absolute limits on the norm of the mean gradient: of each stage, and of a whole PyTorch model. They are off
-    # because a useful value depends on the model. Set the second for `clip_grad_norm_` (journal/global-clipping.md).
+    # Absolute limits on the norm of the mean gradient: of each stage, and of a whole PyTorch model. Unlike `clip_ratio`
+    # they bound the first steps too. They are off because a useful value depends on the model. Set the second if the
+    # recipe calls `clip_grad_norm_` (journal/global-clipping.md).
     clip_norm: Annotated[float, Meta(gt=0)] | None = None
     global_clip_norm: Annotated[float, Meta(gt=0)] | None = None
     # Type of activations, gradients, replicas' weights and remote sums. The optimizer's state is always float32.
