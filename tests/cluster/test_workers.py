@@ -106,7 +106,7 @@ def test_credentials_of_another_job_get_no_data_and_no_slot(job, create_job, tmp
     assert_refusal(result, "not the credentials of the running job")
     assert len(job.run.read_workers()) == 4
     with pytest.raises(ConfigError, match="not the credentials of the running job"):
-        other_job.run.fetch_saved_parameters()
+        list(other_job.run.fetch_segments(job.run.read_workers().values()))
     # A client that passes the comparison, which is only there for its message, is still refused by TLS.
     digest = compute_authority_digest(tmp_path / "other-credentials")
     other_job.run.job = replace(other_job.run.job, authority_digest=digest)

@@ -14,7 +14,7 @@ import numpy as np
 import uvloop
 
 from kinetic.config import JobConfig, load_config
-from kinetic.errors import ConfigError, JobNotStartedError, KineticError, StoreUnavailableError
+from kinetic.errors import ConfigError, JobNotStartedError, StoreUnavailableError
 from kinetic.interfaces import Tensors
 from kinetic.job.access import STORE_NAME, WORKERS_NAME, Access, read_control
 from kinetic.job.fenced_store import FencedStore
@@ -31,7 +31,6 @@ from kinetic.storage.disk import DiskReader
 from kinetic.storage.transfer import fetch_version
 
 _CONCURRENT_REQUESTS_MAX = 24
-_SNAPSHOT_ATTEMPTS_MAX = 4
 
 T = TypeVar("T")
 
@@ -124,27 +123,6 @@ class Run:
                 for stage, commit in commits.items()
             )
         return {stage: result for stage, result in zip(commits, results, strict=True) if isinstance(result, dict)}
-
-    def fetch_saved_parameters(self) -> Tensors:
-        """Return each stage's newest saved parameters. During training, the stages are at slightly different steps."""
-        parameters: dict[int, Tensors] = {}
-        failure_count = 0
-        while missing := sorted(set(range(self.plan.stage_count)) - set(parameters)):
-            if failure_count == _SNAPSHOT_ATTEMPTS_MAX:  # a busy stage may delete a file between the two reads
-                raise KineticError(f"no saved version is reachable for stage {', '.join(map(str, missing))}")
-            commit_records = self.read_commit_records()
-            versions = self.fetch_versions(
-                {
-                    stage: commit_record.commit
-                    for stage, commit_record in commit_records.items()
-                    if commit_record.commit and stage in missing
-                }
-            )
-            failure_count += not versions
-            while versions:  # The copies do not keep the rest of the file in memory.
-                stage, tensors = versions.popitem()
-                parameters[stage] = {name: tensor.copy() for name, tensor in select_parameters([tensors]).items()}
-        return {name: tensor for stage in sorted(parameters) for name, tensor in parameters[stage].items()}
 
     def fetch_segments(self, workers: Iterable[WorkerRecord]) -> Iterator[bytes]:
         """Yield the step record segments of those of `workers` that answer. Repeated blocks may be left out."""

@@ -61,7 +61,7 @@ class MonitorService:
     ) -> None:
         """`job_arguments` are the job file and the `--set` options of `kinetic train`, if it has a job file."""
         self._job_arguments = job_arguments
-        self._run, self._config, self._settings = run, config, config.monitor
+        self._run, self._settings = run, config.monitor
         self._publisher, self._is_rise_expected = publisher, not config.predictor.drift_monitor
         self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()

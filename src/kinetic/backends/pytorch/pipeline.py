@@ -19,7 +19,6 @@ LossFunction = Callable[..., Tensor | tuple[Tensor, Tensor | float]]
 OptimizerFactory = Callable[..., torch.optim.Optimizer | Sequence[torch.optim.Optimizer | LRScheduler]]
 SchedulerFactory = Callable[[torch.optim.Optimizer, int], LRScheduler]
 HeadFactory = Callable[[int], nn.Module]
-StageFactory = Callable[[], nn.Module]
 TokenDecoder = Callable[[list[int]], str]
 
 
@@ -64,7 +63,7 @@ class Pipeline:
         verify_passes: Whether each process checks with extra passes that the stages depend on no unsaved state.
     """
 
-    stages: Sequence[Any]  # modules, or a `StageFactory` for each
+    stages: Sequence[Any]  # modules, or for each a function that returns it
     _: KW_ONLY
     model: nn.Module | None = None
     loss: LossName | LossFunction | None = None
@@ -75,6 +74,8 @@ class Pipeline:
     # Turn it on for code that assigns `lr` (journal/optimizer-contract.md).
     owns_learning_rate: bool = False
     stateful: Mapping[str, Any] = field(default_factory=dict)
+    # Averaged weights have less of the steps' noise. It is off because it takes another copy of the weights, and a
+    # useful value depends on the job's length. Turn it on if the recipe keeps such an average (journal/recipes.md).
     average_decay: float | None = None
     create_head: HeadFactory | None = None
     head_loss: LossFunction | None = None

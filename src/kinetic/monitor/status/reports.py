@@ -53,7 +53,7 @@ def create_stage_status(
         utilization=round(sum(report.load.utilization for report in reports) / max(1, len(reports)), 3),
         oldest_feedback_steps=max((report.oldest_feedback_steps for report in reports), default=0),
         metrics=commit_record.metrics,
-        replicas=[_create_replica_status(plan, commit_record, index, workers) for index in range(len(reports))],
+        replicas=[_create_replica_status(commit_record, index, workers) for index in range(len(reports))],
         missing_replicas=_list_missing_replicas(stage, free_slots, workers),
         missing_replica_count=missing_count,
         expected_replica_count=pool.replica_counts[stage],
@@ -128,7 +128,7 @@ def create_worker_status(worker: WorkerRecord) -> WorkerStatus:
 
 
 def _create_replica_status(
-    plan: Plan, commit_record: CommitRecord, index: int, workers: Mapping[str, WorkerRecord]
+    commit_record: CommitRecord, index: int, workers: Mapping[str, WorkerRecord]
 ) -> ReplicaStatus:
     report = commit_record.replicas[index]
     worker = workers.get(report.member.worker_id)
