@@ -1,5 +1,6 @@
 """The cores and the memory that this process may use, within the limits of its container or Slurm job."""
 
+import ctypes
 import math
 import os
 from collections.abc import Iterator
@@ -20,6 +21,12 @@ def read_memory_limit() -> int:
     """Return bytes."""
     limits = [*_read_limits("", "memory.max"), *_read_limits("memory", "memory.limit_in_bytes")]
     return min([psutil.virtual_memory().total, *(limit for (limit,) in limits)])
+
+
+def release_free_memory() -> None:
+    """Return the heap's free pages to the kernel. By itself, glibc returns only those after the last allocation."""
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim_heap(ctypes.c_size_t(0))
 
 
 def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:

@@ -1,4 +1,4 @@
-"""Passes that outlast the failure timeout, an out-of-memory error, and a large optimizer state."""
+"""Passes that outlast the failure timeout, an out-of-memory error, and large allocations."""
 
 import pytest
 from safetensors.numpy import load_file
@@ -6,18 +6,20 @@ from safetensors.numpy import load_file
 from kinetic.learning.optimizer import _AVERAGES_NAME, _Averages
 from tests.cluster.support import MICROBATCH_FRAMES, THROTTLED, write_shards
 
-STATE_ITEM_COUNT = 6_000_000
+STATE_ITEM_COUNT, GARBAGE_MEBIBYTES = 6_000_000, 256
 MODEL_SOURCE = f"""
 import ctypes
 import os
 from pathlib import Path
 
+import psutil
 import torch
 from torch import nn
 
 from kinetic.pytorch import Pipeline
 
 LOG_PATH = Path(__file__).with_name("faults.txt")
+START_MEBIBYTES = []
 
 
 class Layer(nn.Linear):
@@ -64,6 +66,26 @@ def build_locking_model():
 
     stages = build_model()
     stages[1].register_forward_pre_hook(hold_lock)
+    return stages
+
+
+def read_private_mebibytes():
+    memory = psutil.Process().memory_info()
+    return (memory.rss - memory.shared) >> 20
+
+
+def build_model_with_garbage():
+    def log_growth(*_):
+        with LOG_PATH.open("a") as log:
+            print(read_private_mebibytes() - START_MEBIBYTES[0], file=log)
+
+    stages = build_model()
+    if "kinetic.worker.supervisor" in psutil.Process().cmdline():
+        START_MEBIBYTES.append(read_private_mebibytes())
+        # The retained tensor follows the others on the heap, and the cycle delays their release until a collection.
+        *garbage, stages[0].retained = [torch.ones(1 << 18) for _ in range({GARBAGE_MEBIBYTES})]
+        garbage.append(garbage)
+        stages[0].register_forward_pre_hook(log_growth)
     return stages
 
 
@@ -120,6 +142,14 @@ def test_one_out_of_memory_error_does_not_stop_the_job(create_heavy_job):
     assert result.returncode == 0, result.stderr
     assert (job.directory / "faults.txt").read_text().split()[::2] == ["4"]
     job.assert_audit_passes()
+
+
+@pytest.mark.usefixtures("without_standbys")
+def test_worker_releases_the_memory_that_the_factory_no_longer_uses(create_heavy_job):
+    job = create_heavy_job({"model.factory": "heavy_model:build_model_with_garbage", "cluster.replicas": 1}, 16)
+    result = job.run_training()
+    assert result.returncode == 0, result.stderr
+    assert int((job.directory / "faults.txt").read_text().split()[-1]) < GARBAGE_MEBIBYTES / 2
 
 
 def test_large_lazily_created_optimizer_state_is_saved_and_survives_a_failover(create_heavy_job):

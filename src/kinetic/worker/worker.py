@@ -49,6 +49,7 @@ from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.group import NodeGroup
 from kinetic.protocol.standby.placement import Placement
+from kinetic.resources import release_free_memory
 from kinetic.storage.clones import transfer_versions
 from kinetic.storage.disk import Disk, load_identity
 from kinetic.storage.files import create_directory, lock_directory, open_directory
@@ -366,10 +367,12 @@ class Worker:
         if stage == 0 and not self._has_verified_data:
             verify_worker_data(job, self._dataset)
             self._has_verified_data = True
-        if job.config.model.factory and not self._is_heap_frozen:
-            gc.collect()
-            gc.freeze()  # A full collection over a large manifest would stop the stage for many seconds.
-            self._is_heap_frozen = True
+        if job.config.model.factory:
+            gc.collect()  # The factory may have built all stages, twice.
+            release_free_memory()
+            if not self._is_heap_frozen:
+                gc.freeze()  # A full collection over a large manifest would stop the stage for many seconds.
+                self._is_heap_frozen = True
         create_optimizer, reducer = partial(builder.create_optimizer, model), create_job_reducer(job.config)
         node = Node(
             job.plan,
