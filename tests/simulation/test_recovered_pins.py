@@ -28,3 +28,5 @@ def test_recovered_pin_lists_only_fenced_disks_that_hold_its_file(fault_name):
         cluster.scheduler.run_for(0.001)
     record = msgspec.msgpack.decode(cluster.store.records[get_commit_record_key(0)][0], type=CommitRecord)
     assert [item.locations for item in record.pins if item.id == pin.id] == [(second.disk.worker_id,)]
+    run_until(cluster, lambda: all(len(item.locations) == 2 for item in cluster.commit_records[0].pins))
+    assert pin.id in [item.id for item in cluster.commit_records[0].pins]
