@@ -583,3 +583,9 @@ private generator passed that test, but a hook that sets its own seed then drew 
 - **Symptom.** With a million rows in memory, an election stopped the stage for 11 to 13 s instead of 1.7.
 - **Cause and fix.** Each collection traversed the data set. A worker now calls `gc.freeze()` after its first build.
 - **Cost.** One full collection at a worker's start. Reference cycles in its first stage are never freed.
+
+## 710: `kinetic stop` ended no worker while standbys led every stage
+
+- **Found by** the cluster tests at 6 pytest workers on 5 cores: two slow processes had each handed its stage to the other's standby.
+- **Cause.** Only leaders poll the control record, and a worker looked only at the node of its own stage. A failure went unnoticed in the same way.
+- **Fix.** A worker takes a stop or a failure from any of its nodes.

@@ -314,7 +314,7 @@ class Worker:
             node, StandbyBuilder(node.context, placement, lambda stage: build_standby(stage)[0], build_seconds)
         )
         driver.start_nodes(self._group, is_brief=is_brief)
-        return await self._supervise_nodes(driver, node, self._slot)
+        return await self._supervise_nodes(driver, self._group, node, self._slot)
 
     async def _start_spare_standbys(self, driver: Driver, member: Member) -> None:
         placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
@@ -388,7 +388,7 @@ class Worker:
         is_brief = model.is_brief(stage, job.config.data.microbatch_frames * job.plan.batch_microbatches)
         return node, is_brief and not job.config.data.factory  # A corpus may be bound to the pass thread.
 
-    async def _supervise_nodes(self, driver: Driver, node: Node, slot: Slot) -> ExitCode:
+    async def _supervise_nodes(self, driver: Driver, group: NodeGroup, node: Node, slot: Slot) -> ExitCode:
         verified_at, pool_number = time.monotonic(), 0
         while True:
             checked_at, term = time.monotonic(), node.replica.term
@@ -397,7 +397,7 @@ class Worker:
                 self._activity.mark_progress()
             if driver.error.done():
                 return await self._report_node_failure(driver)
-            if (exit_code := _get_exit_code(node.get_control())) is not None:
+            if (exit_code := _get_exit_code(group.get_control())) is not None:
                 return exit_code
             if self._access.run_directory:
                 continue

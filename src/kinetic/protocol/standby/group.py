@@ -5,6 +5,7 @@ import math
 from kinetic.protocol.host import Link
 from kinetic.protocol.messages import Message
 from kinetic.protocol.node import Node
+from kinetic.protocol.records import Control
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.pool import OFFERED_SHARE_MIN
 
@@ -38,6 +39,11 @@ class NodeGroup:
         """Whether a standby is being built, has batches or leads."""
         is_building = self._builder.building_since < math.inf
         return is_building or any(node.leader or node.batch_share for node in self.nodes if node is not self.home)
+
+    def get_control(self) -> Control:
+        """Return a control record that ends the job, if any node has read one. Standbys may be the only leaders."""
+        controls = [node.get_control() for node in self.nodes]
+        return next((control for control in controls if control.is_stopped or control.failure), controls[0])
 
     def list_working_nodes(self) -> list[Node]:
         return [node for node in self.nodes if node is self.home or node.leader or not node.replica.is_idle]
