@@ -63,6 +63,9 @@ class NodeHost:
         link.stage = self.stage
         return link
 
+    def prepare_links(self, address, count):
+        pass
+
     def probe_process(self, address, timeout_seconds, on_result):
         self._cluster.network.probe_process(self.process, address, timeout_seconds, on_result)
 

@@ -19,6 +19,7 @@ class ConnectionPool:
         self._connections: dict[str, list[Connection]] = {}  # by address; with and without a link
         self._used_at: dict[Connection, float] = {}
         self._dial_due_at: dict[str, float] = {}  # by address, for `prepare_connections`
+        self._unused_count = 0  # at the last tick
         self._random = random.Random()
 
     def take_connection(self, address: str, now: float) -> Connection:
@@ -31,7 +32,7 @@ class ConnectionPool:
     def prepare_connections(self, address: str, count: int, now: float) -> None:
         """Keep `count` connections to `address`. Repeated calls dial the missing ones, each after a random delay."""
         connections = [item for item in self._connections.get(address, ()) if not item.is_closing][:count]
-        if len(connections) < count:
+        if len(connections) < count and self._unused_count < UNUSED_COUNT_MAX:
             due_at = self._dial_due_at.setdefault(address, now + self._random.uniform(0, self._spread_seconds))
             if now >= due_at:
                 del self._dial_due_at[address]
@@ -52,7 +53,7 @@ class ConnectionPool:
             is_expired = index >= UNUSED_COUNT_MAX or now - self._used_at[connection] > UNUSED_SECONDS_MAX
             if is_expired or (connection.is_idle and not connection.is_available):  # The latter has an old epoch.
                 connection.close()
-        self._connections = {}
+        self._connections, self._unused_count = {}, len(unused)
         for connection in self._used_at:
             self._connections.setdefault(connection.peer_name, []).append(connection)
         self._dial_due_at = {key: time for key, time in self._dial_due_at.items() if now - time < self._spread_seconds}

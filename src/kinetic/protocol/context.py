@@ -13,6 +13,7 @@ from kinetic.protocol.records import Member
 from kinetic.protocol.recovery.witness import Witness
 
 _BACKOFF_RESET_RATIO, _BACKOFF_RATIO_MAX = 3, 64
+_LARGE_STAGE_REPLICAS = 8
 
 
 def ignore_event(*_: object) -> None:
@@ -51,6 +52,11 @@ class Context:
     @property
     def has_relays(self) -> bool:
         return self.plan.reduction == "tree" or self.replica_count >= (self.plan.tree_replicas_min or math.inf)
+
+    @property
+    def is_large(self) -> bool:
+        """Whether the stage has so many links that a change of its roles or members causes a burst of handshakes."""
+        return self.replica_count >= _LARGE_STAGE_REPLICAS
 
     def update_quota(self, number: int, replica_count: int) -> None:
         if number >= self.quota.number and replica_count:

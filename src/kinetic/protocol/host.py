@@ -127,6 +127,9 @@ class Host(StoreHost, Protocol):
     def open_link(self, address: str) -> Link:
         """Dial another process, whose `Node.accept_link` gets its end with the first message."""
 
+    def prepare_links(self, address: str, count: int) -> None:
+        """Advise that `count` links to `address` may soon be opened at once. Repeat it while that holds."""
+
     def probe_process(self, address: str, timeout_seconds: float, on_result: Callable[[bool], None]) -> None:
         """The result is whether a process at `address` has answered, which it also does while its threads are busy."""
 

@@ -108,6 +108,7 @@ class Sync(_Message):
     reducers: list[Index] | None = None  # the fast followers, if the stage uses the reduce-scatter; see `scatter`
     quota: tuple[int, int] = (0, 0)  # the fields of `context.Quota`
     usual_stall_share: float = 0.0  # the upper quartile of the followers' and standbys' `LagDetector.stall_share`
+    candidates: tuple[str, ...] = ()  # the addresses of the likely next leaders; see `stage.candidates`
 
 
 class Assign(_Message):
@@ -122,6 +123,7 @@ class FollowerState(Struct, array_like=True, gc=False):
     held: bytes
     is_retired: bool
     is_silent: bool
+    is_candidate: bool = False
 
 
 class StepperState(Struct, array_like=True, gc=False):

@@ -82,7 +82,8 @@ class Node:
         self._handover_backoff = Backoff(_FAILED_HANDOVER_TIMEOUTS * plan.failure_timeout_seconds)
         self._leader_link: Link | None = None
         self._leader_term, self._leader_address = 0, ""
-        self._early_joins = EarlyJoins(context)
+        self._early_joins = EarlyJoins(context, plan.failure_timeout_seconds)
+        self._early_subscriptions = EarlyJoins(context, plan.heartbeat_seconds)  # to this node as a relay
         self._sync: Sync | None = None  # the newest on `_leader_link`
         self.synced_at = self._reported_at = host.now
         self._report_deadline = math.inf  # A process that exits may serve its disk long after it has left the stage.
@@ -138,6 +139,8 @@ class Node:
                 if not self._relay or self._relay.is_closed:
                     self._relay = Relay(self.context, self._sync, self._leader_address, self._scatter)
                 self._relay.publisher.add_link(ScatterLink(self._scatter, link) if message.is_scattered else link)
+            case Subscribe(is_relayed=True) if self._leader_link and 0 < replica.term < message.term:
+                self._early_subscriptions.add_link(link, message)  # The sender would retry only a tick later.
             case _:
                 link.close()
 
@@ -151,6 +154,7 @@ class Node:
         is_silent = self.is_leader_silent
         is_sync_overdue = now - self.synced_at > MISSED_HEARTBEAT_COUNT * plan.heartbeat_seconds
         self._early_joins.handle_tick(may_await_transfer=sync is not None and is_sync_overdue)
+        self._early_subscriptions.handle_tick()
         if self.leader:
             self.leader.handle_tick()
         elif not sync or sync.term == self._election.offered_term:
@@ -163,6 +167,7 @@ class Node:
             self._relay = None
         elif self._relay:
             self._relay.handle_tick()
+        self._prepare_links()
         has_leader = sync or (self._election.successor and self._leader_link)  # A successor closes it if it fails.
         self._scatter.gatherer.handle_tick()
         replica.handle_tick(
@@ -239,6 +244,13 @@ class Node:
         link.peer.on_message = partial(self.accept_link, link.peer)
         return link
 
+    def _prepare_links(self) -> None:
+        """A follower has a link to its leader for syncs, and a second for weights unless those come from a relay."""
+        count = 1 if self.context.has_relays and not self._relay else 2
+        for address in self._sync.candidates if self._sync else ():
+            if address != self.context.member.address:
+                self._host.prepare_links(address, count)
+
     def _open_scatter_link(self, address: str) -> Link:
         return ScatterLink(self._scatter, self._open_link(address))
 
@@ -309,6 +321,7 @@ class Node:
             case Sync() if message.term < replica.term:
                 self._close_leader_link()
             case Sync():
+                is_new_term = message.term > replica.term
                 self._sync, self._leader_term, self.synced_at = message, message.term, self._host.now
                 self._election.suspected_term = message.term if message.is_store_silent else 0
                 if self._relay and self._relay.sync.term != message.term:
@@ -321,6 +334,8 @@ class Node:
                 self._election.record_sync(message)
                 self.context.update_quota(*message.quota)
                 replica.handle_sync(message, self._leader_address)
+                if is_new_term:
+                    self._early_subscriptions.deliver_messages(self.accept_link)
                 self._update_share()
                 self.send_due_report()
             case ReportRequest():

@@ -58,6 +58,7 @@ class Driver(ServiceHost):
         super().__init__(job.plan, store, VersionService(self.network, disk))
         self._tracer.serve_requests(self.network, self._schedule_turn)
         self.open_link: Callable[[str], Link] = self.network.open_pooled_link
+        self.prepare_links: Callable[[str, int], None] = self.network.prepare_links
         self.group: NodeGroup | None = None
         self.error: asyncio.Future[Exception] = self._loop.create_future()  # the first one that the node raised
         self.can_start_pass = True

@@ -30,6 +30,7 @@ class Follower:
     is_retired: bool = False  # it gets no batches; see `standby.pool`
     synced_at: float | None = None  # of an idle standby
     is_relay: bool = False
+    is_candidate: bool = False  # the other followers keep connections to it; see `candidates`
     is_silent: bool = False  # its reports are late, although its link is still open
     is_asked: bool = False  # it has not reported since a `ReportRequest`
     is_unresponsive: bool = False  # for longer than `StepMonitor` allows

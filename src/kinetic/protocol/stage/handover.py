@@ -26,6 +26,8 @@ _WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of wei
 # Each follower opens two links after a handover. Beyond a few, their TLS handshakes delay the successor's first step.
 _FREE_FOLLOWER_COUNT, _FOLLOWER_SECONDS = 8, 0.01
 _RETURN_COST_RATIO = 10  # a standby that only leads costs little, so it waits for this many times that delay
+_VERDICT_NOISE_RATIO = 8  # to `noise_seconds`, of the time within which replicas that slow down together report it
+_JOIN_TIMEOUTS, _START_TIMEOUTS = 2, 8  # without a handover after each join, in that first part of a term
 _NOISY_TIMEOUTS = 2  # for which a leader that is only noisy keeps its term
 _STALL_SHARE_STEP = 0.02  # smaller differences between successors are noise
 _OVERLOAD_TIMEOUTS, _OVERLOAD_COUNT_MAX = 8, 7  # a leader that is slow this soon may be overloaded by its role
@@ -39,6 +41,7 @@ class HandoverCoordinator:
         self._context, self._followers, self._standbys, self._on_transfer = context, followers, standbys, on_transfer
         self.is_leaving = False  # the leader makes no further step
         self.is_exiting = self.is_transferring = self.is_closed = False
+        self.is_elected = True  # the term began without a transfer
         self.successor: Follower | None = None
         self.suspended_until = -math.inf
         self.overload_count = 0  # the previous leaders in a row that had to hand over soon after their start
@@ -58,11 +61,17 @@ class HandoverCoordinator:
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
         cost_seconds = setup_seconds + max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
-        cost_seconds += self._estimate_further_wait() if successor else 0.0
+        cost_seconds += self._estimate_further_wait(successor) if successor else 0.0
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
         # Under `backprop` the successor may have to recompute the saved version.
         must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX
         self.is_leaving = self.successor is not None and must_save
+
+    def record_new_follower(self) -> None:
+        """While a large job starts, each join shifts the tables, and the new links make many processes slow."""
+        now, timeout_seconds = self._context.host.now, self._context.plan.failure_timeout_seconds
+        if self._context.is_large and self.is_elected and now - self._started_at < _START_TIMEOUTS * timeout_seconds:
+            self.suspended_until = max(self.suspended_until, now + _JOIN_TIMEOUTS * timeout_seconds)
 
     def count_overloaded_leaders(self) -> int:
         """Return the successor's `overload_count`."""
@@ -122,6 +131,7 @@ class HandoverCoordinator:
                 item.is_present and not item.report.load.is_leaving,
                 not item.is_noisy,
                 item.report.member.is_standby == prefers_standby,
+                item.is_candidate,
                 -round(item.report.long_stall_share / _STALL_SHARE_STEP),
                 item.report.time_share,
                 item.report.capacity,
@@ -138,12 +148,17 @@ class HandoverCoordinator:
         best = self._select_successor() if own.is_slow or own.is_retired or own.is_noisy else None
         return best if best and _is_fit(best) and not (best.is_noisy and _is_fit(own)) else None
 
-    def _estimate_further_wait(self) -> float:
+    def _estimate_further_wait(self, successor: Follower) -> float:
         seconds = _FOLLOWER_SECONDS * max(0, len(self._standbys.list_followers()) - _FREE_FOLLOWER_COUNT)
         if not (own := self._find_own_follower()):
             return seconds
+        if own.is_retired and own.report.member.is_standby and not own.is_slow:
+            return seconds * _RETURN_COST_RATIO
+        if successor.is_candidate:  # Only the verdict of one of the stage's own replicas may still be missing.
+            verdict_seconds = _VERDICT_NOISE_RATIO * own.report.noise_seconds
+            seconds = 0.0 if successor.report.member.is_standby else min(seconds, verdict_seconds)
         if own.is_retired:
-            return seconds * (_RETURN_COST_RATIO if own.report.member.is_standby and not own.is_slow else 1)
+            return seconds
         timeout_count = (1 << max(0, self.overload_count - 1)) - 1
         timeout_count += _NOISY_TIMEOUTS * (own.is_noisy and not own.is_slow)
         return seconds + timeout_count * self._context.plan.failure_timeout_seconds

@@ -37,6 +37,7 @@ from kinetic.protocol.records import (
 from kinetic.protocol.replica.history import WeightsHistory
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.allocator import Allocator
+from kinetic.protocol.stage.candidates import list_candidate_addresses, update_candidates
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.committer import Committer
 from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
@@ -136,7 +137,7 @@ class Leader:
         if self._transfer:
             self.standbys.load_state(self._transfer.followers)
             self._awaited_ids.clear()
-            handover.overload_count = self._transfer.overload_count
+            handover.overload_count, handover.is_elected = self._transfer.overload_count, False
             self._repairer.continue_after(self._transfer.repair_seconds)
             self._writer.swapped_at = self._host.now  # The claim counts as a heartbeat.
         self._loader: Loader | None = None
@@ -249,6 +250,7 @@ class Leader:
             follower.is_silent, follower.synced_at, self._sync_due_at = False, None, -math.inf
         else:
             self.standbys.add_follower(follower := Follower(link, message.replica, held, self._host.now))
+            self._handover.record_new_follower()
         link.on_message = partial(self._handle_report, follower)
         link.on_close = partial(self._remove_follower, follower)
         if member.address == self._router.deposed_address:
@@ -266,6 +268,8 @@ class Leader:
             self._router.deposed_address = None
             for follower in [item for item in self.standbys.list_followers() if not item.has_joined]:
                 self._remove_follower(follower)
+        if self.has_members and self._context.is_large:
+            update_candidates(self.standbys.list_followers(), self._context.member)
         if self._loader:
             self._loader.handle_tick()
         if self._recomputation:
@@ -620,7 +624,18 @@ class Leader:
             if self._sync_due_at > self._host.now:
                 self._host.wake_after(self._sync_due_at - self._host.now)
 
+    def _is_transfer_due(self) -> bool:
+        """Return whether a candidate is about to take over. A table of this leader would only cause dials to it."""
+        self._update_successor()
+        successor, stepper = self._handover.successor, self._stepper
+        is_heard = self._host.now - self._synced_at < self._plan.heartbeat_seconds
+        if not (successor and successor.is_candidate and is_heard and stepper):
+            return False
+        return self._handover.is_transferring or self._can_transfer(stepper)
+
     def _send_syncs(self) -> None:
+        if self._is_transfer_due():
+            return
         self._synced_at, self._has_unsynced_follower = self._host.now, False
         commit = self._writer.confirmed.commit
         next_commit_record = self._poller.commit_records.get(self._context.stage + 1)
@@ -652,6 +667,7 @@ class Leader:
             children=[],
             quota=(self._context.quota.number, self._context.quota.replica_count),
             usual_stall_share=compute_usual_stall_share(self.standbys.list_followers()),
+            candidates=list_candidate_addresses(self.standbys.list_followers()),
         )
         if self._context.reduction_replica_count >= self._plan.scatter_replicas_min:
             self._is_scattered |= self._history.newest_bytes >= (self._plan.scatter_bytes_min or math.inf)
@@ -664,7 +680,6 @@ class Leader:
         for follower, message in zip(self.followers.members, syncs, strict=True):
             follower.link.send(message)
         self.standbys.send_due_syncs(sync)
-        self._update_successor()
 
     def _describe_commit_record(self, commit_record: CommitRecord) -> CommitRecord:
         routing, reports = self._router.routing, self.followers.get_reports()

@@ -49,7 +49,7 @@ class StandbyPool:
 
     def dump_state(self) -> list[FollowerState]:
         return [
-            FollowerState(item.report, encode_ids(item.held), item.is_retired, item.is_silent)
+            FollowerState(item.report, encode_ids(item.held), item.is_retired, item.is_silent, item.is_candidate)
             for item in self.list_followers()
         ]
 
@@ -58,6 +58,7 @@ class StandbyPool:
         for state in states:
             follower = Follower(NullLink(), state.report, decode_ids(state.held), self._context.host.now)
             follower.is_retired, follower.is_silent = state.is_retired, state.is_silent
+            follower.is_candidate = state.is_candidate
             # A slow one needs many round trips to join, so the others take the batches for which a step would wait.
             follower.is_asked = follower.is_unresponsive = state.report.is_slow and not self._is_local(follower)
             follower.routed_at = self._context.host.now if follower.is_asked else follower.routed_at
@@ -162,6 +163,7 @@ class StandbyPool:
             share, is_leader = item.report.time_share, self._is_local(item)
             share *= _LEADER_PREFERENCE if is_leader or share == 1 else 1
             share *= _ACTIVE_PREFERENCE if is_leader or not item.is_retired else 1
+            share *= _ACTIVE_PREFERENCE if item.is_candidate else 1
             return share, item.report.member.host not in hosts
 
         count_max = _SPREAD_FACTOR * (math.ceil(deficit) + max(0, plan.batches_per_step - replica_count))
