@@ -23,6 +23,11 @@ class Routing(Struct, frozen=True, array_like=True):
     stalled: tuple[str, ...] = ()  # the replicas that keep only the batches in `accepted`, so that no step waits
     accepted: bytes = b""  # the stage's ledger of updates when the newest of them stalled
 
+    @property
+    def skips_steps(self) -> bool:
+        """Whether the replicas outnumber a step's batches, so that they have none in some steps."""
+        return len(self.addresses) * self.cycle_steps > self.ends[-1]
+
     def select_replica(self, batch: int) -> tuple[str, int]:
         """Return the address of the batch's replica, and that replica's number of batches in the batch's step."""
         step, offset = divmod(batch, self.ends[-1] // self.cycle_steps)

@@ -83,7 +83,7 @@ class Outbox:
         self._window_steps = self._plan.window_steps  # plus the steps on their way to another zone and back
         self._accepted_steps: deque[tuple[float, int]] = deque(maxlen=_RATE_TICK_COUNT)  # with the time of each tick
         self._silent_ticks = 0  # since the last message of any receiver
-        self._is_stalled = False
+        self._is_stalled = self._skips_steps = False
         self._submitted_step, self._backlog_meter = 0, BacklogMeter(context.plan)
 
     def __len__(self) -> int:
@@ -118,7 +118,9 @@ class Outbox:
         """A sender that has had no recent batch does not know whether the other senders' windows are full."""
         return self._is_window_open or step - self._accepted_step <= self._window_steps + self._plan.round_steps
 
-    def set_members(self, rank: int, addresses: list[str], standby_addresses: list[str]) -> None:
+    def set_members(self, rank: int, addresses: list[str], standby_addresses: list[str], *, skips_steps: bool) -> None:
+        """`skips_steps` is that of this sender's own stage's `Routing`."""
+        self._skips_steps = skips_steps
         start = rank % max(1, len(addresses))
         self._ring = addresses[start:] + addresses[:start]
         count = min(_STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE // self._plan.replica_count)
@@ -309,7 +311,9 @@ class Outbox:
             heapq.heappop(queue)
             attempt.receiver, receiver.attempts[attempt.ticket] = receiver, attempt
             receiver.unaccepted[attempt.ticket] = attempt.step
-            needs_credit = 2 * len(receiver.unaccepted) > credit
+            # An acknowledgement may wait for the link's next batch, unless that could be several steps later.
+            needs_credit = self._skips_steps or routing.skips_steps
+            needs_credit |= 2 * len(receiver.unaccepted) > credit
             needs_credit |= 2 * (attempt.step - self._accepted_step) > window_steps
             receiver.credit_ticket = attempt.ticket if needs_credit else receiver.credit_ticket
             receiver.link.send(

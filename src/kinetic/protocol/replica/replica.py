@@ -132,7 +132,8 @@ class Replica:
         self._has_started |= self._context.member.is_standby and message.saved_step > 0
         self._contributor.handle_sync(message, leader_address, needs_weights=self._is_listed or bool(self._attempts))
         rank = addresses.index(address) if self._is_listed else zlib.crc32(address.encode())
-        self._outbox.set_members(rank, message.downstream, message.downstream_standbys)
+        skips_steps = message.routing.skips_steps
+        self._outbox.set_members(rank, message.downstream, message.downstream_standbys, skips_steps=skips_steps)
         self._announce_route()
         if (
             has_new_table or self.is_full or not self._is_listed
