@@ -1,10 +1,11 @@
 """Standbys on the simulator, whose checkers watch every promise meanwhile. All times are simulated."""
 
+from collections import defaultdict
 from random import Random
 
 import pytest
 
-from kinetic.protocol.messages import Assign
+from kinetic.protocol.messages import Assign, Forward
 from tests.simulation.cluster import Cluster
 from tests.simulation.departures import remove_machines
 from tests.simulation.progress import run_for, run_until
@@ -218,3 +219,29 @@ def test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one
     run_for(cluster, 3)
     assert [host.node.batch_share > 0 for host in list_active_standbys(cluster)] == [True] * 3
     assert measure_goodput(cluster, 5) > 0.84 * goodput  # 0.82 with one host
+
+
+def test_each_batch_to_or_from_hosts_that_take_turns_is_acknowledged_at_once():
+    """The link's next batch may be a window later, so a deferred acknowledgement would wait for the next tick."""
+    cluster = start_chain(5)
+    scale_slowdown(cluster, 2, 8)
+    run_for(cluster, 3)
+    on_send, flags = cluster.network.on_send, defaultdict(set)  # by the sending stage
+
+    def record_forward(end, message, byte_count):
+        if type(message) is Forward:
+            flags[end.stage].add(message.needs_credit)
+        on_send(end, message, byte_count)
+
+    cluster.network.on_send = record_forward
+    run_for(cluster, 2)
+    assert flags[1] == flags[2] == {True} and False in flags[0] | flags[3]
+
+
+def test_least_busy_process_leads_each_stage_of_a_lag_that_moves():
+    cluster = start_chain(6)
+    for stage in (1, 3, 2, 0):
+        scale_slowdown(cluster, stage, 8)
+        run_for(cluster, 2)
+        assert cluster.get_leader(stage).stage == 5
+        scale_slowdown(cluster, stage, 1 / 8)

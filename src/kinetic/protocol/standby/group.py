@@ -10,6 +10,8 @@ from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.pool import OFFERED_SHARE_MIN
 
 _OWN_SHARE_MIN = 0.1
+# Lag that moves is found before its previous standbys have left. The least busy process must lead the next stage too.
+_IGNORED_LOAD = 0.5
 _DISPLACED_SHARE = 0.5  # of a standby's work; the rest fills the time in which the own stage waits for weights
 # A process that keeps becoming slow while its standbys work may be overloaded by them, so it withholds its time.
 _OVERLOAD_HALF_LIFE_TIMEOUTS, _WITHHELD_TIMEOUTS_MAX = 16, 64
@@ -135,7 +137,9 @@ class NodeGroup:
         loads = [min(1.0, node.context.replica_count * node.batch_share) for node in standbys]  # in replicas
         total_load = sum(loads)
         share_max = OFFERED_SHARE_MIN / 2 if self._host.now < self._withheld_until else 1.0
+        ignored_load = _IGNORED_LOAD if self.home and replica_count == 1 else 0.0
         for node, load in zip(standbys, loads, strict=True):
-            node.set_time_share(round(min(share_max, offered_share / (1 + total_load - load)), 2))
+            other_load = max(0.0, total_load - load - ignored_load)
+            node.set_time_share(round(min(share_max, offered_share / (1 + other_load)), 2))
         if self.home:
             self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - _DISPLACED_SHARE * offered_share * total_load), 2))
