@@ -16,6 +16,10 @@ everywhere, and the simulator has no cost of a message in the kernel.
    and the rate of PyTorch's pipeline.
 4. **The second rehearsal, on 120 machines.** Where does a worker's time go at 6 x 20, and which part is the quarter that 0.3.1 does not lose? What does the depth
    cost at 48 x 2 without spares? `benchmarks.multi_machine.time_use` records that in every worker, since a trace changes the rate.
+5. **The third rehearsal, on 120 machines.** Do the scripts of the full run work, with power losses and a cut-off? Does a window of 8 steps help a longer chain? What is the
+   rate of PyTorch's pipeline at 48 x 2, which bounds that at 48 x 20?
+6. **48 x 20 on 960 machines.** No smaller shape has both the depth and the width. What rate remains under lag, where does the time go, and what loss does it reach?
+   Do 960 workers start, and restart after a power loss, without overloading etcd?
 
 ## Answers
 
