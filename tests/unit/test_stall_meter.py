@@ -14,8 +14,9 @@ from tests.simulation.scenario import Scenario
 
 @pytest.fixture
 def clocks(monkeypatch):
-    clocks = SimpleNamespace(wall=100.0, process=0.0)
+    clocks = SimpleNamespace(wall=100.0, process=0.0, thread=0.0)
     fake_time = SimpleNamespace(monotonic=lambda: clocks.wall, process_time=lambda: clocks.process)
+    fake_time.thread_time = lambda: clocks.thread
     monkeypatch.setattr(stall_meter, "time", fake_time)
     return clocks
 
@@ -40,6 +41,19 @@ def test_stall_in_ten_milliseconds(clocks, monkeypatch, idle_seconds, used_secon
     clocks.wall += 0.01
     clocks.process += used_seconds
     meter.finish_pass()
+    assert meter.stall_seconds == pytest.approx(expected_seconds, abs=1e-9)
+
+
+@pytest.mark.parametrize(
+    ("seconds", "other_seconds", "expected_seconds"),
+    [(0.01, 0.004, 0.009), (0.01, 0.008, 0.001), (0.003, 0.001, 0.001)],
+    ids=["threads that stop and continue", "held lock", "short gap"],
+)
+def test_other_threads_explain_a_long_gap_only_if_they_fill_it(clocks, seconds, other_seconds, expected_seconds):
+    meter = stall_meter.StallMeter(LagDetector(Scenario().plan))
+    meter.idle_until = 0.0
+    clocks.wall, clocks.thread, clocks.process = clocks.wall + seconds, 0.001, 0.001 + other_seconds
+    meter.measure_stall()
     assert meter.stall_seconds == pytest.approx(expected_seconds, abs=1e-9)
 
 

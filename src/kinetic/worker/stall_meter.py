@@ -9,6 +9,7 @@ from kinetic.protocol.lag import LagDetector
 
 _TIMER_SLACK_SECONDS = 0.0015  # uvloop's timers count whole milliseconds
 _AVERAGE_SECONDS = 0.25
+_GAP_SECONDS_MIN, _LOCK_HOLDER_SHARE_MIN = 0.004, 2 / 3
 _BUSY_SHARE_MIN = 0.25  # so that a few late timers are no contention for a process that mostly sleeps
 
 
@@ -17,6 +18,9 @@ class StallMeter:
 
     A timer bounds each wait. The control thread cannot see whether a pass on another thread waits for a core or for
     a device, so the kernel's count of that thread's time on the run queue decides.
+
+    Without such passes, other threads explain a long gap only if they ran for most of it, as a holder of the
+    interpreter lock does. Twenty idle threads use 3 ms of processor time just to stop and to continue.
     """
 
     def __init__(self, detector: LagDetector) -> None:
@@ -24,6 +28,7 @@ class StallMeter:
         self.stall_seconds = 0.0  # so far
         self.idle_until = math.inf  # until when the control thread may wait for events
         self._measured_at, self._process_seconds = time.monotonic(), time.process_time()
+        self._thread_seconds, self._has_pass_thread = time.thread_time(), False
         self._schedstat: int | None = None  # the descriptor of the pass thread's file
         self._queued_seconds = 0.0  # that thread's time on the run queue that is accounted for
         self._unused_seconds: float | None = None  # wall time without processor time in its running pass
@@ -36,6 +41,7 @@ class StallMeter:
 
     def start_pass(self) -> None:
         """The watched thread starts a pass."""
+        self._has_pass_thread = True
         self.measure_stall()
         self._queued_seconds, self._unused_seconds = self._read_queued_seconds(), 0.0
 
@@ -44,8 +50,12 @@ class StallMeter:
         self._unused_seconds = None
 
     def measure_stall(self) -> None:
-        now, process_seconds = time.monotonic(), time.process_time()
+        now, process_seconds, thread_seconds = time.monotonic(), time.process_time(), time.thread_time()
         seconds, used_seconds = now - self._measured_at, process_seconds - self._process_seconds
+        own_seconds, self._thread_seconds = thread_seconds - self._thread_seconds, thread_seconds
+        if not self._has_pass_thread and (gap_seconds := seconds - own_seconds) > _GAP_SECONDS_MIN:
+            is_lock_held = used_seconds - own_seconds > _LOCK_HOLDER_SHARE_MIN * gap_seconds
+            used_seconds = used_seconds if is_lock_held else own_seconds
         idle_seconds = self.idle_until - self._measured_at
         if idle_seconds <= 0:
             stall_seconds = seconds - used_seconds
