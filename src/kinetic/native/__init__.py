@@ -1,7 +1,7 @@
 """The functions of `kinetic.native.kernels` as machine code, for example `native.sum_squares(values)`.
 
 Importing Numba would add about 160 MiB to every worker. A subprocess therefore compiles the kernels once to a cached
-object file, and the first use of a kernel loads that file with llvmlite. Large calls release the GIL.
+object file, and the first use of a kernel loads that file with llvmlite. Passes and large calls release the GIL.
 """
 
 from collections.abc import Callable

@@ -64,7 +64,8 @@ class _EntryPointBuilder:
     def __init__(self, module: Any, kernel: Callable[..., Any]) -> None:
         self._context, self._module, self._name = cpu_target.target_context, module, kernel.__name__
         self.kernel = kernel
-        self._is_blocking = kernel.__module__ == responder.__name__
+        # The store's and the disk's threads need the GIL after each system call, and a small pass takes a millisecond.
+        self._releases_gil = kernel.__module__ == responder.__name__ or kernel is dense.run_dense_pass
         self._types = {
             name: _SCALAR_TYPES.get(annotation) or get_args(annotation)[1]
             for name, annotation in get_type_hints(kernel, vars(kernels), include_extras=True).items()
@@ -108,7 +109,7 @@ class _EntryPointBuilder:
         builder, byte_count = self._builder, _SIZE(0)
         for buffer in self._buffers:
             byte_count = builder.add(byte_count, builder.extract_value(builder.load(buffer), 2))  # Py_buffer.len
-        is_large = builder.icmp_signed(">=", byte_count, _SIZE(0 if self._is_blocking else _GIL_RELEASE_BYTES_MIN))
+        is_large = builder.icmp_signed(">=", byte_count, _SIZE(0 if self._releases_gil else _GIL_RELEASE_BYTES_MIN))
         thread_state = cgutils.alloca_once(builder, _POINTER)
         with builder.if_then(is_large):
             builder.store(self._call_function("PyEval_SaveThread", _POINTER), thread_state)
