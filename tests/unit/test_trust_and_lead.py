@@ -110,6 +110,12 @@ def test_high_rate_or_momentum_uses_no_old_weights(override):
     assert not plan.has_overlap and plan.quorum == plan.batches_per_step
 
 
+@pytest.mark.parametrize("override", ["model.stages=7", "cluster.replicas=2", "model.factory=a:b"])
+def test_only_a_long_chain_of_sole_built_in_replicas_has_a_window_of_two_steps(override):
+    chain = "model.stages=8", "cluster.replicas=1"
+    assert (plan_job(*chain).window_steps, plan_job(*chain, override).window_steps) == (2, 3)
+
+
 def test_lead_limit_follows_the_remaining_steps_and_is_printed():
     plan, explicit, unlimited = (plan_job(f"limits.max_staleness_steps={steps}") for steps in ("none", 1000, 100_000))
     steps, long_plan = (0, 800, 1599), plan_job(step_count=50_000)

@@ -15,6 +15,7 @@ _STALENESS_STEPS, _UNSAVED_STEPS = 2000, 1000
 _DEFAULT_LEAD_FRACTION, _EXPLICIT_LEAD_FRACTION = 1 / 16, 1 / 4
 _SCATTER_REPLICAS_MIN, _SCATTER_BYTES_MIN = 4, 4 << 20  # journal/large-stages.md
 _TREE_REPLICAS_MIN = 8
+_LONG_CHAIN_STAGES, _LONG_CHAIN_WINDOW_STEPS = 8, 2
 _ADVANCE_PIN_COUNT_MAX = 24
 _BUFFER_BYTES_MIN, _BUFFER_MEMORY_BYTES = 1 << 20, 1 << 30
 # Above these, old weights raise the loss (journal/one-learning-rule.md).
@@ -162,6 +163,9 @@ def create_plan(
         and not needs_sole_replica,
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )
+    if _has_lookahead(config) and cluster.replicas == 1 and stage_count >= _LONG_CHAIN_STAGES:
+        # The waiting steps of all boundaries add to the delay of true gradients (journal/time-24-stages.md).
+        plan = replace(plan, window_steps=_LONG_CHAIN_WINDOW_STEPS)
     if plan.has_predictor(0) and not limits.max_unsaved_steps:
         # The earlier stages may be unable to save without the disks of a stage that is cut off.
         plan = replace(plan, max_unsaved_steps=_UNSAVED_STEPS + plan.get_staleness_limit(0))
