@@ -86,6 +86,8 @@ error was `kinetic recover --force`, which selects the same branch. Now the reco
 
 ### Without a running witness
 
+This was the first attempt. [The next section](#the-store-and-one-disk-together) replaces its rules for a start.
+
 Two cases remained, in which a disk still had the later commits but was late, or was present with only one more commit.
 
 | Case | Now |
@@ -125,3 +127,43 @@ and a later recovery hears at least D domains of the roster that it finds.
 In a trial, 1,277 simulated jobs had volume snapshots and cold starts on memory snapshots among their random faults. None lost a saved step. In one, the snapshot lacked
 a term whose first file had not been acknowledged, and the job used that term again. A later recovery could select such a file from a late disk, so the assumption covers it too.
 A fence at every cold start with a missing disk would prevent that, but nearly every start has one, and full disks cannot be fenced. The two faults are not among the seeds' own, since they can also produce the assumed states.
+
+### The store and one disk together
+
+The line above left bug 501 open: etcd and one holder return to snapshots of the same time, the other holders are late, and everything that answers agrees. So did a leader that had
+been paused since a snapshot with memory. Both were left because the state equals an ordinary failure. The project's rules put saved data before availability, so the line has moved.
+
+| Part | Rule |
+|---|---|
+| One count of missing domains | While a disk is silent, a restarted one counts as missing too: any one if the store agrees with the disks, else all. The quorum is always Q. |
+| Continuing without a recovery | Only if that count is below Q with all restarted disks in it. So a start needs every disk, and any other is fenced. |
+| Gaps | A process that has had no contact with its commit record for 4 F, and at least 4 s, swaps nothing until it has verified the store as a starting one does. Syncs carry the record's revision, so a follower notices any rollback, also one without a commit of its stage. |
+| Outages | If most domains kept running through the gap and contradict nothing, that verifies the store. |
+| Late disks | The roster lists each recovery's selected commits. A disk moves valid files between that commit and the epoch to `missed/` if one proves a later acknowledgement, or if a loss was accepted. |
+
+D in place of Q at a cold start was a hole of its own. With 3 machines and D = 3, two are replaced while they are down, and the third alone has the new roster. After a memory snapshot of etcd,
+the two former ones were enough to continue, with no disk rolled back.
+
+The cost: after a power failure, one dead machine needs `--accept-loss` unless Q is 3, and two always do. The same holds for a stopped job that is resumed with a replaced machine. Bug 504 is no
+longer one: its restarted leader may be a snapshot, and its running follower may have missed the last commit.
+
+| Option | Why not |
+|---|---|
+| Distrust every restarted disk even if the store agrees | One dead machine of 960 would need the operator after each power failure. |
+| Assume one rollback also if the store lacks commits | One parameter less, but it would continue in states in which the job already waited. |
+| Await only the disks that a stage could have used | A leader scans all stages for disks when its own fail, and any Q disks can admit others. Restricting both changes the commit path, and only turns two dead machines into two near ones. |
+| Restart a worker after a gap | Each outage of the store would discard all unsaved steps. |
+| Stop only commits after a gap, not heartbeats | A changed record would no longer verify the store for others. |
+| The same quorum after an outage as after a pause | Built first. With etcd stopped for 9 s, one dead machine of 3, or three of 9, then needed `--accept-loss` (one real run each). That is an ordinary event, so a cut-off majority is part of bug 720. |
+| Count the time in which a pass holds the interpreter lock | Built first. Heartbeats waited for verifications, and two simulated jobs repeated passes or opened their window. Its processor time is now discounted. A sleep with the lock looks like SIGSTOP, so recurring gaps are tolerated too. |
+| Count a build as a gap | Every start of a large model would inspect all disks a second time. |
+| A random branch id in each version | It would let late disks report the remaining cases too (bug 720). It changes the saved state, and was not tried. |
+
+`tests/simulation/rollbacks.py` draws the shape, the snapshots, and which machines are stopped, paused, cut off, late or running. Its first failures, 2 of 40 seeds, were terms that had saved
+nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it.
+
+## The search for a trusted process in a large job
+
+After a power failure of 120 machines and etcd, the first worker marked the store 23 s after it had started (one run). The logs show no cause. By reading, each worker made two searches at once,
+and a search of an untrusted store opens 8 connections to each member and reads `/metrics` twice on each. All of them shared etcd's processor, so none ended early. In a job of over 32 workers, each now
+searches at a random time within 0.1 s for each further worker, and until then makes one conditional read in each F.

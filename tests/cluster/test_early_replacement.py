@@ -9,13 +9,8 @@ def test_replacement_moves_to_the_stage_whose_machine_does_not_return(create_job
     job = create_job(cluster_settings | THROTTLED | settings)
     machines = [job.start_worker(f"machine-{stage}", "--stage", stage) for stage in range(3)]
     job.wait_for_progress()
-    api.stop_run(job.location)
-    assert [machine.wait_for_exit() for machine in machines] == [0, 0, 0]
-    api.resume_run(job.location)
-
-    term = job.run.read_commit_records()[2].term
-    job.start_worker("machine-2", "--stage", 2)  # Its disk confirms the store, without which no stage starts.
-    job.wait_for_commit_records(lambda items: items[2].term > term)
+    for machine in machines[:2]:  # The third verifies the store, without which no stage starts.
+        machine.kill_group()
     job.start_worker("replacement")
     records = job.wait_for_commit_records(
         lambda items: any(item.leader.host == "replacement" for item in items.values())
@@ -38,5 +33,8 @@ def test_replacement_that_starts_before_every_disk_ends_up_in_the_unserved_stage
     replacement = job.start_worker("replacement")
     wait_until(lambda: "the recovery waits" in replacement.read_output(), replacement.read_output)
     job.start_worker("machine-0", "--stage", 0)
+    expected = ("failure domain machine-1 has a disk that has not reported",)
+    wait_until(lambda: (report := api.recover_run(job.location)).risks == expected and not report.obstacles)
+    wait_until(lambda: api.recover_run(job.location, accept_loss=True).is_recovered, job.describe_state)
     wait_until(lambda: job.run.read_commit_records()[1].leader.host == "replacement", job.describe_state)
     job.wait_for_progress()

@@ -1,21 +1,27 @@
 """A cluster whose etcd is restarted, restored from a snapshot or deleted."""
 
+import os
 import re
 import shutil
+import signal
 import time
 
+import msgspec
 import pytest
 
 from kinetic import api
 from kinetic.errors import KineticError
 from kinetic.job.fenced_store import get_trust_prefix
-from kinetic.protocol.records import get_commit_record_key
+from kinetic.protocol.continuity import GAP_TIMEOUTS
+from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.roster import ROSTER_KEY
+from kinetic.protocol.version_format import compute_checksum
 from tests.cluster.support import THROTTLED, run_command, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 
 SETTINGS = THROTTLED | {"model.stages": 2, "cluster.replicas": 2, "cluster.durable_copies": 2}
 SETTINGS |= {"cluster.failure_timeout_seconds": 1}
+SNAPSHOT_RISK = "other disks have restarted, so they may be snapshots that lack later steps"
 
 
 @pytest.fixture
@@ -150,8 +156,8 @@ def test_restored_store_gets_the_settings_of_a_later_resume(create_cluster_job, 
 
 
 def test_paused_leader_waits_for_the_machines_that_have_later_steps(create_cluster_job, etcd, tmp_path):
-    """Bug 293."""
-    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
+    """Bug 293. If the snapshot took long enough for a gap, the other two machines could not verify the store."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4, "cluster.failure_timeout_seconds": 3})
     machines = start_machines(job, "abcd")
     record, workers = wait_for_roster(job, machines)[0], job.run.read_workers()
     paused_workers = [workers[record.leader.worker_id], workers[min(workers.keys() - record.commit.locations)]]
@@ -202,6 +208,8 @@ def test_cold_start_does_not_trust_old_records_in_a_running_etcd(create_cluster_
     with stop_processes([worker.pid for worker in workers.values()]):
         old_value, old_record = store.get_records([key])[key].value, job.run.read_commit_records()[0]
         early_ids = old_record.leader.worker_id, min(workers.keys() - old_record.commit.locations)
+        for worker_id in workers.keys() - early_ids:  # before they have a gap
+            os.kill(workers[worker_id].pid, signal.SIGCONT)
         kill_machines(machines, early_names := [workers[worker_id].member.host for worker_id in early_ids])
     saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > old_record.term)
     kill_machines(machines, late_names := sorted(machines))
@@ -211,6 +219,84 @@ def test_cold_start_does_not_trust_old_records_in_a_running_etcd(create_cluster_
     assert wait_for_risks(job).risks == expected
     start_machines(job, late_names)
     assert_job_continues(job, saved_records)
+
+
+def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapshot(create_cluster_job, etcd, tmp_path):
+    """Bug 501. The files are written in place, so that their directory's times show no restore."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 3})
+    machines = start_machines(job, "abc")
+    wait_for_roster(job, machines)
+    workers = job.run.read_workers()
+    with stop_processes([worker.pid for worker in workers.values()]):
+        snapshot, old_commit = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0].commit
+        restored_name, late_name = (workers[worker_id].member.host for worker_id in old_commit.locations[:2])
+        files = {path: path.read_bytes() for path in list_version_files(job, restored_name)}
+        kill_machines(machines, machines.keys() - {restored_name, late_name})
+    saved_records = job.wait_for_commit_records(
+        lambda records: records[0].commit.state.step > old_commit.state.step + 20
+    )
+    kill_machines(machines, machines)
+    for path in list_version_files(job, restored_name):
+        path.unlink()
+    for path, data in files.items():
+        path.write_bytes(data)
+    etcd.replace_data(snapshot)
+
+    start_machines(job, set("abc") - {late_name})
+    expected = f"failure domain {late_name} has a disk that has not reported", SNAPSHOT_RISK
+    wait_until(lambda: api.recover_run(job.job_file).risks == expected, job.describe_state)
+    assert expected[0] in api.get_status(job.job_file).reason
+    start_machines(job, [late_name])
+    assert_job_continues(job, saved_records)
+
+
+def list_version_files(job, name, pattern="versions/*"):
+    paths = list((job.directory / name).glob(f"*/{pattern}/*.safetensors"))
+    assert paths
+    return paths
+
+
+def test_paused_leader_does_not_trust_old_records_in_a_running_etcd(create_cluster_job):
+    """Bug 501. After the accepted loss, the late machines keep and report their versions."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    workers, store, key = job.run.read_workers(), job.run.store, get_commit_record_key(0)
+    with stop_processes([worker.pid for worker in workers.values()]):
+        old_value = store.get_records([key])[key].value
+        old_record = msgspec.msgpack.decode(old_value, type=CommitRecord)
+        leader_id, holder_ids = old_record.leader.worker_id, old_record.commit.locations
+        others = sorted(workers.keys() - {leader_id}, key=holder_ids.__contains__)
+        late_ids = others[1:] if leader_id in holder_ids else others[:2]  # Each side has a copy.
+        for worker_id in late_ids:
+            os.kill(workers[worker_id].pid, signal.SIGCONT)
+        time.sleep((GAP_TIMEOUTS + 1) * job.run.plan.failure_timeout_seconds)  # the fault's shortest duration
+        job.wait_for_commit_records(lambda records: records[0].commit.state.step > old_record.commit.state.step + 20)
+        kill_machines(machines, late_names := sorted(workers[worker_id].member.host for worker_id in late_ids))
+        lost_commit = job.run.read_commit_records()[0].commit
+        wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
+
+    expected = {f"failure domain {name} has a disk that has not reported" for name in late_names}
+    wait_until(lambda: expected <= set((report := wait_for_risks(job)).risks) and not report.obstacles)
+    wait_until(lambda: api.recover_run(job.job_file, accept_loss=True).is_recovered, job.describe_state)
+    job.wait_for_progress()
+    start_machines(job, late_names)
+    for name in late_names:
+        wait_until(lambda name=name: f"missed on {name}," in (api.get_status(job.job_file).copy_warning or ""))
+    job.wait_for_progress()
+    for name in late_names:
+        assert lost_commit.sha256 in [compute_checksum(p.read_bytes()) for p in list_version_files(job, name, "missed")]
+
+
+def test_long_outage_of_etcd_needs_no_recovery(create_cluster_job, etcd):
+    job = create_cluster_job()
+    wait_for_roster(job, start_machines(job, "abcd"))
+    etcd.pause_member(0)
+    time.sleep(2 * GAP_TIMEOUTS * job.run.plan.failure_timeout_seconds)  # the duration of the fault
+    etcd.resume_member(0)
+    for _ in range(2):
+        records = job.wait_for_progress()
+    assert not any(record.epoch for record in records.values())
 
 
 def test_accepted_loss_continues_from_the_newest_remaining_versions(create_cluster_job, etcd):
@@ -263,16 +349,17 @@ def test_rolling_restart_needs_no_recovery_unless_one_is_forced(create_cluster_j
     assert_job_continues(job, saved_records)
 
 
-def test_follower_that_is_paused_periodically_replaces_a_dead_leader(create_job, cluster_settings):
-    job = create_job(THROTTLED | cluster_settings | {"model.stages": 1, "cluster.replicas": 2})
-    machines = start_machines(job, "ab")
-    job.wait_for_replicas()
-    record = job.wait_for_commit_records(lambda records: len(records[0].commit.locations) == 2)[0]
-    follower = job.run.read_workers()[min(set(record.commit.locations) - {record.leader.worker_id})]
+def test_followers_that_are_paused_periodically_replace_a_dead_leader(create_job, cluster_settings):
+    """A pause may last long enough for a gap, after which the store is verified by two of the three disks."""
+    settings = {"model.stages": 1, "cluster.replicas": 3, "cluster.durable_copies": 2}
+    job = create_job(THROTTLED | cluster_settings | settings)
+    machines = start_machines(job, "abc")
+    record = wait_for_roster(job, machines)[0]
+    followers = [worker for name, worker in job.run.read_workers().items() if name != record.leader.worker_id]
     timeout_seconds = job.run.plan.failure_timeout_seconds
 
     def has_claimed_term_after_pause():
-        with stop_processes([follower.pid]):
+        with stop_processes([follower.pid for follower in followers]):
             kill_machines(machines, machines.keys() & {record.leader.host})
             time.sleep(3 * timeout_seconds)  # the duration of the fault
         time.sleep(5 * timeout_seconds)  # the time between faults

@@ -10,69 +10,17 @@ from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
 from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import create_cluster
-from tests.simulation.test_rollbacks import restore_memory_snapshot, start_machines
-from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
+from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_stage
+from tests.simulation.test_store_recovery import read_risks
 
 
-def start_stage(replica_count, **changes):
-    settings = {"stage_count": 1, "replica_count": replica_count, "microbatch_count": 10**5}
-    run_for(cluster := start_training(create_cluster(**settings | changes)), 1)
-    return cluster
-
-
-def check_saved_steps_survive(cluster, late_machines):
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a short pause is no gap")
+def test_late_holders_keep_their_steps_after_a_memory_snapshot_that_is_restored_within_a_short_pause():
     try:
-        cluster.scheduler.run_for(20)
-        start_machines(cluster, late_machines)
-        cluster.scheduler.run_for(10)
+        resume_on_a_memory_snapshot(seconds=3.5)
     except Violation as violation:
         check_promise(not str(violation).startswith("P1"), str(violation))
         raise
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 501: the store and one volume go back together")
-@pytest.mark.parametrize("has_memory", [False, True])
-def test_late_holder_keeps_its_steps_after_snapshots_of_the_store_and_the_other_holder(has_memory):
-    cluster = start_stage(3)
-    restored, late = list_holders(cluster, 0)
-    records, files, state = dict(cluster.store.records), dict(restored.disk.files), restored.disk.state
-    stop_machines(cluster, [machine for machine in cluster.machines if machine not in (restored, late)])
-    run_for(cluster, 2)
-    stop_machines(cluster, [restored, late])
-    restored.disk.files, restored.disk.state = files, state
-    if has_memory:
-        restore_memory_snapshot(cluster, records)
-    else:
-        cluster.store.replace_server(records)
-    start_machines(cluster, [machine for machine in cluster.machines if machine is not late])
-    check_saved_steps_survive(cluster, [late])
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 501: paused workers vouch for a memory snapshot")
-def test_late_holders_keep_their_steps_after_a_memory_snapshot_of_the_store_under_paused_workers():
-    cluster = start_stage(4)
-    idle_machine = next(machine for machine in cluster.machines if machine not in list_holders(cluster, 0))
-    paused_machines, records = [cluster.get_leader(0), idle_machine], dict(cluster.store.records)
-    for machine in paused_machines:
-        machine.process.pause_for(5)
-    cluster.scheduler.run_for(4.5)
-    late_machines = list_holders(cluster, 0)
-    assert not any(machine in paused_machines for machine in late_machines)
-    stop_machines(cluster, late_machines)
-    restore_memory_snapshot(cluster, records)
-    check_saved_steps_survive(cluster, late_machines)
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 504: a restarted disk counts as missing")
-def test_restarted_leader_and_dead_follower_do_not_delay_a_recovery():
-    cluster = start_stage(3)
-    records, leader = dict(cluster.store.records), cluster.get_leader(0)
-    run_for(cluster, 1)
-    stop_machines(cluster, [leader, cluster.find_machine(0, is_leader=False)])
-    cluster.store.replace_server(records)
-    cluster.start_process(leader)
-    cluster.scheduler.run_for(20)
-    check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 500: a roster without a quorum admits no disk")

@@ -274,6 +274,12 @@ class Faults:
         self._cluster.network.add_partition(is_blocked)
         self._call_at_end(seconds, self._cluster.network.remove_partition, is_blocked)
 
+    def cut_off_machines(self, machines, seconds):
+        """They reach only each other."""
+        inside = {machine.address for machine in machines}
+        self.block_links(lambda sender, receiver: (sender in inside) != (receiver in inside), seconds)
+        self._add_temporarily(self._cluster.store.outages, inside.__contains__, seconds)
+
     def start_spare(self, stage, slot):
         name = f"spare{len(self._cluster.disks)}"
         self._cluster.start_process(machine := self._cluster.add_machine(stage, slot, name, name))

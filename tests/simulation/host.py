@@ -9,6 +9,7 @@ from kinetic.protocol.records import StageState, get_commit_record_key
 from kinetic.protocol.replica.buffer import Spill
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
 from tests.simulation.model import Blob, FakeOptimizer, FakeReducer, FakeStageModel, State
+from tests.simulation.recovery import RecoveryHost
 
 _TERM_DECODER = msgspec.msgpack.Decoder(msgspec.defstruct("Term", ["term"]))
 
@@ -23,7 +24,9 @@ class NodeHost:
         self.run_pass, self.run_step = process.passes.add_job, process.steps.add_job
         self.run_setup, self.detector = process.passes.add_job, process.detector
         self.copy_version, self.check_versions = process.files.copy_version, process.files.check_versions
-        self.write_roster = process.files.write_roster
+        self.write_roster, self.continuity = process.files.write_roster, process.continuity
+        host = RecoveryHost(cluster, process)
+        self.call_later, self.list_records, self.inspect_disk = host.call_later, host.list_records, host.inspect_disk
         on_forward = partial(cluster.checkers.check_forward, self)
         self.model = FakeStageModel(cluster.scenario, stage, on_forward, process.passes.add_work)
         threshold_bytes = cluster.scenario.spill_threshold_bytes
@@ -78,7 +81,10 @@ class NodeHost:
                 self._claimed_term = _TERM_DECODER.decode(value).term
             on_result(new_revision)
 
-        self._cluster.store.start_swap(self.process, (key, revision, value, guards), handle_swap)
+        if self.continuity.is_intact(self.now):
+            self._cluster.store.start_swap(self.process, (key, revision, value, guards), handle_swap)
+        else:
+            self.call_later(self._cluster.plan.heartbeat_seconds / 2, on_result)
 
     def create_snapshot(self, stage, commit_id, state, dump_state, on_result):
         self.run_step(lambda: ((self.stage, commit_id), encode_version(state, dump_state())), on_result)

@@ -5,16 +5,19 @@ from collections import deque
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.procedures import Procedure
 from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
 from kinetic.protocol.recovery.coordinator import Coordinator
+from kinetic.protocol.recovery.late_disks import select_missed_files
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
 from kinetic.protocol.roster import ROSTER_KEY
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.group import NodeGroup
 from kinetic.protocol.standby.placement import Placement, place_spare_standbys, place_standbys
+from kinetic.protocol.version_format import verify_version
 from kinetic.worker.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
@@ -110,7 +113,7 @@ class Process:
         )
         self.steps = JobQueue(self, scenario.step_seconds)
         self.files = FileService(cluster, self)
-        self.detector = LagDetector(cluster.plan)
+        self.detector, self.continuity = LagDetector(cluster.plan), Continuity()
         self.detector.record_round_trip(0.0, "", 2 * scenario.latency_seconds, 2 * scenario.latency_seconds)
         self._utilization, self._sampled = 0.0, (self.scheduler.now, 0.0)  # the time, and the passes' until then
         self._measured_at, self._stall_seconds = self.scheduler.now, 0.0
@@ -157,7 +160,11 @@ class Process:
         if self.disk.state.epoch > epoch:  # It has reached a store that was replaced.
             self.scheduler.call_later(0.2, self.queue_event, self.restart)
             return
+        roster = read_roster(self._cluster.store.get_server(self.address)).active
+        if missed := select_missed_files(roster, self.disk.files, lambda *key: verify_version(self.disk.files[key])):
+            raise Violation("P1", f"{self.address} reports that a recovery has missed {missed}")
         self.epoch = epoch
+        self.continuity.start_tracking(self._cluster.plan, self.now, lambda: self.pass_clock)
         self._serve_slot()
 
     def _serve_slot(self):
@@ -169,7 +176,7 @@ class Process:
                 stages, count = place_spare_standbys(cluster.plan, 0)
                 node = self._build_standby(stages[0])
                 builder = StandbyBuilder(node.context, Placement(stages[1:], count - 1), self._build_standby, 0.0)
-                self._group = NodeGroup(node, builder)
+                self._group = NodeGroup(node, builder, self.epoch)
             read = cluster.store.start_read, self, [], lambda _: self._can_start_pass and self._serve_slot()
             self.scheduler.call_later(cluster.plan.failure_timeout_seconds, self.queue_event, *read)
             return
@@ -181,7 +188,7 @@ class Process:
         self.node = NodeHost(cluster, self, machine.stage, self.member).node
         placement = place_standbys(cluster.plan, machine.stage, machine.slot) if has_standbys else Placement([], 0)
         builder = StandbyBuilder(self.node.context, placement, self._build_standby, 0.0)
-        self._group, self._slot_check = NodeGroup(self.node, builder), SlotCheck(cluster, self)
+        self._group, self._slot_check = NodeGroup(self.node, builder, self.epoch), SlotCheck(cluster, self)
 
     def _restart_for_slot(self):
         if self.prepare_exit():

@@ -179,10 +179,12 @@ class Operator:
             for disk in disks.values()
             for stage, commit_id in disk.files
         )
-        if has_lost_record and not roster.hosts.keys() <= disks.keys():  # The idle disks might be snapshots.
-            lost_hosts |= {
+        restarted_hosts = set()
+        if not roster.hosts.keys() <= disks.keys():  # Those disks might be snapshots.
+            restarted_hosts = {
                 machine.disk.host
                 for machine in self._cluster.machines
                 if machine.disk.worker_id in roster.hosts and not machine.process.is_current
-            }
-        return len(lost_hosts) >= count_quorum(roster, self._cluster.plan.durable_copies)
+            } - lost_hosts
+        restarted_count = len(restarted_hosts) if has_lost_record else min(1, len(restarted_hosts))
+        return len(lost_hosts) + restarted_count >= count_quorum(roster, self._cluster.plan.durable_copies)

@@ -97,7 +97,7 @@ def test_recovery_waits_for_any_time_and_changes_no_disk():
 
 
 def test_checkers_notice_a_recovery_that_does_not_wait(monkeypatch):
-    monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(3))
+    monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(5))
     monkeypatch.setattr(DiskState, "add_saved_steps", lambda state, *_: state)
     with pytest.raises(Violation, match="rolled back saved step"):
         restore_without_the_newest_holders()[0].scheduler.run_for(10)

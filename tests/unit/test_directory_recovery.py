@@ -12,7 +12,7 @@ from kinetic.config import load_config
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import create_job, encode_job
 from kinetic.job.recovery.operator import recover_local_run
-from kinetic.job.recovery.rollback import check_disk
+from kinetic.job.recovery.rollback import check_disk, check_late_disk
 from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.ledger import decode_ids, encode_ids
@@ -29,6 +29,7 @@ from kinetic.protocol.records import (
     StageState,
     get_commit_record_key,
 )
+from kinetic.protocol.recovery.late_disks import RESTART_COUNT
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 from kinetic.protocol.tensor_format import encode_tensors
@@ -313,3 +314,46 @@ def test_step_that_a_worker_has_seen_is_required_until_its_loss_is_accepted(run)
     run.open_disk("c").state_file.record_saved_steps(0, {0: 20})
     assert run.recover().risks == ("stage 0's newest valid version has step 10, but a worker has seen step 20 saved",)
     assert run.recover(accepts_loss=True).is_recovered and run.recover().is_recovered
+
+
+def check_returned_disk(run, worker_id):
+    """Return the warning, and the contents of the kept files after the worker's pruning."""
+    disk, directory = run.open_disk(worker_id), run.get_directory(worker_id)
+    warning = check_late_disk(disk, run.store, run.read_record(0).epoch, directory)
+    check_disk(disk, run.store, run.job.plan)
+    return warning, [compute_checksum(path.read_bytes()) for path in sorted(directory.glob("missed/*"))]
+
+
+@pytest.mark.parametrize(
+    ("late_ids", "commit_count", "later_recovery_count", "is_reported"),
+    [("c", 1, 0, False), ("c", 2, 0, True), ("c", 2, 3, True), ("cd", 1, 0, True), ("cd", 2, RESTART_COUNT, True)],
+)
+def test_late_disk_keeps_and_reports_the_versions_that_a_recovery_has_missed(
+    run, late_ids, commit_count, later_recovery_count, is_reported
+):
+    """One file on one disk was only in flight. Two there were saved on a disk that has been rolled back since."""
+    run.write_version(0, (1, 1), 10, "ab" + late_ids)
+    commits = [run.write_version(0, (1, 2 + index), 20 + index, late_ids) for index in range(commit_count)]
+    for worker_id in late_ids:
+        run.get_directory(worker_id).rename(run.path / worker_id)
+    assert bool(run.recover(accepts_loss=True).risks) == (late_ids == "cd")
+    for _ in range(later_recovery_count):
+        assert run.recover().is_recovered
+    shutil.rmtree(run.get_directory("c"))
+    (run.path / "c").rename(run.get_directory("c"))
+    for _ in range(2):
+        warning, checksums = check_returned_disk(run, "c")
+        assert checksums == [commit.sha256 for commit in commits] * is_reported
+        assert ("saved steps of stage 0 may be lost" in (warning or "")) == is_reported
+    assert check_returned_disk(run, "a") == (None, [])
+
+
+@pytest.mark.parametrize(("stored_number", "is_reported"), [(0, True), (1, True), (2, False)])
+def test_disk_whose_admission_the_store_lacks_keeps_and_reports_its_versions(run, stored_number, is_reported):
+    """Only a later roster than the disk's own can have removed it."""
+    commit = run.write_version(0, (1, 5), 50, "cd")
+    run.write_record(0, run.write_version(0, (2, 9), 40, "ab"))
+    roster = Roster(0, stored_number, {worker_id: NAMES[worker_id] for worker_id in "ab"})
+    run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(active=roster)))
+    warning, checksums = check_returned_disk(run, "c")
+    assert (bool(warning), checksums) == (is_reported, [commit.sha256] * is_reported)

@@ -4,14 +4,18 @@ No method blocks. Every callback runs later, on the control thread, and is follo
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Literal, NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
 
 from kinetic.interfaces import Tensors
+from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.messages import Message
 from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
+
+if TYPE_CHECKING:
+    from kinetic.protocol.recovery.state import DiskReport
 
 Records = Mapping[str, tuple[bytes, int]]  # value and revision by key
 JobLabel = tuple[str, int, int]  # for traces only: the name of a job, its stage, and its batch or step
@@ -103,7 +107,19 @@ class StoreHost(Protocol):
         """The result is the id of the worker at `address`, once its disk has synced `roster` or a later one."""
 
 
-class Host(StoreHost, Protocol):
+class InspectingHost(StoreHost, Protocol):
+    """What a comparison of the store with the disks needs."""
+
+    def call_later(self, seconds: float, on_result: Callable[[None], None]) -> None: ...
+
+    def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None: ...
+
+    def inspect_disk(self, address: str, on_result: Callable[["DiskReport | None"], None]) -> None:
+        """Get a report without `versions`, which reads no version file, from a worker of any epoch."""
+
+
+class Host(InspectingHost, Protocol):
+    continuity: Continuity  # Unless it is intact, `swap_record` fails without a request.
     detector: LagDetector  # The host records the stalls, and calls `Node.advance` when `is_slow` changes.
 
     @property

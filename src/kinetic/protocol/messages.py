@@ -109,6 +109,7 @@ class Sync(_Message):
     quota: tuple[int, int] = (0, 0)  # the fields of `context.Quota`
     usual_stall_share: float = 0.0  # the upper quartile of the followers' and standbys' `LagDetector.stall_share`
     candidates: tuple[str, ...] = ()  # the addresses of the likely next leaders; see `stage.candidates`
+    revision: int = 0  # the newest of the commit record that the leader knows
 
 
 class Assign(_Message):

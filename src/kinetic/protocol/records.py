@@ -61,6 +61,7 @@ class WorkerRecord(Struct, frozen=True):
     stage: int | None  # None for a spare
     pid: int
     data_dir: str
+    warning: str | None = None  # it has versions that the job lacks
 
 
 class Control(Struct, frozen=True):
@@ -109,6 +110,14 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     requested_cut: int = 0  # the cut of that pin; 0 before format version 4, where it is `pinned_cut`
 
 
+class Restart(Struct, frozen=True, array_like=True):
+    """Where a recovery has continued the job; see `recovery.late_disks`."""
+
+    epoch: int
+    commit_ids: tuple[CommitId, ...]  # by stage
+    has_accepted_loss: bool
+
+
 class Roster(Struct, frozen=True):
     """See `roster`."""
 
@@ -116,6 +125,7 @@ class Roster(Struct, frozen=True):
     number: int = 0
     hosts: dict[str, str] = {}  # the failure domain by worker id
     absent_count: int = 0  # of the domains that had no running member when it was made
+    restarts: tuple[Restart, ...] = ()  # the newest
     zone_quorum: int = 1  # the zones that its successor and every stage's newest commit span
 
     @property

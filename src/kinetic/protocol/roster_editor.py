@@ -160,7 +160,8 @@ class RosterEditor:
             # Counting fewer domains lowers Q, which is safe, to those that survive the loss of the largest zone.
             surviving_count = counted_count - max(Counter(map(get_zone, present_hosts)).values())
             counted_count = min(counted_count, surviving_count + self._plan.durable_copies - 1)
-        return Roster(roster.epoch, roster.number + 1, hosts, len(set(hosts.values())) - counted_count, zone_quorum)
+        absent_count = len(set(hosts.values())) - counted_count
+        return Roster(roster.epoch, roster.number + 1, hosts, absent_count, roster.restarts, zone_quorum)
 
     def _has_higher_quorum(self, roster: Roster, other: Roster) -> bool:
         quorum, other_quorum = (compute_quorum_spread(item, self._plan.durable_copies) for item in (roster, other))

@@ -3,6 +3,7 @@
 identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
+missed/STAGE-TERM-NUMBER.safetensors    versions that the job lacks; only the operator deletes them
 origin                           empty; its change time tells a copy of the directory
 roster                           the epoch and the roster; see `disk_state`
 job.json                         a copy of the job record
@@ -37,6 +38,7 @@ from kinetic.protocol.records import (
     CommitRecord,
     Roster,
 )
+from kinetic.protocol.recovery.late_disks import has_lost_admission, select_missed_files
 from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import (
     find_acknowledged_id,
@@ -57,6 +59,7 @@ from kinetic.storage.files import (
 from kinetic.storage.space import SpaceMonitor
 
 IDENTITY_NAME = "identity.json"
+MISSED_NAME = "missed"
 _IDENTITY_COPY_PATH = f"versions/{IDENTITY_NAME}"
 _VERSION_SUFFIX = ".safetensors"
 _VERSION_PATTERN = re.compile(r"([0-9]+)/([0-9]+)-([0-9]+)")
@@ -233,6 +236,28 @@ class Disk(DiskReader):
         """Return the worker's id."""
         self.state_file.write_roster(roster)
         return self.worker_id
+
+    def keep_missed_versions(self, roster: Roster) -> None:
+        """Move the versions that the job has missed out of reach of the deletions, which must not have begun."""
+
+        def is_valid(stage: int, commit_id: CommitId) -> bool:
+            return (version := read_version_file(self.get_version_path(stage, commit_id))) is not None and version[2]
+
+        file_ids = self.list_version_ids()
+        if not has_lost_admission(self.worker_id, self.state_file.state.roster, roster):
+            file_ids = select_missed_files(roster, file_ids, is_valid)
+        for stage, commit_id in file_ids:  # The newest is last, since it may be the proof for the others.
+            path = self.get_version_path(stage, commit_id)
+            create_directory(self._directory / MISSED_NAME)
+            link_file(path, self._directory / MISSED_NAME / f"{stage:04d}-{path.name}")
+            path.unlink()
+            with self._files_lock:
+                self._files[stage].discard(commit_id)
+                self._acknowledged_ids[stage] = find_acknowledged_id(self._files[stage])
+
+    def list_missed_stages(self) -> list[int]:
+        paths = (self._directory / MISSED_NAME).glob(f"[0-9][0-9][0-9][0-9]-*{_VERSION_SUFFIX}")
+        return sorted({int(path.name[:4]) for path in paths})
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
         """Return an unused path in an existing directory. A file that is left there is deleted at the next start."""

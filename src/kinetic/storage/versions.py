@@ -13,11 +13,10 @@ from io import FileIO
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
-from msgspec.structs import replace
-
 from kinetic.interfaces import Tensors
 from kinetic.network.links import SocketLink
 from kinetic.network.network import Network
+from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, Roster, StageState
 from kinetic.protocol.recovery.state import DiskReport
@@ -54,6 +53,7 @@ class VersionService:
     def __init__(self, network: Network, disk: Disk) -> None:
         self._network, self._disk = network, disk
         self.is_leading: Callable[[], bool] = lambda: False
+        self.continuity = Continuity()  # that of the process's nodes
         self.is_leaving = False  # the process is exiting
         self.is_restarting = False  # and returns with this disk
         self.written_at = float("-inf")  # when a write to this disk last started or progressed
@@ -322,7 +322,8 @@ class VersionService:
         elif isinstance(message, transfer.SurveyDisk):
             create_report = partial(self._disk.create_report, reads_files=message.reads_files)
             report = await self._call_disk(create_report, message.epoch, message.lists_pins)
-            channel.send(transfer.DiskSurveyed(replace(report, served_epoch=self._network.epoch)))
+            report = report.add_process(self._network.epoch, self.continuity, time.monotonic())
+            channel.send(transfer.DiskSurveyed(report))
         elif isinstance(message, transfer.WriteRoster):
             channel.send(transfer.RosterWritten(await self._call_disk(self._disk.write_roster, message.roster)))
         elif isinstance(message, transfer.OpenVersion):

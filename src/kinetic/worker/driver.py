@@ -118,6 +118,10 @@ class Driver(ServiceHost):
     def overhead_seconds(self) -> float:
         return self._meter.measure_overhead() if self._is_brief else 0.0
 
+    def read_work_clock(self) -> float:
+        """Return the processor time of the threads that run passes and steps."""
+        return sum(thread.read_processor_seconds() for thread in (self.pass_thread, self._step_thread) if thread)
+
     def wake_after(self, seconds: float) -> None:
         # uvloop counts whole milliseconds from the start of its iteration, so its timers may fire early.
         self._loop.call_later(math.ceil(1000 * seconds) / 1000, self._wake_at, time.monotonic() + seconds)
@@ -190,7 +194,7 @@ class Driver(ServiceHost):
     def _handle_error(self, error: Exception) -> None:
         self.group = None
         if isinstance(error, StoreRollbackError):
-            logger.warning("The store was rolled back without a restart: %s.", error)
+            logger.warning("The store may have been rolled back without a restart: %s.", error)
             self._start_task(self._start_recovery(), ignore_event)
         elif not self.error.done():
             self.error.set_result(error)

@@ -12,9 +12,11 @@ from typing import Any, Literal, TypeVar
 
 from kinetic.errors import StoreUnavailableError
 from kinetic.job.fenced_store import FencedStore
+from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.host import CheckResult, CopyRequest, CopyResult, Guard, Records
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitId, Roster
+from kinetic.protocol.recovery.state import DiskReport
 from kinetic.storage.versions import VersionService
 from kinetic.worker.tracer import Tracer
 
@@ -31,7 +33,7 @@ class ServiceHost(ABC):
         self._loop = asyncio.get_running_loop()
         self._store_threads = ThreadPoolExecutor(3, "store")
         self._tasks: set[asyncio.Task[None]] = set()
-        self._tracer = Tracer()
+        self._tracer, self.continuity = Tracer(), Continuity()
 
     @property
     def now(self) -> float:
@@ -40,6 +42,12 @@ class ServiceHost(ABC):
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
         logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
         self._tracer.begin_event("log", text).ended_at = time.monotonic()
+
+    def call_later(self, seconds: float, on_result: Callable[[None], None]) -> None:
+        self._loop.call_later(seconds, self._deliver_event, on_result, None)
+
+    def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None:
+        self._store_threads.submit(self._call_store, partial(self._store.list_records, prefix), on_result)
 
     def read_records(self, keys: list[str], on_result: Callable[[Records | None], None]) -> None:
         self._store_threads.submit(self._call_store, partial(self._store.get_records, keys), on_result)
@@ -52,6 +60,9 @@ class ServiceHost(ABC):
         on_result: Callable[[int | None], None],
         guards: Sequence[Guard] = (),
     ) -> None:
+        if not self.continuity.is_intact(self.now):
+            self.call_later(self._plan.heartbeat_seconds / 2, on_result)
+            return
         on_result = self._tracer.wrap_callback("swap record", key, on_result)
         request = partial(self._store.swap_record, key, revision, value, *guards)
         self._store_threads.submit(self._call_store, request, on_result)
@@ -69,6 +80,9 @@ class ServiceHost(ABC):
 
         timeout_seconds = _ROSTER_TIMEOUTS * self._plan.failure_timeout_seconds
         self._start_task(write_with_timeout(), on_result)
+
+    def inspect_disk(self, address: str, on_result: Callable[[DiskReport | None], None]) -> None:
+        self._start_task(self.versions.inspect_disk(address), on_result)
 
     def check_versions(
         self,

@@ -40,6 +40,7 @@ from kinetic.job.record import Job, create_job_reducer, open_job_dataset, verify
 from kinetic.job.recovery.cluster import await_epoch, share_trust_periodically
 from kinetic.job.recovery.job_copies import restore_job_record, save_job_copy
 from kinetic.job.recovery.operator import describe_recovery
+from kinetic.job.recovery.rollback import check_late_disk
 from kinetic.job.registration import require_finished_job
 from kinetic.network.addresses import parse_address
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
@@ -129,6 +130,7 @@ class Worker:
         self._registered_revision = 0  # of this worker's record
         self._slot, self._has_verified_data = spec.slot, False
         self._group: NodeGroup | None = None
+        self._warning: str | None = None  # see `WorkerRecord`
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
 
     async def run(self) -> ExitCode:
@@ -138,6 +140,7 @@ class Worker:
         )
         driver = Driver(self._access, self._job, self._store, disk, self._activity)
         driver.versions.is_leading = lambda: bool(driver.group and any(node.leader for node in driver.group.nodes))
+        driver.versions.continuity = driver.continuity
         await self._open_port(driver)
         disk.save_identity(replace(self._identity, port=parse_address(driver.network.address)[1]))
         training = asyncio.create_task(self._join_job(driver, disk))
@@ -192,7 +195,7 @@ class Worker:
         slot, worker_id = self._slot, self._identity.worker_id
         member = Member(worker_id, driver.network.address, self._spec.host, slot.number if slot else 0)
         member = replace(member, is_pinned=self._spec.stage is not None)
-        record = WorkerRecord(member, slot.stage if slot else None, os.getpid(), str(self._directory))
+        record = WorkerRecord(member, slot.stage if slot else None, os.getpid(), str(self._directory), self._warning)
         while True:
             previous, revision = await self._call_store(self._read_worker_record)
             if (
@@ -235,6 +238,11 @@ class Worker:
         epoch = await await_epoch(
             self._job, self._store, driver.versions, driver.network.address, register_for_recovery, **flags
         )
+        self._warning = await self._call_store(partial(check_late_disk, disk, self._store, epoch, self._directory))
+        if self._warning:
+            logger.error("%s", self._warning)
+        if not flags["is_verified"]:
+            driver.continuity.start_tracking(self._plan, driver.now, driver.read_work_clock)
         self._set_epoch(driver, epoch)
         return epoch
 
@@ -294,7 +302,7 @@ class Worker:
         assert self._slot
         member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
-        started_at = time.monotonic()
+        driver.continuity.start_build(started_at := time.monotonic())
         try:
             # A large model takes long to build, and this worker's disk must answer meanwhile.
             with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, self._slot)]):
@@ -310,9 +318,8 @@ class Worker:
             return await self._serve_slot(driver)
         build_seconds = time.monotonic() - started_at
         placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
-        self._group = NodeGroup(
-            node, StandbyBuilder(node.context, placement, lambda stage: build_standby(stage)[0], build_seconds)
-        )
+        builder = StandbyBuilder(node.context, placement, lambda stage: build_standby(stage)[0], build_seconds)
+        self._group = NodeGroup(node, builder, driver.network.epoch or 0)
         driver.start_nodes(self._group, is_brief=is_brief)
         return await self._supervise_nodes(driver, self._group, node, self._slot)
 
@@ -323,9 +330,8 @@ class Worker:
         node, is_brief = await driver.pass_thread.run_setup(partial(build_standby, placement.stages[0]))
         if node:
             remainder = Placement(placement.stages[1:], placement.standby_count - 1)
-            self._group = NodeGroup(
-                node, StandbyBuilder(node.context, remainder, lambda stage: build_standby(stage)[0], 0.0)
-            )
+            builder = StandbyBuilder(node.context, remainder, lambda stage: build_standby(stage)[0], 0.0)
+            self._group = NodeGroup(node, builder, driver.network.epoch or 0)
             driver.start_nodes(self._group, is_brief=is_brief)
 
     def _plan_standbys(

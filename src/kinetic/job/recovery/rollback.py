@@ -3,17 +3,18 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
 from kinetic.errors import KineticError
 from kinetic.job.fenced_store import FencedStore
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import NO_COMMIT_ID, CommitRecord, get_commit_record_key
+from kinetic.protocol.records import NO_COMMIT_ID, CommitRecord, Roster, get_commit_record_key
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_state
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
-from kinetic.storage.disk import Disk
+from kinetic.storage.disk import MISSED_NAME, Disk
 
 
 def force_recovery(store: FencedStore, requester: str) -> None:
@@ -30,6 +31,27 @@ def read_commit_records(store: FencedStore, stages: list[int]) -> dict[int, Comm
     return {keys[key]: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()}
 
 
+def read_roster(store: FencedStore) -> Roster | None:
+    """Return the pending roster, or else the active one."""
+    if not (stored := store.get_records([ROSTER_KEY]).get(ROSTER_KEY)):
+        return None
+    record = msgspec.json.decode(stored.value, type=RosterRecord)
+    return record.pending or record.active
+
+
+def check_late_disk(disk: Disk, store: FencedStore, epoch: int, directory: Path) -> str | None:
+    """Keep the versions that a recovery has missed, and return a warning while `directory` has any."""
+    if disk.get_newest_ids() and disk.epoch <= epoch and (roster := read_roster(store)):
+        disk.keep_missed_versions(roster)
+    if not (stages := disk.list_missed_stages()):
+        return None
+    return (
+        f"saved steps of stage {', '.join(map(str, stages))} may be lost: the job has continued without the later "
+        f"versions in {directory / MISSED_NAME} on {disk.host}, whose disk was missing at a restart. Delete that "
+        "directory and restart its worker to end this warning"
+    )
+
+
 def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
     """Require the commits that `disk` proves acknowledged, prune its idle stages, and mark it as caught up.
 
@@ -37,6 +59,7 @@ def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
     """
     expected = {stage: disk.get_acknowledged_id(stage) for stage in disk.list_idle_stages(plan.failure_timeout_seconds)}
     is_behind = disk.state_file.is_restored or not disk.state_file.is_current
+    is_behind |= not disk.state_file.state.roster and bool(disk.get_newest_ids())  # for `has_lost_admission`
     records = read_commit_records(store, list(range(plan.stage_count) if is_behind else expected))
     for stage, commit_id in expected.items():
         if commit_id > (records[stage].commit_id if stage in records else NO_COMMIT_ID):
@@ -44,9 +67,8 @@ def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
     for stage in expected.keys() & records.keys():
         disk.delete_unlisted_files(stage, records[stage])
     is_due = is_behind and has_listed_versions(disk.worker_id, disk.list_version_ids(), records)
-    if is_due and (stored := store.get_records([ROSTER_KEY]).get(ROSTER_KEY)):
-        record = msgspec.json.decode(stored.value, type=RosterRecord)
-        disk.state_file.write_roster(record.pending or record.active, is_caught_up=True)
+    if is_due and (roster := read_roster(store)):
+        disk.state_file.write_roster(roster, is_caught_up=True)
 
 
 async def check_disk_periodically(

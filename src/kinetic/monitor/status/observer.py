@@ -143,6 +143,8 @@ class Observer:
         serving_stages = live_commit_records.keys() - stale_commit_records.keys() if has_workers else set()
         replicas = (replica for index in serving_stages for replica in commit_records[index].replicas)
         copy_warning = describe_missing_copies(plan, stages, replicas, reports_unchecked=reports_unchecked)
+        warnings = [copy_warning, *(worker.warning for worker in self._workers.values())]
+        copy_warning = "; ".join(filter(None, warnings)) or None
         if not is_live:
             self._reset_meters()
         goodput = self._goodput_meter.measure_rate(started_at, saved_count)

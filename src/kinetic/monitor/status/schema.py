@@ -141,7 +141,7 @@ class RunStatus(Struct, kw_only=True):
     stages: list[StageStatus]
     spares: list[WorkerStatus]  # running workers without a stage
     moving_worker_count: int = 0  # of the workers that have been given another slot, and do not serve it yet
-    copy_warning: str | None = None  # set while a saved version or step records lack verified copies
+    copy_warning: str | None = None  # saved versions or step records lack verified copies, or the job has missed some
     lost_time: LostTime | None = None  # None until the lag-free rate is measured
 
     @property

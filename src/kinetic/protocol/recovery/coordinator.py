@@ -42,9 +42,9 @@ from kinetic.protocol.records import (
     Roster,
     get_commit_record_key,
 )
-from kinetic.protocol.recovery.cold_start import confirms_store, verify_store
 from kinetic.protocol.recovery.common_cut import set_common_cut
-from kinetic.protocol.recovery.selection import Selection, continues_record, merge_rosters, select_versions
+from kinetic.protocol.recovery.late_disks import list_restarts
+from kinetic.protocol.recovery.selection import Selection, continues_record, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -58,6 +58,7 @@ from kinetic.protocol.recovery.state import (
     decode_status,
     list_workers,
 )
+from kinetic.protocol.recovery.verification import confirms_store, verify_store
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, list_domains, may_hide_writes
 from kinetic.protocol.version_format import encode_block
 from kinetic.protocol.zones import Spread, count_zones
@@ -75,7 +76,7 @@ class _Survey(NamedTuple):
     reports: dict[str, DiskReport]  # by address
     stored: dict[int, CommitRecord]
     term_max: int  # of everything that was seen
-    stored_roster: Roster
+    stored_roster: RosterRecord
 
 
 class Coordinator:
@@ -180,9 +181,7 @@ class Coordinator:
             if not revision:
                 await swap_record(self._host, STATE_KEY, 0, msgspec.json.encode(state), [TRUSTED_PROCESS])
                 return None
-            has_ended = (
-                revision > self._marked_revision
-            )  # The recovery that this worker saw; a rollback would lower it.
+            has_ended = revision > self._marked_revision  # the recovery that it saw; a rollback would lower it
             is_verified = (
                 self._is_verified
                 or has_ended
@@ -254,15 +253,14 @@ class Coordinator:
             if (report := answers[address]) and (not epoch or report.epoch < epoch)
         }
         roster = _get_stored_roster(records, stored, members)
-        is_cold_start = self._state is not None and self._state.is_cold_start
-        selection = self._select_versions(list(reports.values()), stored, roster, is_cold_start=is_cold_start)
+        selection = self._select_versions(list(reports.values()), stored, roster)
         steps = (version.state.step if version else None for version in map(selection.versions.get, keys.values()))
         self._set_status(RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps)))
         if selection.obstacles or not set(selection.risks) <= set(accepted_risks):
             return None
         terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]
         terms += [commit_id.term for report in reports.values() for _, commit_id in report.file_ids]
-        return _Survey(selection, reports, stored, max(terms), merge_rosters(roster))
+        return _Survey(selection, reports, stored, max(terms), roster)
 
     async def _rebuild_store(self, survey: _Survey, epoch: int) -> None:
         selection, reported_hosts = survey.selection, {item.worker_id: item.host for item in survey.reports.values()}
@@ -273,6 +271,7 @@ class Coordinator:
         roster = (
             Roster(epoch, 0, reported_hosts) if is_replaced else Roster(epoch, 0, hosts, selection.roster.absent_count)
         )
+        roster = replace(roster, restarts=list_restarts(self._plan, selection, epoch))
         reports = {address: item for address, item in survey.reports.items() if item.worker_id in roster.hosts}
         zone_count = min(self._plan.durable_zones, count_zones(item.host for item in reports.values()))
         spread = Spread(self._plan.durable_copies, zone_count)

@@ -16,7 +16,7 @@ from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecor
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.roster import RosterRecord, compute_quorum_spread, list_domains, may_hide_writes
-from kinetic.protocol.zones import Spread
+from kinetic.protocol.zones import Spread, get_zone
 
 
 class Selection(NamedTuple):
@@ -34,7 +34,6 @@ def select_versions(
     stored: Mapping[int, CommitRecord],
     stored_roster: RosterRecord,
     *,
-    is_cold_start: bool,
     is_exclusive: bool,
     has_checkpoint: bool,
 ) -> Selection:
@@ -48,14 +47,11 @@ def select_versions(
     versions = _find_newest_versions(plan, reports, stored)
     quorum = Spread(plan.durable_copies) if is_exclusive else compute_quorum_spread(roster, plan.durable_copies)
     store_agrees = all(continues_record(versions.get(stage), stored.get(stage)) for stage in range(plan.stage_count))
-    merged_roster, trusted_reports = merge_rosters(stored_roster), _trust_whole_copy(roster, reports, is_exclusive)
-    risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
-    if risks and is_cold_start and store_agrees and merged_roster.hosts and roster.id <= merged_roster.id:
-        # Nothing shows a rollback, so the job survives the same losses as a running one.
-        roster, quorum = merged_roster, Spread(plan.durable_copies, merged_roster.zone_quorum)
-        risks = _describe_missing_domains(roster, trusted_reports, versions, quorum, plan.durable_copies)
-    if not (risks or store_agrees or is_exclusive):
-        risks = _describe_unverified_domains(roster, trusted_reports, quorum)
+    trusted_reports = _trust_whole_copy(roster, reports, is_exclusive)
+    if is_exclusive:  # No disk is late, so none could show a rollback of the others.
+        trusted_reports = [replace(report, is_current=True) for report in trusted_reports]
+    risks = _describe_damaged_versions(roster, trusted_reports, versions, plan.durable_copies)
+    risks = risks or describe_missing_domains(roster, trusted_reports, quorum, assumes_one_rollback=store_agrees)
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
     empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
@@ -134,42 +130,52 @@ def _trust_whole_copy(roster: Roster, reports: Sequence[DiskReport], is_exclusiv
     return [replace(report, is_restored=False) for report in reports] if expected_ids <= restored_ids else reports
 
 
-def _describe_missing_domains(
-    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], quorum: Spread, durable_copies: int
+def describe_missing_domains(
+    roster: Roster, reports: Sequence[DiskReport], quorum: Spread, *, assumes_one_rollback: bool
 ) -> list[str]:
-    """Name the failure domains that together may hold a later roster or acknowledged version than the reports show."""
+    """Name the failure domains that together may hold a later roster or acknowledged version than the reports show.
+
+    A disk that is not `is_current` may be a snapshot of its volume, whose later writes only a silent disk can show. So
+    while one is silent, the domains of those disks count as missing too; with `assumes_one_rollback`, any one does.
+    """
+    reasons = _find_missing_domains(roster, reports)
+    risks = [f"failure domain {host} {reason}" for host, reason in sorted(reasons.items())]
+    if may_hide_writes(roster, reasons, quorum):
+        return risks
+    if roster.hosts.keys() <= {report.worker_id for report in reports}:
+        return []
+    hosts = list_domains(roster, (report.worker_id for report in reports if not report.is_current)) - reasons.keys()
+    groups = [{host} for host in {get_zone(host): host for host in hosts}.values()] if assumes_one_rollback else [hosts]
+    if not any(may_hide_writes(roster, reasons.keys() | group, quorum) for group in groups):
+        return []
+    return [*risks, "other disks have restarted, so they may be snapshots that lack later steps"]
+
+
+def _find_missing_domains(roster: Roster, reports: Sequence[DiskReport]) -> dict[str, str]:
+    """Return why each failure domain counts as missing."""
     reports_by_id, reasons = {report.worker_id: report for report in reports}, dict[str, str]()
-    holders: defaultdict[tuple[int, CommitId], set[str]] = defaultdict(set)  # of the unusable files above `versions`
     for worker_id, host in sorted(roster.hosts.items()):
         if not (report := reports_by_id.get(worker_id)):
             reasons[host] = "has a disk that has not reported"
-            continue
-        if report.is_damaged:
+        elif report.is_damaged:
             reasons.setdefault(host, "has a damaged file")
         elif report.is_restored:
             reasons.setdefault(host, "has a data directory that was copied or restored, and may be out of date")
-        for stage, file_id in report.file_ids:
+    return reasons
+
+
+def _describe_damaged_versions(
+    roster: Roster, reports: Sequence[DiskReport], versions: Mapping[int, Commit], durable_copies: int
+) -> list[str]:
+    """Name the failure domains that together may have acknowledged a file above `versions`, which is unusable."""
+    reasons, holders = _find_missing_domains(roster, reports), defaultdict[tuple[int, CommitId], set[str]](set)
+    for report in reports:
+        for stage, file_id in report.file_ids if report.worker_id in roster.hosts else ():
             if file_id > (versions[stage].id if stage in versions else NO_COMMIT_ID):
-                holders[stage, file_id].add(host)
-    # A file that cannot have reached `durable_copies` domains was never acknowledged.
+                holders[stage, file_id].add(roster.hosts[report.worker_id])
     damaged = {host for hosts in holders.values() if len(hosts | reasons.keys()) >= durable_copies for host in hosts}
-    if not damaged and not may_hide_writes(roster, reasons, quorum):
-        return []
-    reasons = dict.fromkeys(damaged, "has a damaged file") | reasons
+    reasons = dict.fromkeys(damaged, "has a damaged file") | reasons if damaged else {}
     return [f"failure domain {host} {reason}" for host, reason in sorted(reasons.items())]
-
-
-def _describe_unverified_domains(roster: Roster, reports: Sequence[DiskReport], quorum: Spread) -> list[str]:
-    """A disk that is not `is_current` may be a snapshot of its volume. Then only a silent one has its later writes."""
-    silent_ids = roster.hosts.keys() - {report.worker_id for report in reports}
-    current_ids = {item.worker_id for item in reports if item.is_current and not (item.is_damaged or item.is_restored)}
-    if not silent_ids or not may_hide_writes(roster, list_domains(roster, roster.hosts.keys() - current_ids), quorum):
-        return []
-    silent_hosts = sorted({roster.hosts[worker_id] for worker_id in silent_ids})
-    return [
-        *(f"failure domain {host} has a disk that has not reported" for host in silent_hosts),
-        "other disks were not in use until the store failed, so they may be snapshots that lack later steps",
-    ]
 
 
 def _find_lost_commits(

@@ -8,7 +8,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kinetic.protocol.host import CopyRequest, Guard, Records, StoreHost
+from kinetic.protocol.continuity import Continuity
+from kinetic.protocol.host import CopyRequest, Guard, InspectingHost, Records
 from kinetic.protocol.ledger import contains_prefix, decode_ids
 from kinetic.protocol.procedures import StepError, await_call
 from kinetic.protocol.records import NO_COMMIT_ID, WORKER_PREFIX, CommitId, Member, Roster, StageState, WorkerRecord
@@ -27,7 +28,7 @@ class RecoveryState(Struct, frozen=True):
 
     epoch: int = 0  # the term of the last recovery, or of its newest attempt
     coordinator: str = ""  # set while a recovery is in progress
-    is_cold_start: bool = False  # it began in a trusted store, only because no worker was running; see `cold_start`
+    is_cold_start: bool = False  # it began in a trusted store, only because no worker was running; see `verification`
 
     @property
     def guard(self) -> Guard:
@@ -116,13 +117,17 @@ class DiskReport(Struct, frozen=True, array_like=True):
     ended_epoch: int = 0
     is_current: bool = False  # its worker has run since it caught up, so it is no snapshot of a volume
     served_epoch: int | None = None  # the epoch in which its worker is running
+    is_witness: bool = False  # that worker's `Continuity` is intact
+    has_kept_running: bool = False  # see `Continuity`
+
+    def add_process(self, epoch: int | None, continuity: Continuity, now: float) -> "DiskReport":
+        has_kept_running = continuity.has_kept_running(now)
+        return replace(
+            self, served_epoch=epoch, is_witness=continuity.is_intact(now), has_kept_running=has_kept_running
+        )
 
 
-class RecoveryHost(StoreHost, Protocol):
-    def call_later(self, seconds: float, on_result: Callable[[None], None]) -> None: ...
-
-    def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None: ...
-
+class RecoveryHost(InspectingHost, Protocol):
     def check_trust(self, on_result: Callable[[bool | None], None]) -> None:
         """The result is whether `TRUSTED_PROCESS` holds in any process of the store, or None without an answer."""
 
@@ -137,11 +142,8 @@ class RecoveryHost(StoreHost, Protocol):
         With `lists_pins`, it reads all of its version files instead of the newest.
         """
 
-    def inspect_disk(self, address: str, on_result: Callable[[DiskReport | None], None]) -> None:
-        """Get a report without `versions`, which reads no version file, from a worker of any epoch."""
 
-
-async def list_workers(host: RecoveryHost) -> list[Member]:
+async def list_workers(host: InspectingHost) -> list[Member]:
     records: Records | None = await await_call(partial(host.list_records, WORKER_PREFIX))
     if records is None:
         raise StepError("the store did not answer")

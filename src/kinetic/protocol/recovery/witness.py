@@ -7,7 +7,7 @@ from kinetic.protocol.records import CommitId, CommitRecord
 
 
 class StoreRollbackError(Exception):
-    """The store lacks a write that it has acknowledged. The host starts a recovery."""
+    """The store lacks, or may lack, a write that it has acknowledged. The host starts a recovery."""
 
 
 class SavedProgress(NamedTuple):
@@ -15,12 +15,13 @@ class SavedProgress(NamedTuple):
 
     term: int = 0
     step: int = -1
+    revision: int = 0
 
-    def require_current_record(self, record: CommitRecord | None) -> None:
+    def require_current_record(self, record: CommitRecord | None, revision: int) -> None:
         """`record` must come from a read that began after these values were known."""
-        term, step = (record.term, record.commit.state.step if record.commit else -1) if record else SavedProgress()
-        if term < self.term or step < self.step:
-            raise StoreRollbackError(f"the store has term {term} and saved step {step} after {self.term}, {self.step}")
+        term, step = (record.term, record.commit.state.step if record.commit else -1) if record else (0, -1)
+        if term < self.term or step < self.step or revision < self.revision:
+            raise StoreRollbackError(f"it has {SavedProgress(term, step, revision)} after {self}")
 
 
 class Witness:
@@ -29,9 +30,10 @@ class Witness:
     def __init__(self) -> None:
         self.progress = SavedProgress()
 
-    def record_progress(self, term: int, step: int) -> None:
-        if term > self.progress.term or step > self.progress.step:
-            self.progress = SavedProgress(max(term, self.progress.term), max(step, self.progress.step))
+    def record_progress(self, term: int, step: int, revision: int) -> None:
+        known = self.progress
+        if term > known.term or step > known.step or revision > known.revision:
+            self.progress = SavedProgress(max(term, known.term), max(step, known.step), max(revision, known.revision))
 
 
 def has_listed_versions(

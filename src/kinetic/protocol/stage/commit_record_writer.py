@@ -67,8 +67,9 @@ class CommitRecordWriter:
             else:
                 previous, self.confirmed, self._silent_ticks = self.confirmed, commit_record, 0
                 self._stored, self._confirmed_revision = commit_record, revision
-                if commit_record.commit:
-                    self._witness.record_progress(commit_record.term, commit_record.commit.state.step)
+                saved_step = commit_record.commit.state.step if commit_record.commit else -1
+                self._witness.record_progress(commit_record.term, saved_step, revision)
+                self._host.continuity.record_contact(self._host.now)
                 if commit_record.commit is not previous.commit and not self.is_fenced:
                     self._on_saved()
             self.write_due_commit_record()
@@ -90,6 +91,7 @@ class CommitRecordWriter:
             raise StoreRollbackError(
                 f"the store lacks the acknowledged record {self._key} of term {self.confirmed.term}"
             )
+        self._host.continuity.record_contact(self._host.now)
         is_own = (stored.term, stored.leader) == (self.confirmed.term, self.confirmed.leader)
         if not is_own or stored.commit_id > self.proposed.commit_id:
             self.is_fenced = True

@@ -72,7 +72,9 @@ class Election:
     def record_sync(self, sync: Sync) -> None:
         self._progress, self._was_silent = None, False
         self._probe.record_sync()
-        self._context.witness.record_progress(sync.term, sync.saved_step)
+        if sync.revision > self._context.witness.progress.revision:
+            self._host.continuity.record_contact(self._host.now)
+        self._context.witness.record_progress(sync.term, sync.saved_step, sync.revision)
         if (step_count := sync.saved_step - self._synced_saved_step) > 0:
             step_seconds, self._saved_at = (self._host.now - self._saved_at) / step_count, self._host.now
             self._isolation_timeout = max(self._isolation_timeout_min, min(self._isolation_timeout, 2 * step_seconds))
@@ -128,7 +130,9 @@ class Election:
         may_claim &= not self.control.is_stopped  # a new term would discard the steps that the leader is saving
         value, revision = records.get(self._key, (None, 0))
         commit_record = msgspec.msgpack.decode(value, type=CommitRecord) if value else None
-        known.require_current_record(commit_record)
+        known.require_current_record(commit_record, revision)
+        self._context.witness.record_progress(0, -1, revision)
+        self._host.continuity.record_contact(now)
         if not commit_record:
             if may_claim and not member.is_standby:
                 self._claim_term(CommitRecord(1, member), 0)

@@ -663,6 +663,7 @@ class Leader:
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_downstream_stalled=self._poller.is_downstream_stalled,
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
+            revision=self._context.witness.progress.revision,
             parent=self._context.member.address,
             children=[],
             quota=(self._context.quota.number, self._context.quota.replica_count),

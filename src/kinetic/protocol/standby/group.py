@@ -1,11 +1,14 @@
 """The nodes of one process: that of its own stage, which a spare lacks, and its standbys of other stages."""
 
 import math
+from contextlib import suppress
 
 from kinetic.protocol.host import Link
 from kinetic.protocol.messages import Message
 from kinetic.protocol.node import Node
+from kinetic.protocol.procedures import Procedure, StepError
 from kinetic.protocol.records import Control
+from kinetic.protocol.recovery.verification import verify_store_after_gap
 from kinetic.protocol.standby.builder import StandbyBuilder
 from kinetic.protocol.standby.pool import OFFERED_SHARE_MIN
 
@@ -22,7 +25,7 @@ _UTILIZATION_STEP = 0.1  # each change of it costs a report of every standby
 class NodeGroup:
     """The host calls `handle_tick` every `Plan.tick_seconds`, and `advance` after each event or group of events."""
 
-    def __init__(self, first_node: Node, builder: StandbyBuilder) -> None:
+    def __init__(self, first_node: Node, builder: StandbyBuilder, epoch: int) -> None:
         self._plan, self._host, self._builder = first_node.context.plan, first_node.context.host, builder
         self.home = None if first_node.context.member.is_standby else first_node
         self.nodes: list[Node] = []
@@ -33,6 +36,9 @@ class NodeGroup:
         self._utilization = self._peak_utilization = 1.0 if self._plan.has_predictor(first_node.context.stage) else 0.5
         self._measured_after = self._overloaded_at = self._withheld_until = self._host.now
         self._overload_count = 0.0  # decaying
+        self._epoch = epoch
+        self._verification: Procedure | None = None
+        self._host.continuity.record_contact(self._host.now)
         builder.on_built = self._start_standby
         self._add_node(first_node)
 
@@ -60,6 +66,9 @@ class NodeGroup:
     def handle_tick(self) -> None:
         """An idle standby has only its report to send, so it gets one tick a heartbeat."""
         now, period_seconds = self._host.now, self._plan.heartbeat_seconds
+        self._host.continuity.record_tick(now)
+        if self._host.continuity.needs_verification and not (self._verification and self._verification.is_running):
+            self._verification = Procedure(self._verify_store())
         self._builder.handle_tick()
         self._measure_utilization()
         self._update_time_shares()
@@ -96,6 +105,15 @@ class NodeGroup:
     def check_invariants(self) -> None:
         for node in self.nodes:
             node.check_invariants()
+
+    async def _verify_store(self) -> None:
+        """Leaders inspect the disks first, and the earlier stages before the later ones."""
+        node = next((node for node in self.nodes if node.leader), self.nodes[0])
+        stage, member, gap_count = node.context.stage, node.context.member, self._host.continuity.gap_count
+        rank = stage if node.leader else stage + 2 + max(0, member.slot)
+        with suppress(StepError):
+            await verify_store_after_gap(self._plan, self._host, self._epoch, stage, rank)
+            self._host.continuity.record_verification(gap_count)
 
     def _add_node(self, node: Node) -> None:
         self.nodes.append(node)
