@@ -7,6 +7,7 @@ import socket
 import socketserver
 import threading
 from contextlib import closing, contextmanager, suppress
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from kinetic.config import load_config
 from kinetic.errors import FencedError, StoreUnavailableError
+from kinetic.job import fenced_store
 from kinetic.job.access import read_control, update_control
 from kinetic.job.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.job.record import create_job, read_job
@@ -209,3 +211,17 @@ def test_members_behind_a_load_balancer_are_trusted_without_a_recovery(tmp_path,
                 assert fenced_store.swap_record(f"key{index}", 0, b"value")
                 process_count = len(store.list_records("processes/"))
         assert process_count == 3
+
+
+@pytest.mark.parametrize("store", ["etcd"], indirect=True)
+def test_worker_of_a_large_job_awaits_its_turn_to_search_for_a_trusted_process(store, monkeypatch):
+    job = create_job(load_config(None, ["model.stages=48", "cluster.replicas=20"]), [])
+    write_job(store, job)
+    worker_store, client_store = (FencedStore(store, job, is_worker=is_worker) for is_worker in (True, False))
+    assert not client_store.check_trust()
+    monkeypatch.setattr(fenced_store.random, "random", lambda: 0.0)
+    assert not worker_store.check_trust()
+    monkeypatch.setattr(fenced_store.random, "random", lambda: 1.0)
+    clock = SimpleNamespace(monotonic=lambda: 0.0, sleep=lambda _: client_store.add_trust([]))
+    monkeypatch.setattr(fenced_store, "time", clock)  # Another worker starts a recovery during the wait.
+    assert worker_store.check_trust()

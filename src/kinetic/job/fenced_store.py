@@ -1,6 +1,9 @@
 """Restricts a process's store requests to its own run, since a path or a URL may come to name another store."""
 
+import random
+import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -11,6 +14,9 @@ from kinetic.protocol.host import Guard
 from kinetic.protocol.records import JOB_KEY
 from kinetic.protocol.recovery.state import STATE_KEY, TRUSTED_PROCESS, RecoveryState, decode_state
 from kinetic.storage.store import GuardedStore, GuardError, Record
+
+# A search for a trusted process reads `/metrics` 16 times from each untrusted member, which takes etcd about this long.
+_SEARCH_SECONDS, _CONCURRENT_SEARCHES_MAX = 0.1, 32
 
 T = TypeVar("T")
 
@@ -65,6 +71,15 @@ class FencedStore:
         self._send_request(partial(self.unfenced.delete_record, key, expected_revision))
 
     def check_trust(self, *, asks_all: bool = False) -> bool:
+        """The workers of a large job search at random times, so that the first can start a recovery for all."""
+        plan = self._job.plan
+        worker_count = plan.stage_count * plan.replica_count * self._is_worker
+        search_at = time.monotonic() + random.random() * _SEARCH_SECONDS * (worker_count - _CONCURRENT_SEARCHES_MAX)
+        while (seconds := search_at - time.monotonic()) > 0:
+            with suppress(GuardError):
+                self.unfenced.get_records([STATE_KEY], self._bind_guard(TRUSTED_PROCESS))
+                break
+            time.sleep(min(seconds, plan.failure_timeout_seconds))
         return self.unfenced.share_process_key(self._trust_prefix, asks_all=asks_all)
 
     def add_trust(self, guards: Sequence[Guard]) -> bool:
