@@ -223,6 +223,7 @@ def install_tracer() -> None:
         optimizer: Any = stepper.optimizer
         optimizer.dump_state = partial(optimizer.dump_state, CommitId(leader.term, 0))
         transfer_term(leader, stepper)
+        del optimizer.dump_state  # If the transfer is cancelled, the leader commits instead.
 
     transfer_term, Leader._transfer_term = Leader._transfer_term, transfer_traced_term
     stage_builder.create_job_model, worker.create_job_reducer = create_traced_model, create_traced_reducer
