@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from kinetic.protocol.continuity import Continuity
-from kinetic.protocol.recovery import coordinator, selection
+from kinetic.protocol.recovery import coordinator, selection, verification
 from tests.simulation.copies import destroy_disks
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
@@ -283,6 +283,24 @@ def test_majority_continues_after_an_outage_of_the_store_in_which_the_leader_and
     Faults(cluster).start_spare(0, leader.slot)
     await_commits(cluster)
     assert not cluster.statistics["recoveries"]
+
+
+def test_large_roster_is_verified_after_an_outage_a_restart_and_a_power_failure(monkeypatch):
+    monkeypatch.setattr(verification, "_INSPECTED_DISK_COUNT", 4)
+    monkeypatch.setattr(verification, "_SAMPLED_DISK_COUNT", 2)
+    cluster = start_stage(6, durable_copies=3)
+    cluster.store.outages.append(lambda _: True)
+    cluster.scheduler.run_for(10)
+    cluster.store.outages.clear()
+    await_commits(cluster)
+    cluster.get_leader(0).process.block_for(10)  # No commit record changes.
+    Faults(cluster).restart_machine(cluster.find_machine(0, is_leader=False), 0.1, is_power_loss=False)
+    cluster.scheduler.run_for(10)
+    stop_machines(cluster, cluster.machines)
+    assert not cluster.statistics["recoveries"]
+    start_machines(cluster, cluster.machines)
+    await_commits(cluster)
+    assert not cluster.commit_records[0].epoch
 
 
 def test_job_saves_although_each_pass_holds_the_interpreter_lock_for_longer_than_a_gap():

@@ -7,19 +7,22 @@ so a change of one verifies the store, as does an answer from such a process. Ot
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from functools import partial
+from random import Random
 
 import msgspec
 
 from kinetic.protocol.host import InspectingHost, Records
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import await_call, gather_calls, read_records
-from kinetic.protocol.records import CONTROL_KEY, CommitId, CommitRecord, Control, get_commit_record_key
+from kinetic.protocol.records import CONTROL_KEY, CommitId, CommitRecord, Control, Member, get_commit_record_key
 from kinetic.protocol.recovery.selection import describe_missing_domains, may_be_in_flight, merge_rosters
 from kinetic.protocol.recovery.state import STATE_KEY, DiskReport, decode_state, list_workers
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord, compute_quorum_spread, list_domains
+from kinetic.protocol.roster_editor import RosterEditor
 
 _WATCHED_STAGE_COUNT, _INSPECTED_DISK_COUNT = 4, 64  # bound the requests of a large job's workers
+_SAMPLED_DISK_COUNT = 8  # of a larger roster, among which a worker looks for a witness
 _POLL_COUNT = 4  # of the commit records before each inspection, half a heartbeat apart
 _INSPECTION_COUNT = 6  # They last about two failure timeouts, in which late or paused workers can answer.
 
@@ -43,6 +46,7 @@ async def _await_evidence(
     records = await read_records(host, [ROSTER_KEY, *keys])
     if not (ROSTER_KEY in records or has_roster) or _is_superseded(records):
         return True
+    worker_ids = list(_decode_roster(records).active.hosts)
     revisions = {key: records.get(key, (b"", 0))[1] for key in keys[2:]}
     delays = [plan.heartbeat_seconds / 2] * _POLL_COUNT
     for index in range(_INSPECTION_COUNT):
@@ -51,9 +55,13 @@ async def _await_evidence(
             records = await read_records(host, keys)
             if _is_superseded(records) or any(records[key][1] > revisions[key] for key in revisions.keys() & records):
                 return True
-        if await _inspect_disks(plan, host, epoch, asks_all=rank is not None):
+        if await _inspect_disks(plan, host, epoch, worker_ids, asks_all=rank is not None):
             return True
     return False
+
+
+def _decode_roster(records: Records) -> RosterRecord:
+    return msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord)
 
 
 def _is_superseded(records: Records) -> bool:
@@ -62,29 +70,36 @@ def _is_superseded(records: Records) -> bool:
     return control.is_stopped or bool(control.failure or decode_state(records)[0].coordinator)
 
 
-async def _inspect_disks(plan: Plan, host: InspectingHost, epoch: int, *, asks_all: bool) -> bool:
-    keys = list(map(get_commit_record_key, range(plan.stage_count)))
-    records = await read_records(host, [ROSTER_KEY, *keys])
-    roster = msgspec.json.decode(records.get(ROSTER_KEY, (b"{}", 0))[0], type=RosterRecord)
-    hosts = merge_rosters(roster).hosts
-    members = sorted(await list_workers(host), key=lambda member: member.worker_id not in hosts)
-    others = [member for member in members[_INSPECTED_DISK_COUNT:] if asks_all and member.worker_id in hosts]
+async def _inspect_disks(
+    plan: Plan, host: InspectingHost, epoch: int, worker_ids: list[str], *, asks_all: bool
+) -> bool:
+    """`worker_ids` are those of the roster. When all of a large one start, only a recovery asks every disk."""
 
     def has_witness(answers: Mapping[str, DiskReport | None]) -> bool:
         return any(report and report.served_epoch == epoch and report.is_witness for report in answers.values())
 
-    answers: dict[str, DiskReport | None] = {}
-    for group in (members[:_INSPECTED_DISK_COUNT], others):
-        calls = {member.address: partial(host.inspect_disk, member.address) for member in group}
-        answers |= await gather_calls(calls, has_witness)
-        if has_witness(answers):
-            return True
+    async def inspect_members(members: list[Member]) -> dict[str, DiskReport | None]:
+        return await gather_calls(
+            {item.address: partial(host.inspect_disk, item.address) for item in members}, has_witness
+        )
+
+    if len(worker_ids) > _INSPECTED_DISK_COUNT:
+        sampled_ids = Random(host.now).sample(worker_ids, _SAMPLED_DISK_COUNT)
+        is_verified = has_witness(await inspect_members(await RosterEditor(plan, host).read_workers(sampled_ids)))
+        if is_verified or not asks_all:
+            return is_verified
+    keys = list(map(get_commit_record_key, range(plan.stage_count)))
+    records = await read_records(host, [ROSTER_KEY, *keys])
+    roster = _decode_roster(records)
+    hosts = merge_rosters(roster).hosts
+    members = sorted(await list_workers(host), key=lambda member: member.worker_id not in hosts)
+    answers = await inspect_members(members[: max(_INSPECTED_DISK_COUNT, len(hosts))])
     stored = {
         stage: msgspec.msgpack.decode(records[key][0], type=CommitRecord)
         for stage, key in enumerate(keys)
         if key in records
     }
-    return confirms_store(plan, list(filter(None, answers.values())), stored, roster, epoch)
+    return has_witness(answers) or confirms_store(plan, list(filter(None, answers.values())), stored, roster, epoch)
 
 
 def confirms_store(
