@@ -66,3 +66,18 @@ def test_interim_gradients_flow_behind_a_stopped_stage_and_are_no_feedback(creat
         )
     assert report["interim_batch_count"] > 200
     job.assert_audit_passes()
+
+
+@pytest.mark.usefixtures("without_standbys")
+def test_capacity_of_a_stage_on_the_control_thread_includes_its_passes(create_job):
+    """Routing divides the batches by it. A batch takes 100 million operations, and no core makes 10**12 a second."""
+    settings = {"model.stages": 2, "model.width": 64, "cluster.replicas": 1, "training.microbatches_per_step": 64}
+    job = create_job(settings)
+    job.start_training()
+
+    def list_capacities(records):
+        reports = (report for record in records.values() for report in record.replicas)
+        return [report.capacity for report in reports if report.forward_count > 50]
+
+    capacities = list_capacities(job.wait_for_commit_records(lambda records: len(list_capacities(records)) == 2))
+    assert all(0 < capacity < 10_000 for capacity in capacities), capacities

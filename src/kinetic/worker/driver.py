@@ -300,9 +300,9 @@ class Driver(ServiceHost):
             function, on_result = (self._steps if is_step else self._passes).popleft()
             result = job_thread.call_job(function)
             meter.job_process_seconds += (seconds := time.thread_time() - started_seconds)
+            meter.pass_thread_seconds += 0.0 if is_step else seconds  # `on_result` reads it as `pass_clock`.
             on_result(result)
             if not is_step:
-                meter.pass_thread_seconds += seconds
                 has_run_pass = True
                 if seconds > _LONG_PASS_SECONDS:
                     break
