@@ -69,6 +69,17 @@ loss rose in proportion. A window of 2 steps takes that back. Pairs of 4M frames
 On quiet hosts it costs about 5% of the rate, and saves 10 to 15% of the frames. It applies only to the built-in model with at least 8 sole replicas: other
 models' batches vary more in time, and were not measured.
 
+## A bug that the trace of 6 x 4 showed
+
+Its workers were 40% busy, and in one stage a single replica ran 46% of the time in forward passes against 2 to 7% for the others. Since 79aa30b the clock of brief passes
+advanced only after the replica had read it, so capacities ranged from 100 to 480,000 batches a second. The simulator has its own clock, and could not show it.
+
+| Seconds without lag | Before | After |
+|---|---|---|
+| 6 x 4, 2.5M frames | 9.1, 8.4 | 5.3 |
+| 12 x 2, 1.5M frames | 7.5 | 5.4 |
+| 24 x 1, 2.5M frames; under moving lag | 10.5; 11.7, 11.5 | 10.2; 11.8, 11.3, and 16.6 on another host |
+
 ## What failed
 
 | Option | Result |
