@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from kinetic.protocol.messages import Subscribe, Sync
+from kinetic.protocol.messages import OpenHop, Subscribe, Sync
 from tests.simulation.host import NodeHost
 from tests.simulation.progress import run_until
 from tests.simulation.scenario import create_cluster
@@ -72,6 +72,16 @@ def test_slow_leader_keeps_its_term_while_a_large_stage_starts():
     assert machine.process.detector.is_slow and cluster.commit_records[0].term == 1
     cluster.scheduler.run_for(2)
     assert cluster.get_leader(0) is not machine
+
+
+def test_sender_keeps_its_ready_links_when_the_next_stage_changes():
+    cluster, dials = start_cluster(8), []
+    outbox = cluster.get_leader(0).process.node.replica._outbox
+    cluster.network.filters.append(lambda _, __, message: dials.append(message) if type(message) is OpenHop else None)
+    addresses = list(outbox._ring)
+    for rank in range(len(addresses)):
+        outbox.set_members(rank, addresses, [], skips_steps=False)
+    assert len(outbox._receivers) < len(addresses) and not dials
 
 
 def test_small_stage_prepares_no_links(prepared_addresses):

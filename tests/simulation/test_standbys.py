@@ -139,6 +139,19 @@ def test_sole_replica_that_leaves_hands_its_stage_to_a_standby(spare_count):
     assert len(set(counts)) == 8 and cluster.commit_records[1].leader.is_standby
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 0.013, 0.03, 0.07])
+@pytest.mark.parametrize("stage", [0, 1, 3])
+def test_no_step_waits_for_the_exit_of_a_sole_replica_that_leaves(stage, delay_seconds):
+    cluster = start_chain()
+    cluster.scheduler.run_for(delay_seconds)
+    counts, history = [], cluster.checkers.histories[stage]
+    for index in range(6):
+        cluster.scheduler.call_later(index / 2, lambda: counts.append(history.applied.bit_count()))
+    remove_machines(cluster, cluster.get_machines(stage))
+    run_for(cluster, 3)
+    assert len(set(counts)) == 6
+
+
 def test_stage_that_is_always_far_slower_than_the_others_gets_standbys():
     cluster = start_chain(4, 2, batches_per_step=8, has_standbys=False)
     expected = measure_goodput(cluster, 4)

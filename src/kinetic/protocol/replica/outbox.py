@@ -178,12 +178,16 @@ class Outbox:
         self._window_steps = self._plan.window_steps + min(_TRANSIT_STEPS_MAX, round(seconds * step_rate))
 
     def _open_links(self) -> None:
-        """Dial the first receivers of the ring, and one more for each that has failed or is not ready."""
+        """Keep links to the first receivers of the ring, and to one more for each that has failed or is not ready.
+
+        Between large stages the ready ones go first, since each change of either stage's members shifts the ring.
+        """
         for address in self._standby_addresses:
             if receiver := self._open_link(address):
                 receiver.used_at = self._context.host.now
         usable_count = 0
-        for address in self._ring:
+        ready = {key for key, item in self._receivers.items() if item.is_ready} if self._context.is_large else set()
+        for address in sorted(self._ring, key=lambda address: address not in ready):
             if receiver := self._open_link(address):
                 receiver.used_at = self._context.host.now
                 usable_count += address not in self._failed_at

@@ -139,6 +139,8 @@ class Replica:
             has_new_table or self.is_full or not self._is_listed
         ):  # A batch may have been on its way when the table changed.
             self._return_surplus(message.routing)
+        if self._is_listed and self._host.load.is_leaving and not message.routing.get_count(address):
+            self._return_unfinished_attempts()
         if (version := self._contributor.version) and version.message.needs_feedback:
             self._restart_lost_attempts(Kind.FEEDBACK)
         finishing, self._finishing = self._finishing, []
@@ -308,6 +310,12 @@ class Replica:
         share = routing.get_count(address) / routing.cycle_steps
         for attempt in self.inbox.list_queued():
             if 2 * share < attempt.share and routing.select_replica(attempt.batch)[0] != address:
+                self.inbox.return_attempt(attempt)
+
+    def _return_unfinished_attempts(self) -> None:
+        """An exiting process runs no pass and takes no sum, so the others would wait until its links have closed."""
+        for attempt in list(self._attempts):
+            if not (attempt.is_returned and attempt.batch in self._saved_updates):
                 self.inbox.return_attempt(attempt)
 
     def _is_share_final(self, version: Version | None) -> bool:
