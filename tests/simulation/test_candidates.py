@@ -64,6 +64,16 @@ def test_handovers_keep_the_same_candidates(prepared_addresses):
     assert len(set().union(*(addresses for key, addresses in prepared_addresses.items() if key[0] == 0))) == 3
 
 
+@pytest.mark.parametrize(("slowdown", "expected_count"), [(2.5, 0), (8.0, 1)])
+def test_backoff_after_overloaded_leaders_delays_no_handover_under_severe_lag(slowdown, expected_count):
+    cluster = start_cluster(8)
+    leader = get_leader(cluster)
+    leader._handover.overload_count = 4
+    set_slowdown([machine := cluster.get_leader(0)], slowdown)
+    cluster.scheduler.run_for(1)
+    assert machine.process.detector.is_slow and cluster.commit_records[0].term == leader.term + expected_count
+
+
 def test_slow_leader_keeps_its_term_while_a_large_stage_starts():
     cluster = start_cluster(8, seconds=0)
     machine = cluster.get_leader(0)

@@ -14,7 +14,7 @@ import math
 from collections.abc import Callable
 
 from kinetic.interfaces import Tensors
-from kinetic.protocol.context import Context, NullLink, ignore_event
+from kinetic.protocol.context import Alarm, Context, NullLink, ignore_event
 from kinetic.protocol.messages import Handover, Redirect, Transfer
 from kinetic.protocol.records import StageState
 from kinetic.protocol.stage.followers import Follower, Followers
@@ -26,11 +26,12 @@ _WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of wei
 # Each follower opens two links after a handover. Beyond a few, their TLS handshakes delay the successor's first step.
 _FREE_FOLLOWER_COUNT, _FOLLOWER_SECONDS = 8, 0.01
 _RETURN_COST_RATIO = 10  # a standby that only leads costs little, so it waits for this many times that delay
-_VERDICT_NOISE_RATIO = 8  # to `noise_seconds`, of the time within which replicas that slow down together report it
+_VERDICT_SECONDS = 0.064  # within which the first of the replicas that slow down together report it
 _JOIN_TIMEOUTS, _START_TIMEOUTS = 2, 8  # without a handover after each join, in that first part of a term
 _NOISY_TIMEOUTS = 2  # for which a leader that is only noisy keeps its term
 _STALL_SHARE_STEP = 0.02  # smaller differences between successors are noise
 _OVERLOAD_TIMEOUTS, _OVERLOAD_COUNT_MAX = 8, 7  # a leader that is slow this soon may be overloaded by its role
+_OVERLOAD_SLOWDOWN_MAX = 3.5  # a leader that is slower than this has lag of another cause
 _DETECTION_SECONDS = 0.03  # for which a leader has been slow when it learns of it
 
 
@@ -47,11 +48,16 @@ class HandoverCoordinator:
         self.overload_count = 0  # the previous leaders in a row that had to hand over soon after their start
         self._started_at = context.host.now
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
+        self._alarm, self._due_at = Alarm(context.host), math.inf  # the end of the wait for a candidate
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
 
     @property
     def is_overdue(self) -> bool:
         return self._context.host.now - self._offered_at > self._context.plan.failure_timeout_seconds
+
+    def has_wait_ended(self) -> bool:
+        """Return whether `update_successor` is due before the next tick. If not, wake the node once it is."""
+        return self._due_at < math.inf and self._alarm.wake_by(self._due_at)
 
     def update_successor(self, weights_bytes: int, copy_seconds: float) -> None:
         """Set `successor` once this leader has been slow for as long as a handover takes."""
@@ -63,6 +69,8 @@ class HandoverCoordinator:
         cost_seconds = setup_seconds + max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
         cost_seconds += self._estimate_further_wait(successor) if successor else 0.0
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
+        is_awaited = successor is not None and successor.is_candidate and not self.successor
+        self._due_at = self._slow_since + cost_seconds - _DETECTION_SECONDS if is_awaited else math.inf
         # Under `backprop` the successor may have to recompute the saved version.
         must_save = self._context.plan.rule == "backprop" or weights_bytes > _DIRECT_WEIGHTS_BYTES_MAX
         self.is_leaving = self.successor is not None and must_save
@@ -148,6 +156,9 @@ class HandoverCoordinator:
         best = self._select_successor() if own.is_slow or own.is_retired or own.is_noisy else None
         return best if best and _is_fit(best) and not (best.is_noisy and _is_fit(own)) else None
 
+    def _has_severe_lag(self) -> bool:
+        return self._context.host.detector.slowdown > _OVERLOAD_SLOWDOWN_MAX
+
     def _estimate_further_wait(self, successor: Follower) -> float:
         seconds = _FOLLOWER_SECONDS * max(0, len(self._standbys.list_followers()) - _FREE_FOLLOWER_COUNT)
         if not (own := self._find_own_follower()):
@@ -155,9 +166,8 @@ class HandoverCoordinator:
         if own.is_retired and own.report.member.is_standby and not own.is_slow:
             return seconds * _RETURN_COST_RATIO
         if successor.is_candidate:  # Only the verdict of one of the stage's own replicas may still be missing.
-            verdict_seconds = _VERDICT_NOISE_RATIO * own.report.noise_seconds
-            seconds = 0.0 if successor.report.member.is_standby else min(seconds, verdict_seconds)
-        if own.is_retired:
+            seconds = 0.0 if successor.report.member.is_standby else min(seconds, _VERDICT_SECONDS)
+        if own.is_retired or (successor.is_candidate and self._has_severe_lag()):
             return seconds
         timeout_count = (1 << max(0, self.overload_count - 1)) - 1
         timeout_count += _NOISY_TIMEOUTS * (own.is_noisy and not own.is_slow)

@@ -332,6 +332,8 @@ class Leader:
                 self._accept_contribution(stepper, *self._contributions.popleft())
             else:
                 break
+        if self._handover.has_wait_ended():
+            self._update_successor()
         if self._handover.successor and self._can_transfer(stepper):
             self._transfer_term(stepper)
             return
