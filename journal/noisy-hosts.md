@@ -83,5 +83,4 @@ The final code is the third draft with an excess of 0.2, since marking cost time
 ## Open
 
 - **Without lag, 6 x 20 is still about a quarter slower than 0.3.1,** also with every lag mechanism off. Processor time for a byte is only about 8% higher, so the rest is waiting. The cause is not found.
-- **A slow stage that moves every 2 s** costs two bursts of handshakes each time. Links that share one connection for each pair of processes would remove those.
-- A job's first 15 s have about 35 handovers, while workers join and build their standbys.
+- The bursts of handshakes, and the 35 handovers of a job's first 15 s, are the subject of [connection-pool.md](connection-pool.md).

@@ -72,7 +72,7 @@ nothing visible on workers. Times to the target did not improve: 22.1 s and 41.8
 
 - The first standby to lead keeps the term. In about half of the spells that is not the last stage's host, which is still finishing the previous spell.
 - Under lag the first stage's delay stays near its limit of 51 steps, against about 38 without. A lower limit is untried.
-- A leaving sole replica keeps the batch that it holds until it exits, which stalls its stage for up to 0.9 s in the simulator.
+- A leaving sole replica keeps the batch that it holds until it exits, which stalls its stage for up to 0.9 s in the simulator. It [now returns it](connection-pool.md#a-leaving-sole-replica).
 
 ## The rules of release 0.4.0
 
