@@ -258,6 +258,9 @@ class Model(Protocol):
 
     def create_stage(self, stage: int) -> StageModel: ...
 
+    def release_initial_weights(self, stage: int) -> None:
+        """Free the copy that `create_stage` has kept for `create_optimizer`, which may then take longer."""
+
     def create_optimizer(self, stage: int, state: Tensors | None) -> StageOptimizer:
         """Continue from a `dump_state` result, or start from the seeded initial weights."""
 

@@ -325,14 +325,17 @@ def test_only_a_hardware_fault_becomes_a_device_error(message, expected_type):
         chain.run_forward(0)
 
 
-def test_follower_releases_its_initial_weights_and_can_still_lead_from_them():
+@pytest.mark.parametrize("is_standby", [False, True])
+def test_follower_releases_its_initial_weights_and_can_still_lead_from_them(is_standby):
     def build_model():
         return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)])
 
     leader, model = Chain(build_model), create_model(build_model)
     expected, follower = leader.get_parameters(), model.create_stage(0)
     initial_weights = weakref.ref(model._definitions[0].initial_weights)
-    for step in range(2):
+    if is_standby:
+        model.release_initial_weights(0)
+    for step in range(0 if is_standby else 2):
         weights = follower.load_weights(leader.train_steps([step]).leaders[0].dump_weights())
         follower.forward(weights, range(1), b"", accumulate=False, is_backlogged=False)
     assert initial_weights() is None

@@ -370,6 +370,8 @@ class Worker:
         job = self._job
         builder = StageBuilder(job, stage, self._store, driver.network, driver.error.get_loop())
         model, stage_model = builder.build_stage(self._dataset)
+        if member.slot == STANDBY_SLOT:  # It leads only a stage that has already run.
+            model.release_initial_weights(stage)
         if stage == 0 and not self._has_verified_data:
             verify_worker_data(job, self._dataset)
             self._has_verified_data = True

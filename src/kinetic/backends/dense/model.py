@@ -65,6 +65,9 @@ class DenseModel:
             self._create_layout(stage), self._create_head_layout(stage), dataset, self._training.wire_dtype
         )
 
+    def release_initial_weights(self, stage: int) -> None:
+        """It keeps none."""
+
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
         layout, head_layout = self._create_layout(stage), self._create_head_layout(stage)
         rate_max = compute_readout_rate_max(self._training, self._model.width)

@@ -115,6 +115,9 @@ class PytorchModel:
             thread_count=self._thread_count,
         )
 
+    def release_initial_weights(self, stage: int) -> None:
+        self._definitions[stage].release_initial_weights()
+
     @convert_memory_errors()
     def create_optimizer(self, stage: int, state: Tensors | None) -> PytorchOptimizer:
         definition, chain = self._definitions.get(stage), self._builder.chain
