@@ -155,24 +155,31 @@ def test_restored_store_gets_the_settings_of_a_later_resume(create_cluster_job, 
     assert job.run.plan.max_staleness_steps == 100
 
 
+def resume_two_followers(workers, record):
+    """Return their machines' names. Of four stopped `workers`, they and the other two then each have one copy."""
+    leader_id, holder_ids = record.leader.worker_id, record.commit.locations
+    follower_ids = sorted(workers.keys() - {leader_id}, key=holder_ids.__contains__)
+    resumed = [workers[name] for name in (follower_ids[1:] if leader_id in holder_ids else follower_ids[:2])]
+    for worker in resumed:
+        os.kill(worker.pid, signal.SIGCONT)
+    return sorted(worker.member.host for worker in resumed)
+
+
 def test_paused_leader_waits_for_the_machines_that_have_later_steps(create_cluster_job, etcd, tmp_path):
     """Bug 293. If the snapshot took long enough for a gap, the other two machines could not verify the store."""
     job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4, "cluster.failure_timeout_seconds": 3})
     machines = start_machines(job, "abcd")
-    record, workers = wait_for_roster(job, machines)[0], job.run.read_workers()
-    paused_workers = [workers[record.leader.worker_id], workers[min(workers.keys() - record.commit.locations)]]
-    late_names = machines.keys() - {worker.member.host for worker in paused_workers}
-    with stop_processes([worker.pid for worker in paused_workers]):
-        with stop_processes([worker.pid for worker in workers.values() if worker not in paused_workers]):
-            snapshot, snapshot_record = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0]
+    wait_for_roster(job, machines)
+    workers = job.run.read_workers()
+    with stop_processes([worker.pid for worker in workers.values()]):
+        snapshot, snapshot_record = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0]
+        late_names = resume_two_followers(workers, snapshot_record)
         saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > snapshot_record.term)
         kill_machines(machines, late_names)
         etcd.replace_data(snapshot)
 
     report = wait_for_risks(job)
-    assert report.risks == tuple(
-        f"failure domain {name} has a disk that has not reported" for name in sorted(late_names)
-    )
+    assert report.risks == tuple(f"failure domain {name} has a disk that has not reported" for name in late_names)
     result = run_command("recover", job.job_file)
     assert result.returncode == 1 and "--accept-loss" in result.stdout
     assert "kinetic recover" in api.get_status(job.job_file).reason
@@ -206,11 +213,9 @@ def test_cold_start_does_not_trust_old_records_in_a_running_etcd(create_cluster_
     wait_for_roster(job, machines)
     workers, store, key = job.run.read_workers(), job.run.store, get_commit_record_key(0)
     with stop_processes([worker.pid for worker in workers.values()]):
-        old_value, old_record = store.get_records([key])[key].value, job.run.read_commit_records()[0]
-        early_ids = old_record.leader.worker_id, min(workers.keys() - old_record.commit.locations)
-        for worker_id in workers.keys() - early_ids:  # before they have a gap
-            os.kill(workers[worker_id].pid, signal.SIGCONT)
-        kill_machines(machines, early_names := [workers[worker_id].member.host for worker_id in early_ids])
+        old_value = store.get_records([key])[key].value
+        old_record = msgspec.msgpack.decode(old_value, type=CommitRecord)
+        kill_machines(machines, early_names := machines.keys() - resume_two_followers(workers, old_record))
     saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > old_record.term)
     kill_machines(machines, late_names := sorted(machines))
     wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
@@ -265,14 +270,10 @@ def test_paused_leader_does_not_trust_old_records_in_a_running_etcd(create_clust
     with stop_processes([worker.pid for worker in workers.values()]):
         old_value = store.get_records([key])[key].value
         old_record = msgspec.msgpack.decode(old_value, type=CommitRecord)
-        leader_id, holder_ids = old_record.leader.worker_id, old_record.commit.locations
-        others = sorted(workers.keys() - {leader_id}, key=holder_ids.__contains__)
-        late_ids = others[1:] if leader_id in holder_ids else others[:2]  # Each side has a copy.
-        for worker_id in late_ids:
-            os.kill(workers[worker_id].pid, signal.SIGCONT)
+        late_names = resume_two_followers(workers, old_record)
         time.sleep((GAP_TIMEOUTS + 1) * job.run.plan.failure_timeout_seconds)  # the fault's shortest duration
         job.wait_for_commit_records(lambda records: records[0].commit.state.step > old_record.commit.state.step + 20)
-        kill_machines(machines, late_names := sorted(workers[worker_id].member.host for worker_id in late_ids))
+        kill_machines(machines, late_names)
         lost_commit = job.run.read_commit_records()[0].commit
         wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
 

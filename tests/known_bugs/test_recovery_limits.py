@@ -61,3 +61,16 @@ def test_recovery_after_an_outage_of_the_store_repeats_each_unsaved_batch_once()
         finish_job(cluster)
         count_max = plan.batch_count + unsaved_count + plan.window_steps * plan.batches_per_step
         check_promise(checkers.forward_counts[0] <= count_max, f"{checkers.forward_counts[0]} passes; max {count_max}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 721: a hung pass lengthens the wait for a batch")
+def test_last_partial_step_closes_soon_after_a_hung_pass():
+    settings = {"stage_count": 2, "replica_count": 1, "durable_copies": 1, "batch_microbatches": 1}
+    cluster = create_cluster(batches_per_step=3, microbatch_count=26, pass_seconds=0.3, **settings)
+    while cluster.checkers.forward_counts[1] < 24:
+        cluster.scheduler.run_for(0.01)
+    (passes := cluster.machines[1].process.passes).start_hang()
+    cluster.scheduler.run_for(80)
+    passes.end_hang()
+    cluster.scheduler.run_for(10)
+    check_promise(cluster.is_finished(), "the job has not finished 10 s after the pass")
