@@ -144,8 +144,8 @@ been paused since a snapshot with memory. Both were left because the state equal
 D in place of Q at a cold start was a hole of its own. With 3 machines and D = 3, two are replaced while they are down, and the third alone has the new roster. After a memory snapshot of etcd,
 the two former ones were enough to continue, with no disk rolled back.
 
-The cost: after a power failure, one dead machine needs `--accept-loss` unless Q is 3, and two always do. The same holds for a stopped job that is resumed with a replaced machine. Bug 504 is no
-longer one: its restarted leader may be a snapshot, and its running follower may have missed the last commit.
+The cost: after a power failure, one dead machine needs `--accept-loss` unless Q is 3, and two always do. The same holds for a stopped job that is resumed with a replaced machine. Bug 504 is now
+intended, and wider: its restarted leader may be a snapshot, and its running follower may have missed the last commit.
 
 | Option | Why not |
 |---|---|
@@ -160,10 +160,22 @@ longer one: its restarted leader may be a snapshot, and its running follower may
 | A random branch id in each version | It would let late disks report the remaining cases too (bug 720). It changes the saved state, and was not tried. |
 
 `tests/simulation/rollbacks.py` draws the shape, the snapshots, and which machines are stopped, paused, cut off, late or running. Its first failures, 2 of 40 seeds, were terms that had saved
-nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it.
+nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it. Seeds 1,000 to 1,299 then passed at 5b273141.
+
+| Simulator, 48 x 20, F = 1.5 s, one run each | Seconds until every stage leads and every worker has verified the store | Read from the store |
+|---|---|---|
+| An outage of 8 s | 2.0, with no election, and one leader inspecting the disks | 108 MB |
+| A power failure with etcd; none or one machine dead | 5.0 | 63 and 64 MB |
+| A power failure that etcd outlasts; none or one dead | 7.5 and 7.6 | 415 and 421 MB |
+
+The simulated store has no processor limit, and its workers start within a second. The next section has real machines.
 
 ## The search for a trusted process in a large job
 
 After a power failure of 120 machines and etcd, the first worker marked the store 23 s after it had started (one run). The logs show no cause. By reading, each worker made two searches at once,
 and a search of an untrusted store opens 8 connections to each member and reads `/metrics` twice on each. All of them shared etcd's processor, so none ended early. In a job of over 32 workers, each now
 searches at a random time within 0.1 s for each further worker, and until then makes one conditional read in each F.
+
+That was not enough, and its own gain is unmeasured. With it, 480 machines and a 3-member etcd of 2 cores each saved again 65 s after their relaunch, against a target of 30 s (one run, nothing lost).
+The recovery began after 46 s and took 13 s, and the members used 74 to 97% of their cores. Most workers' first dials came after about 40 s, so the time now seems to go into their start, before
+the search. Every new connection reads `/metrics`, which is the likely cost. Not examined.

@@ -135,7 +135,7 @@ a few more seeds than its row counts.
 | Seed, at 3946973 | Cause | Result |
 |---|---|---|
 | 2900653 | A successor's claim timed out but landed, and it then waited for itself for ever | Fixed |
-| 3100028 | After a pass had hung for 80 s, a sole replica did not close the job's last, partial step within 20 s. Probably it waits for one batch at its measured speed | Open |
+| 3100028 | After a pass had hung for 80 s, a sole replica did not close the job's last, partial step within 20 s. It waits for one batch at its measured speed, and finishes after 36 s | Bug 721 |
 | 3100479 | With `durable_copies = 1` and two stores at once, the only holder ran a cold start's recovery on the old one. Its epoch is then above the new store's, which the product reports with the remedy `kinetic recover --force`. The simulated operator does not apply it | Open |
 
 A seed takes about 0.8 processor seconds. The profile is flat: no function has over 4% of the time. The same 12 seeds took 10.3 s on CPython 3.11 without
