@@ -127,3 +127,25 @@ Every test line that was removed or changed since d888251 was compared with its 
 
 The audit's ranges of tags are now merged by stage and term. A merged range contains each earlier one, so it hides no invalid tag.
 The test of 517cea0 changed no existing line, and fails without that commit's fix for one of its three seeds.
+
+## Release 0.4.0
+
+A model that wrote none of the changes compared every removed or changed test line since 545ff944 with its replacement. The audit's source did not change.
+A comparison of syntax trees shows that d888251 changed only names and imports in its 144 files of the tests and the audit. 7316445 raised a bound.
+
+| Change | Verdict |
+|---|---|
+| The loss under lasting lag takes its leads from the simulator, and its reference has a lead of 7 to 8 steps, not 3 | The old reference was wrong: real workers have 5 to 8 at four stages. The new test fails on the previous source, at 1.10 times against a bound of 1.05. Against the old reference the fix gives 1.07, by its author's measurement. |
+| The observer accepts a pin from before a recovery with one copy | The old check contradicted the design. Nothing then required the pin's repair, which `test_recovered_pins.py` now does. |
+| Either zone may get the first stage; the late lead is 3, not 24; links have connections; another request provokes the refusal of other credentials | As strict, or stricter |
+| Two tests of a restored store choose their machines from the record at the pause | They were wrong to assume that the leader holds a copy. The assertions are the same. |
+
+| Knowingly weaker, with the fix of bug 501 | Reason |
+|---|---|
+| A power failure that destroys two of three copies waits for the operator. A cold start needs four of four disks, not three. | The last copy may be a snapshot. Every saved step is still required. |
+| The `xfail` test of bug 504 now requires the wait | The wait became the rule, and applies more widely. It was not removed. |
+| Two tests of an early replacement keep a worker running, or accept the loss | A start with a missing disk no longer continues in so small a job. |
+| The test of bug 293 has F = 3 s, not 1 s. That of paused followers has three machines, not two. The survivors of the cold start's test resume earlier. | **The timing and workload changed**, because a pause of 4 F now needs a quorum of disks. The assertions are the same. |
+| The random rollbacks never cut off a majority, and last at least 5 s | The others are bug 720. Only its short pause has an `xfail` test. |
+
+Of the twelve weaker checks after standbys, one left a promise unchecked under the defaults: damaged copies with standbys. It passed in [the independent check](promise-check.md#release-040).

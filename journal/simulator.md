@@ -113,7 +113,12 @@ Four checks contradicted the documented design, and were changed:
 | A second term without a failure (804936) | Allowed if any replica of the stage is contended | Allowed only if the slow replica is the first leader, and is contended or has peers to be compared with |
 | The time to detect a stage that is slow from its start (580 to 582) | From the start of the processes | The same time, from the stage's first pass |
 | Standbys without a slow replica (2000638) | Never | Only at the first of two stages, if the clock rates can turn its ratio of 2 into 2.5 |
-| Repeated passes after a stall (698; 2001319) | Two steps of batches | Also the other batches of one refused feedback sum for each cancelled batch. Both of its attempts had computed its feedback, and the refusal restarted six batches. |
+| The simulated operator accepts `--accept-loss` (ecadeb52, b02fbd5, e1c76e27) | Only after the loss of a quorum | Also if restarted disks, which may be snapshots, complete that quorum |
+
+A fifth change allowed the other batches of a refused feedback sum to run again (698; 2001319). It hid that bug, and was removed.
+
+A model that wrote none of the four reviewed them by reading. All follow the documents, and none touches a check of saved data: after an accepted risk, every saved step is still required.
+The last one repeats the product's rule, so the simulator cannot find that this rule waits too often. Only the scripted cases in `test_rollbacks.py` say when no operator may be needed.
 
 ### Seeds after the check of a cold start
 
