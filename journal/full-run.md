@@ -19,7 +19,7 @@ everywhere, and the simulator has no cost of a message in the kernel.
 5. **The third rehearsal, on 120 machines.** Do the scripts of the full run work, with power losses and a cut-off? Does a window of 8 steps help a longer chain? What is the
    rate of PyTorch's pipeline at 48 x 2, which bounds that at 48 x 20?
 6. **48 x 20 on 960 machines.** No smaller shape has both the depth and the width. What rate remains under lag, where does the time go, and what loss does it reach?
-   Do 960 workers start, and restart after a power loss, without overloading etcd?
+   Do 960 workers start, and restart after a power loss, without overloading etcd? The pool refused more than 500 machines, so this is 48 x 10 on 480.
 
 ## Answers
 
