@@ -121,7 +121,7 @@ def test_no_interim_gradient_awaits_a_true_one_after_a_kill_behind_a_stopped_sta
 REFUSED_UPDATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 701: refusals cause replays")
 
 
-@pytest.mark.parametrize("seed", [pytest.param(0, marks=REFUSED_UPDATE), 1, 2, 3])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, pytest.param(15, marks=REFUSED_UPDATE)])
 def test_replays_that_overtake_the_ledger_view_restart_few_further_batches(seed):
     """A refused sum of late gradients would restart its other batches, whose replays would cause more refusals."""
     shape = {"stage_count": 5, "replica_count": 5, "batches_per_step": 10, "reduction": "tree", "pass_seconds": 0.01}
