@@ -21,3 +21,5 @@ The chosen one keeps the bound and the usual proportions.
 So it is a function of the tagged versions, and a replay under `backprop` repeats it. The store would have needed no new fields, but its polls depend on timing.
 
 `clip_norm` keeps its meaning, because changing it would lower the rate of a resumed job with SGD. The built-in model has no recipe to match, and its compiled messages lack the field.
+
+**Wrong guess:** that the shares of the first steps do not matter. They [decide the loss of a short job](plain-recipes.md#the-cause-of-the-gap).
