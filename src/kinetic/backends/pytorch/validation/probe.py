@@ -28,6 +28,7 @@ from kinetic.backends.pytorch.torch_internals import is_compiler_imported
 from kinetic.backends.pytorch.validation.fingerprint import compute_fingerprint, measure_distance
 from kinetic.errors import ConfigError
 from kinetic.learning.layout import Array
+from kinetic.resources import release_free_memory
 
 STATE_REMEDY = (
     "Each replica has its own copy of that state, and a restart resets it. Keep it in a persistent buffer "
@@ -35,6 +36,7 @@ STATE_REMEDY = (
     "return the values that later ones need. Pipeline(verify_passes=False) disables this check"
 )
 IDLE_RATIO = 99  # the periodic probes take at most 1% of the processor time of a worker's passes
+_TRIMMED_BYTES_MIN = 16 << 20  # of a stage's parameters, from which the probe's freed copies of them leave the heap
 _POOL_SIZE = 262_147  # a prime, so that the rows of a larger matrix differ
 _GRADIENT_SAMPLE_SIZE = 4096  # values of each tensor
 
@@ -222,4 +224,6 @@ class PeriodicProbe:
                     "stage or the loss depends on state that is not saved, such as a counter, a clock or a file. "
                     f"{STATE_REMEDY}"
                 )
+        if sum(item.nbytes for item in self._module.parameters()) >= _TRIMMED_BYTES_MIN:
+            release_free_memory()
         self._due_at = time.thread_time() + IDLE_RATIO * (time.thread_time() - started_at)
