@@ -498,3 +498,27 @@ Beside the observer's checks, it compared each commit's copies with the workers'
 | The loss of one of two zones | **Stalled for good** if the other had fewer than Q roster domains (bug 700, [zones.md](zones.md)) |
 
 The first fix of bug 700 passed its reproduction, but stalled four other jobs at their start with an empty roster. With 9d95243, those four start and survive the loss of a zone.
+
+## Release 0.4.0
+
+A model that wrote none of the changes ran `kinetic worker` processes and one etcd, each in its own network namespace, on 3 cores of a busy machine.
+Its checker uses Kinetic's client as the transport only, and shares no code with the audit or the observer. It found each of 9 errors that were planted in a record.
+
+| Promise | Check |
+|---|---|
+| P1 | Each commit that a client saw, ten times a second, is an ancestor of the last one, with the replayed ledgers. Its listed disks hold the file, and no counter falls. |
+| P2 | Each batch is fed back once at each boundary. A tag names a saved step or, at a later stage, a rolled-back one within `max_unsaved_steps`. |
+| P3 | The staleness of each step, recomputed from the tags, is within K. In a cut-off, `status` names the limit and the stage at fault. |
+| P4 | Buffers are within their limit, and after each fault every batch that any stage had saved becomes complete. |
+| P5 | Each pin and export has exactly the ids below its cut, and the tensors of the file on the disk. The last export restores with one replica, and trains exactly the next 200 microbatches. |
+
+The faults were kills, pauses, five kinds of packet loss, empty, old and damaged disks, a restored or deleted etcd, SIGTERM, joins, and a leader that runs a fifth of the time.
+The checker recomputes no gradient, and did not use a PyTorch model or a snapshot of etcd with its memory.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Bug 501 on real workers | At 545ff944, etcd and one holder returned to snapshots and two holders were 30 s late. Saved commits were lost. Two earlier attempts missed it, since a restored directory's times gave it away. | At 4c77315e the job waited in 3 of 3 runs, one with two holders rolled back, and lost nothing. |
+| **The first fix of 501 stopped a job that had no rollback** | etcd paused for 9 s while one of 4 machines died, or three of 9. Both jobs waited for `--accept-loss`. Without that fix they continued after 7 and 3 s. | Corrected before it was merged: a running majority confirms the store. Both continue at 4c77315e. |
+| A cost of that fix | All 4 workers paused for 8 s, and one died. The job waited until that machine returned. | Documented |
+| Known issue 502 occurred by chance | Replacements were still starting when etcd was deleted, and created a new run. | That run has no verdict. In a deliberate repeat, the documented remedy lost nothing. |
+| Bug 702 | A second zone joined a job with one replica a stage, and the first was then destroyed. | Passed with standbys, without them, and under `backprop`. Copies reached the zone 31 to 33 s after its machines were started. |
