@@ -69,10 +69,27 @@ The first row's held-out losses were 3.295 to 3.305 with either. The others are 
 --round-trip-ms 1 --queue-ms 1000 --seconds 10 --set cluster.commit_seconds=3600`. They cover only 5 to 20 steps, and compare no held-out loss.
 So the default stays: it ties where links are free, and is 1.6 to 2.2 times faster at its smallest sizes where they are the limit.
 
-- A stage with a predictor also receives feedback sums. With an untrusted head, a 2 x 4 job's first leader sent 1.6 copies and received 3.2 (one run), so the target of 3 holds only without them.
+- A stage with a predictor also receives feedback sums. With an untrusted head, a 2 x 4 job's first leader sent 1.6 copies and received 3.2 (one run), which exceeds the target of 3; see [feedback rounds](#feedback-rounds).
 - A step of the second row takes five times one transfer of W, since each of its four hops waits for whole chunks. Chunks of 64 KiB did not help: 0.73 s, and 1.43 s in a run with an election.
 - With a queue of 100 ms, which is 52 packets, a step took 1.3 s with either chunk size, and 1.7 s with the tree (one run each). Packet loss at the reducers is the suspect.
 - On 3 x 20 one-core machines the built-in model reached 8% of `benchmarks.bare_passes` at width 256 and 17% at width 1,024, against targets of 60% and 85% (one run each). Saturated leaders handed over 26 and 20 times.
+
+### Feedback rounds
+
+While a stage needs feedback, the relay starts a round for the first sum that arrives, so a step can have several. The alternative waits for the whole group, for up to one step.
+Each cell is the seconds of a step, and the copies that the first stage's leader sends and receives in all. No run has commits.
+
+| Job | A round at once | Waiting for the group |
+|---|---|---|
+| Simulated, trusted head, 2 x 4 and 3 x 9, W of 4.4 and 44 MB | 2.5 to 2.6 copies | Not run |
+| Simulated, no trust, those shapes, 44 MB | 0.192; 2.9 to 3.0 | The same |
+| Simulated, no trust, 4.4 MB, 2 x 4 with a lead of 4 | 0.109; 3.5 | 0.109; 2.9 |
+| Likewise, 3 x 9 with a lead of 8 | 0.119; 3.9 | 0.122; 2.9 |
+| Likewise, with a lead of 2 | 0.135; 7.1 | 0.143; 3.0 |
+| Real, 2 x 4, 6 MB, about 50 steps on three cores, three alternating runs, by the sockets' counters | 0.244, 0.233, 0.294; 2.84, 2.77, 2.87 | 0.234, 0.234, 0.238; 2.69, 2.85, 2.83 |
+
+The wait was not adopted. It saves bytes only where a round is short against a step, it lengthens those steps by up to 6%, and it was not tried under lag. The real runs did not record the
+head's trust, so they do not refute the 4.8 copies above.
 
 ## Commits in a chain
 
@@ -134,7 +151,18 @@ A `torch.optim` optimizer's own step is not divided.
 | **The pass thread reads the next step's examples while it waits for the weights** | Chosen. The read counts as part of its forward pass, so the lag detector sees the same times. |
 
 In the simulator, reads of four passes' length make a job with a slow optimizer over 30% longer, and under 5% with early reads (`test_early_reads.py`). 400 random seeds passed with them.
-**Real workers have not shown the gain.** With reads of 32 ms, a 3 x 1 job took 0.166, 0.138 and 0.144 s a step, against 0.148, 0.141 and 0.140 s without, on a machine with a load of 150 on 32 cores.
+A first trial on real workers showed no gain: with reads of 32 ms, a 3 x 1 job took 0.166, 0.138 and 0.144 s a step, against 0.148, 0.141 and 0.140 s without, at a load of 150 on 32 cores.
+
+Seconds a step of a 2 x 1 job on three cores of a busy Intel Xeon, in alternating runs that all passed the audit. The model is that of `large_stage`, and reads are busy loops.
+
+| Width; a step's reads and microbatches; optimizer | With early reads | Without | Held-out loss: with; without |
+|---|---|---|---|
+| 32; 80 ms, 1; AdamW that also sleeps 150 ms | **0.179, 0.182, 0.176** | 0.260, 0.260, 0.257 | 1.371; 1.371 |
+| 384; 40 ms, 1; built-in | 0.151, 0.152, 0.154 | 0.151, 0.154, 0.157 | 0.363; 0.429 |
+| 384; 40 ms, 4; built-in | 0.260, 0.278, 0.291 | **0.251, 0.260, 0.269** | 0.222 to 0.230; 0.228 to 0.232 |
+
+The first row imitates a GPU stage, whose host optimizer outlasts its passes, and there the whole read is hidden. On a CPU, backward passes probably fill that wait already. The last row's cost of 4 to 8%
+and the second row's difference in loss were not explained. Early reads stay on, for the 31% of the first row.
 
 ## Whitening
 
@@ -179,6 +207,27 @@ Freeing a sum once it is taken was first judged useless, because a pass needs it
 
 These include the buffer's versions, which were up to 2.1 copies and may explain a part of the earlier peaks. Those of 20 to 22 did not recur here. With 9 replicas of 5 million parameters,
 a leader had 18 to 23 copies before this change.
+
+### Freed memory that stayed resident
+
+`mallinfo2` showed 3 to 5 copies of free heap in every worker. A worker builds the whole model, and again for the rebuild probe. Tensors below the `mmap` threshold of 16 MiB
+come from the heap, of which glibc returns only the end. So this waste grows with the whole model, not with the stage.
+
+Ranges of the workers' medians (highest peak), in three runs each on three cores of a busy Intel Xeon. The held-out set was cut to 512 frames. The medians include the wait for the final export and evaluation,
+so they do not compare with those above: one run before these changes, with the full set, had 13.3 to 16.9 and 6.1 to 6.3.
+
+| `malloc_trim` | Leader with a head | Last leader | Follower | Seconds a step |
+|---|---|---|---|---|
+| Never | 17.5 to 18.2 (21.3) | 13.4 to 14.0 (15.3) | 7.5 to 9.0 (11.5) | 1.68, 1.63, 4.62 |
+| After a build | 14.7 to 17.0 (20.0) | 11.5 to 12.3 (13.7) | 5.3 to 7.5 (9.5) | 1.77, 3.26, 2.00 |
+| Also after each periodic probe | 14.7 to 15.5 (18.4) | 10.5 to 11.2 (12.4) | 4.8 to 6.2 (8.7) | 2.09, 2.12, 1.67 |
+
+Only the first two rows alternated, and the load varied too much to show or exclude a cost in time. Held-out losses were 3.324 to 3.330 in all rows. The targets of 9 and 4 are still missed.
+
+- The remainder was blamed on idle standbys, although `large_job` has none. They did keep their initial weights, and now release them. With standbys, followers had 7.0 to 8.1 copies before that and
+  5.6 to 6.9 after it, apart from one entry of 11.4 in a run in which further replicas served the middle stage (one run each).
+- The real cause was the periodic probe, whose copies of the parameters and gradients refill the heap in the first steps.
+- A trim before the garbage collection seemed to gain less (one run), so it follows the collection.
 
 ## A wide model diverged
 

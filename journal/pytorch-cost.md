@@ -42,6 +42,21 @@ Each stage samples the step before its sender's. If all sampled the same batch, 
 and the batches behind it would wait. That was reasoned, not measured. A frozen prefix of the chain now builds no graph; no
 task here has one, so its gain is by count only.
 
+## The Conformer's floor
+
+A later target was 1.6. With three blocks in three stages on an Intel Xeon, the workers took 234 ms a step and one plain process 121 ms, a ratio of 1.93 (one run each, of 700 and 500 steps).
+The last stage has no head, so that is lower than with 12 stages. The middle worker, from its threads' clocks over 10 s and from py-spy:
+
+| Part | Share of the worker's time |
+|---|---|
+| Pass thread | 80% |
+| Control thread | 9% |
+| Optimizer thread | 7% |
+| Disk threads | 4% |
+
+In the pass thread, the forward pass, the two backward passes and the head took 16, 34 and 5 of 64 parts. One forward and one backward pass are 33 parts, so the rule's own passes are 1.67 times a plain
+step's before any overhead. `roofline` gave 63 ms for all passes, 38 ms while shedding, and 34 ms for bare backpropagation. No overhead was removed: 1.6 needs fewer synthetic passes, which changes what a stage learns.
+
 ## Not tried
 
 - A synthetic pass in every second step of a trusted head. It would save 18% by the profile, and halve the steps at the full rate.
