@@ -102,7 +102,17 @@ The figures here are final held-out losses x 1,000 of the regression in `tests/k
 | ... from step 0, with K = 100; 500 | 1.70; 1.81 |
 
 With the simulator's leads before a last stage that is 8 times slower, six seeds ended at 1.458 without lag, 1.461 by default and 1.676 with K = 1,000.
-That job leads by 7 or 8 without lag; at a lead of 3 the same seeds end at 1.363.
+That job leads by 7 or 8 without lag. At a lead of 3 the same seeds end at 1.363, so the default is 1.07 times that. The test of bug 45 used
+to take 3 as the lead without lag, and would still fail with it.
+
+Tasks of the suite, in one process, with a lead that rises from step 0 and drains to 6, over the same seed's loss at a lead of 5. The mean of three seeds, and the worst:
+
+| Limits | Built-in regression | SGD | AdamW | RAdam | Muon |
+|---|---|---|---|---|---|
+| Default | 1.04, 1.10 | 0.97, 1.00 | 1.01, 1.06 | 1.04, 1.08 | 1.01, 1.02 |
+| K = 1,000 | 1.37, 1.40 | 1.07, 1.09 | 1.10, 1.17 | 1.07, 1.16 | 1.01, 1.02 |
+
+On workers, one seed of AdamW before a stage that was 4 times slower had a median lead of 6 under either limit, and ended 6 and 7% above its run without lag.
 
 | Option | Verdict |
 |---|---|

@@ -110,3 +110,43 @@ The SGD jobs with replicas took 1.7 to 4.6 times as long under moving lag, with 
 injector resumes for 2.5 ms must first wait for a core, which is the likely cause: `status` measured 7 to 11 times instead of 4. Standbys have no idle core there, and each move costs a handover.
 The two were not separated. Likewise `late_last` slowed one of 48 workers on 4 cores 47 times instead of 20, so the run in `docs/learning.md` adjusted that stage's duty cycle to hold the
 lead at its limit. It had `commit_seconds = 5`, `failure_timeout_seconds = 30` and no standbys, and its reference had the same learning rate of 0.002.
+
+## Three seeds on workers
+
+The mean of three seeds over backpropagation's, and in brackets the worst. Eight of the tasks preceded later changes of the rule. One seed of the final rule
+(`docs/learning.md`) is within 0.02 of these means, except on the two CTC tasks, whose seeds vary most, and with 3 replicas (0.89).
+
+| Task | No lag | Moving lag |
+|---|---|---|
+| Regression, AdamW | 0.46 (0.47) | 0.47 (0.49) |
+| Regression, SGD, 2 replicas | 0.54 (0.56) | 0.54 (0.58) |
+| Classifier, Muon | 1.01 (1.03) | 1.01 (1.03) |
+| Convolutional CTC | 0.57 (0.64) | 0.51 (0.60) |
+| Transformer | 0.96 (0.97) | 0.97 (0.97) |
+| Fine-tuning that transformer | 0.99 (0.99) | 0.99 (0.99) |
+| Built-in classifier, 8 stages | 0.86 (0.87) | 0.88 (0.89) |
+| Conformer with CTC | 0.88 (0.96) | 0.80 (0.83) |
+| Classifier, SGD, 3 replicas | 0.92 (0.93) | 0.91 (0.94) |
+| Fine-tuning Whisper | 0.80 (0.90) | 0.76 (0.80) |
+
+Two jobs of 15,000 steps at up to 10 steps a second, each with three outages of 90 s, ended at 0.87 (SGD) and 1.04 (Muon). An audited repeat of the 48-stage run was
+stopped after 1,165 of its 15,000 steps, since three shared cores would have needed 90 minutes.
+
+## Long jobs (bug 770)
+
+The AdamW regression was made 30 times as long to test three outages of 90 s at about 30 steps a second, and ended at 1.86 times backpropagation's loss. **Wrong guess:** the outages did that.
+In one process it ends at 1.155 without any, at 1.182 with the one at half of the job and at 1.159 with the one at 93%, against 1.142 on workers with all three. Losses are x 1,000, for one seed at a lead of 2.
+
+| Training | 20,000 steps | 60,000 steps |
+|---|---|---|
+| Backpropagation | 0.745 | 0.615 |
+| ... with whitening | 0.508 | |
+| ... with a weight decay of 0.01 instead of 0.1 | 0.608 | 0.567 |
+| The default rule | 0.794 | 1.155 |
+| ... with a weight decay of 0.01 | 0.522 | 0.779 |
+| ... without whitening | 1.008 | |
+| ... that never follows its heads | 0.534 | |
+
+So neither the whitening nor the delay is the cause. The loss *rises* with the job's length when a stage follows its head, whose trust stayed at 1, and weight decay adds to that.
+A job of 2,000 steps with a weight decay of 3 does not show it. The mechanism is unknown. Untested: that the bias leaves a small share of the head's gradient uncorrected, towards
+whose optimum a long job drifts. No other task was run at this length on the final rule.
