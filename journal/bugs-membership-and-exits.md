@@ -589,3 +589,9 @@ private generator passed that test, but a hook that sets its own seed then drew 
 - **Found by** the cluster tests at 6 pytest workers on 5 cores: two slow processes had each handed its stage to the other's standby.
 - **Cause.** Only leaders poll the control record, and a worker looked only at the node of its own stage. A failure went unnoticed in the same way.
 - **Fix.** A worker takes a stop or a failure from any of its nodes.
+
+## 711: a leaving machine with an empty disk said "keep this data directory"
+
+- **Found by** one failure of `test_departure_signals.py` in a full run on a loaded machine.
+- **Cause.** A round found no staying copy. The new leader then loaded the version and saved it again, and the leaving disk deleted its file, so no round corrected that result.
+- **Fix.** The warning names only stages of which the disk still has a file.

@@ -134,3 +134,15 @@ def test_replacements_join_without_the_operator(stage_count, replica_count, leav
     start_replacements(cluster, machines)
     finish_job(cluster)
     await_copies(cluster)
+
+
+def test_disk_whose_last_copy_is_superseded_and_deleted_is_no_longer_needed():
+    """Bug 711. No further round runs for a stage without files, so the previous round's result must not count."""
+    cluster = start_training(create_cluster(stage_count=1, replica_count=1, durable_copies=1, microbatch_count=8))
+    finish_job(cluster)
+    (machine,), exits = cluster.machines, []
+    evacuation = Departure(cluster, machine, partial(exits.append, machine))._evacuation
+    run_until(cluster, lambda: exits)
+    assert evacuation.list_endangered_stages() == [0]
+    machine.disk.files.clear()
+    assert evacuation.list_endangered_stages() == []

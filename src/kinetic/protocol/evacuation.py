@@ -70,7 +70,9 @@ class Evacuation:
 
     def list_endangered_stages(self) -> list[int]:
         """Return the stages with a version of which the last round found no copy on a disk that stays."""
-        return [stage for stage, item in self._stages.items() if item.has_last_copy and not self._is_job_stopped]
+        # A stage whose files have been superseded and deleted gets no further round.
+        held_stages = () if self._is_job_stopped else self._host.get_newest_ids()
+        return [stage for stage, item in self._stages.items() if item.has_last_copy and stage in held_stages]
 
     def has_timed_out(self, since: float) -> bool:
         """Return whether the store is silent, or nothing has progressed for a long time from `since` on."""
