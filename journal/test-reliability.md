@@ -53,3 +53,23 @@ On all 32 cores, at a load average of 80 to 140, it took 589 s, 397 s of them in
 |---|---|---|
 | The dashboard's resume events | A stage's first heartbeat was read with a newer one of the last stage, so `status` called the run stalled. | In the product: a stage that is starting in its first term makes the run "starting". |
 | Long passes with two replicas | The router gave a slow replica no further batch, so only 3 of the 4 long passes were injected. | Another replica makes the missing ones, and all four cases require the full count. |
+
+## A second search, for release 0.4.0
+
+The cluster tests ran at 5 or 6 pytest workers on 5 cores, which is over three times the load of CI, and a full run shared its machine with other work.
+
+| Test | Cause | Fix |
+|---|---|---|
+| A zone that joins | **Product**, [bug 702](zones.md#a-zone-that-joins-late-bug-702). With single replicas and tiny passes, the measured ratio of two stages' costs changed 20-fold within one run. | See there. |
+| The dashboard's resume events | **Product.** A claim copies the previous leader's reports, so one stage's claim made the run look started, and the other stages' claims then looked like elections. | A run has not started while a stage has had no leader since the resume, and a claim marks its stage as loading. |
+| A stop of a finished job | **Product**, [bug 710](bugs-membership-and-exits.md). | See there. |
+| SIGTERM during a start | **Product**, [bug 711](bugs-membership-and-exits.md). | See there. |
+| Emptied data directories | The promise checker took a pin that a recovery lists with its surviving disks for an acknowledgement with too few copies. | Such a pin needs one copy, and a simulation requires its repair. |
+| The numerical audit | The tracer could not follow a transfer that is cancelled because it is late. | It restores the optimizer's method. With half of the transfers made late, 6 of 6 tests passed. |
+| Kills of every process | It timed out once at a load average of 127, with a handover about every 4 s in each stage. | None. Five runs each of the old and the new code, all at once, took 131 to 143 s and 124 to 141 s. |
+
+**Wrong guesses.** That unequal measured costs would break other tests with etcd: with the first stage's cost multiplied by 4.5, 117 of 117 passed. That the loss test
+with late feedback and seed 2 is marginal: it falls by 0.053 where 0.015 is required, and two runs agreed to every digit.
+
+**Bugs 698 and 701 stay open.** In six seeds of the test for 701, many refusals came seconds after the broken links, apparently from batches that were taken from a stalled replica and so were in two sums.
+Only a separate sum for each such batch would avoid that, at the size of the weights each. It was not built, and the order of the tests was not changed either.
