@@ -160,7 +160,7 @@ intended, and wider: its restarted leader may be a snapshot, and its running fol
 | A random branch id in each version | It would let late disks report the remaining cases too (bug 720). It changes the saved state, and was not tried. |
 
 `tests/simulation/rollbacks.py` draws the shape, the snapshots, and which machines are stopped, paused, cut off, late or running. Its first failures, 2 of 40 seeds, were terms that had saved
-nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it. Seeds 1,000 to 1,299 then passed at 5b273141.
+nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it. Seeds 1,000 to 1,299 then passed at 5b273141, and 2,000 to 2,149 at 693894ca.
 
 | Simulator, 48 x 20, F = 1.5 s, one run each | Seconds until every stage leads and every worker has verified the store | Read from the store |
 |---|---|---|

@@ -136,6 +136,8 @@ a few more seeds than its row counts.
 | 2e8bf92 | 2,800,000 | 3,000 | 1 | 2802321, a time under P4 with 15 batches whose passes vary 19-fold. Not examined |
 | 3946973 | 2,900,000; 3,100,000 | 2,400 | 3 | The next table |
 | 08604bd | 0; 3,200,000 | 1,200 | 0 | |
+| 545ff94 | 4,000,000 | 1,600 | 1 | 4001075, 88 forward passes for 43 batches among handovers. Not examined; it passes with later random draws |
+| A draft of e1c76e2; 4b8c46e; 5b27314; d5a3900 | 4,001,600 | 800; 600; 200; 800 | 0 | |
 
 | Seed, at 3946973 | Cause | Result |
 |---|---|---|
