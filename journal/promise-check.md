@@ -515,6 +515,14 @@ Its checker uses Kinetic's client as the transport only, and shares no code with
 The faults were kills, pauses, five kinds of packet loss, empty, old and damaged disks, a restored or deleted etcd, SIGTERM, joins, and a leader that runs a fifth of the time.
 The checker recomputes no gradient, and did not use a PyTorch model or a snapshot of etcd with its memory.
 
+| Commit | Runs | Faults | Saved direct handovers | Checkpoints | Runs that broke P1 to P5 |
+|---|---|---|---|---|---|
+| 545ff944 | 9 | 95 | 1,394 | 75 | 1, by bug 501 |
+| Eleven later ones, two of them drafts | 24 | 214 | 1,977 | 180 | 0; three waited for the operator |
+| 19aa010d, after the last change to the source | 6 | 67 | 1,077 | 53 | 0 |
+
+No range was unverified, and the audit agreed in each run. At most 4.0% of a run's gradients had a rolled-back tag. One further run has no verdict because of an error in the scripts, and was repeated.
+
 | Finding | Evidence | Outcome |
 |---|---|---|
 | Bug 501 on real workers | At 545ff944, etcd and one holder returned to snapshots and two holders were 30 s late. Saved commits were lost. Two earlier attempts missed it, since a restored directory's times gave it away. | At 4c77315e the job waited in 3 of 3 runs, one with two holders rolled back, and lost nothing. |
@@ -522,3 +530,13 @@ The checker recomputes no gradient, and did not use a PyTorch model or a snapsho
 | A cost of that fix | All 4 workers paused for 8 s, and one died. The job waited until that machine returned. | Documented |
 | Known issue 502 occurred by chance | Replacements were still starting when etcd was deleted, and created a new run. | That run has no verdict. In a deliberate repeat, the documented remedy lost nothing. |
 | Bug 702 | A second zone joined a job with one replica a stage, and the first was then destroyed. | Passed with standbys, without them, and under `backprop`. Copies reached the zone 31 to 33 s after its machines were started. |
+| A stage without input is shown as running | In 2 of 3 cut-offs in which a buffer bound, stage 0 was paused on its buffer and stage 1 showed no reason. | Not changed. Stage 0 named the limit and the stage at fault. |
+| No handover in a job of one stage | With 8 replicas, a leader that ran a fifth of the time kept its term in 2 of 2 runs, the second at 19aa010d and without other faults. Two stages of 8 replicas handed over 311 times in 240 s. | Not examined; the injection was not verified in those runs. |
+
+### The run of 48 x 10
+
+The same checker ran on the observer's machine, over all 415,328 record blocks, and found no violation and no unverified range. Each of the 976,563 batches was applied once at 48 stages and
+fed back once at 47 boundaries, across 957 saved direct handovers. 0.06% of the gradients had a rolled-back tag, at most 119 steps past a saved one. All 53,974 commits and pins that it saw, reading every 2 s,
+are ancestors of the last ones, and each of the three checkpoints has one cut at all stages. The blocks were not fetched, so only the final ledgers, the manifests and the timeline were checked again afterwards.
+**The run did not test the limits of P3 and P4.** Standbys took over the stage that was cut off for 90 s, whose saves paused for about 4 s, and the chain kept about 90% of its rate. The staleness peaked at 138 steps
+with K = 2,500, and a buffer at 321 MiB of 2.5 GiB. The final checkpoint was evaluated, but the record shows no restore.
