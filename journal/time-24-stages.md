@@ -96,7 +96,12 @@ advanced only after the replica had read it, so capacities ranged from 100 to 48
 
 **Wrong guesses.** We took the slow verdicts for the allowance for noisy hosts, which measured 0. And we expected the host that does double work to be the largest term; it was the choice of that host.
 
-## Open
+## Result and open points
 
+[The reported runs](../docs/performance.md#current-figures) reach the target 1.49 times as soon as release 0.3.1 without lag. Moving lag takes 1.36 times that, against an aim of 1.3,
+and is 2.0 times as fast as data parallel, against an aim of 6. Data parallel takes only 3 times as long under that lag, so even free lag would give 2.8.
+
+- The suite's 5.3M frames were chosen on the tuning rows, where 5.0M ended at 0.228 and 0.232 under moving lag. One of three reported seeds then missed the target.
+- Under heavy-tailed lag, two seeds missed it at 5.3M and at 5.9M frames. The cause was not traced.
 - At 20 times slower, a process's threads use all its time slices, and its verdict took 0.6 s.
 - Under lag, hosts that lose 1 to 3 of 32 cores give about as many false verdicts as true ones.
