@@ -35,3 +35,5 @@ everywhere, and the simulator has no cost of a message in the kernel.
 
 **The run on 960 machines was not started.** It takes about 750 core-hours, and the rehearsal failed its condition: 6 x 20 did not hold 6,000 microbatches
 a second under lag, and 48 stages were not shown to keep their rate. At such a rate 2 billion frames need about an hour, and the result would repeat what 120 machines show.
+
+Question for the same machines, afterwards: is 6 x 20 still slower than 0.3.1, now that passes are measured correctly? Four groups of 120 run it at once.

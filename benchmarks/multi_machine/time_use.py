@@ -193,10 +193,12 @@ def main() -> None:
         os.execve(sys.executable, [sys.executable, "-m", "kinetic", *options.arguments], os.environ | variables)
     logs = {path: list(map(json.loads, path.read_text().splitlines())) for path in options.logs if path.stat().st_size}
     lines = [line for item in logs.values() for line in item]
-    started_at = min(line["times"].get("first pass", math.inf) for line in lines)
+    started_at = min(line["times"].get("first pass", math.inf) for line in lines) if lines else 0.0
     start_s, end_s = map(float, options.window.split(":"))
+    if not (lines := [line for line in lines if start_s + _PERIOD_S <= line["time"] - started_at <= end_s]):
+        parser.error(f"--window={options.window} contains no whole interval of {_PERIOD_S} s")
     print_phases(logs)
-    print_shares([line for line in lines if start_s + _PERIOD_S <= line["time"] - started_at <= end_s])
+    print_shares(lines)
 
 
 if __name__ == "__main__":
