@@ -1,7 +1,7 @@
 # The loss of the 48 x 20 run
 
 **Problem.** 48 x 20 machines should end 2 billion teacher frames, in about 1,000 s, below what one process reaches in ten times that. The job is 25 core-hours
-or more, so [its settings](../benchmarks/multi_machine/large_job.toml) come from smaller runs. **It has not run yet.**
+or more, so [its settings](../benchmarks/multi_machine/large_job.toml) come from smaller runs. It [ran at 48 x 10](#the-run).
 
 ## The baseline
 
@@ -112,3 +112,14 @@ The weight gradients of both roundings are about equally far from float32's. No 
 
 After 8,600 s, the run with 4,096 frames a step had a held-out loss of 0.047 on 150M frames, and the one with 8,192 and whitening 0.042 on 157M.
 We had guessed 0.06, so the 0.04 that the proxies predict for the cluster is no clear win.
+
+## The run
+
+48 x 10 ran these settings under lag, with a first stage's delay of about 30 to 150 steps.
+
+| Seconds | 100 | 400 | 770 | 1,150 | 1,530 | 1,860 | 2,100 | 2,360 |
+|---|---|---|---|---|---|---|---|---|
+| Held-out loss | 0.32 | 0.25 | 0.23 | 0.19 | 0.14 | 0.080 | 0.075 | **0.072** |
+
+**The predicted 0.04 was wrong,** and the run loses to both baselines. The loss barely fell until the learning rate did, so the rate may be too high for that delay. The heads may also hold a long job back, as in bug 770,
+since the proxies had at most 18,000 steps and this run 48,800. Neither was tested. A rerun that lowers the heads' weight over time would separate them.

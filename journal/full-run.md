@@ -20,8 +20,9 @@ everywhere, and the simulator has no cost of a message in the kernel.
    rate of PyTorch's pipeline at 48 x 2, which bounds that at 48 x 20?
 6. **48 x 20 on 960 machines.** No smaller shape has both the depth and the width. What rate remains under lag, where does the time go, and what loss does it reach?
    Do 960 workers start, and restart after a power loss, without overloading etcd? The pool refused more than 500 machines, so this is 48 x 10 on 480.
+7. **The same machines, afterwards.** Is 6 x 20 still slower than 0.3.1, now that passes are measured correctly? Four groups of 120 run it at once.
 
-## Answers
+## Answers to 1 to 3
 
 [noisy-hosts.md](noisy-hosts.md) has the rates at 6 x 20. The three clusters took 130 core-hours. Each figure below is one short run.
 
@@ -33,7 +34,19 @@ everywhere, and the simulator has no cost of a message in the kernel.
 | Cold start of 120 workers to a saved step at every stage | 4 to 9 s, and up to 21 s in the first job after an installation; 3 to 7 s for 0.3.1 |
 | PyTorch's pipeline | Not run |
 
-**The run on 960 machines was not started.** It takes about 750 core-hours, and the rehearsal failed its condition: 6 x 20 did not hold 6,000 microbatches
+**No run on 960 machines followed these.** It takes about 750 core-hours, and the rehearsal failed its condition: 6 x 20 did not hold 6,000 microbatches
 a second under lag, and 48 stages were not shown to keep their rate. At such a rate 2 billion frames need about an hour, and the result would repeat what 120 machines show.
 
-Question for the same machines, afterwards: is 6 x 20 still slower than 0.3.1, now that passes are measured correctly? Four groups of 120 run it at once.
+## Answers to 4 to 7
+
+[scaling.md](../docs/scaling.md) has the results, and [time-48-stages.md](time-48-stages.md) the use of time. The rehearsals took 78 core-hours, and the 480 machines 523.
+
+| Finding | Detail |
+|---|---|
+| PyTorch's pipeline at 48 x 2, GPipe with 8,192 frames a step | 9,790 frames a second with microbatches of 512, and 9,720 with a slow stage; 8,190 and 6,210 with 256. Each is 17 steps. |
+| Workers with `--stage` keep no standbys | A slow stage left a third of the rate, and a cut-off stopped the saves. So the full run does not set it. |
+| A leader that was 16x slower kept its term for 2 s | It had inherited a backoff from the handovers of the start; see [connection-pool.md](connection-pool.md). |
+| The restart after a power failure takes 69 s | The rebuild began 46 s after the launch, and took 13 s. The three etcd members, of two cores each, were 74 to 97% busy. The roster has been sampled since (5b273141), which was not measured there. |
+| A cold start repeats about 150,000 attempts | In all three jobs of 48 x 10, during the first 30 s |
+| Workers moved after the last frame | A minute later the stages had 6 to 38 replicas. The export and the audit were not affected. |
+| 15 x 8 fell from 1,500 to 730 microbatches a second without lag | One run with a window of 8, before d2df775b. Three of one stage's replicas had no batches. Not traced. |
