@@ -82,5 +82,5 @@ The final code is the third draft with an excess of 0.2, since marking cost time
 
 ## Open
 
-- Without lag, 6 x 20 stayed about a quarter slower than 0.3.1, also with every lag mechanism off. [Passes that measured about 0 s](time-48-stages.md#what-was-tried) caused that, and every figure above has that fault.
+- Without lag, 6 x 20 stayed about a quarter slower than 0.3.1, also with every lag mechanism off. [Passes that measured about 0 s](time-48-stages.md#what-was-tried) probably caused that: after their fix, and with larger batches, it is faster than 0.3.1. Every figure above has that fault.
 - The bursts of handshakes, and the 35 handovers of a job's first 15 s, are the subject of [connection-pool.md](connection-pool.md).

@@ -43,7 +43,7 @@ A worker sent 21 MB in 200 messages a second. `benchmarks.multi_machine.time_use
 
 ## What stands in the way
 
-1. **Messages cost more than passes:** 33% of a core against 26%. A batch of 2,048 frames is 262 kB forward and 139 kB back, at each end. Activations of 8 bits would remove a third of that; they were not tried.
+1. **Messages and the protocol cost more than computing:** 33% of a core against 26%. A batch of 2,048 frames is 262 kB forward and 139 kB back, at each end. Activations of 8 bits would remove a third of that; they were not tried.
 2. **The slowest of 48 stages sets the rate.** Earlier stages wait for the window and later ones for input, 40% of the time together. Without lag the median machine is 69% busy
    and the busiest over 90%. Ten replicas that differ by a factor of two cannot divide 20 batches evenly, and the balancer does not exchange a slow machine for a fast one.
 3. **The rate fell** from 3,480 a second in the first 1,500 s to 3,110 afterwards, while changes of leader doubled to 0.6 a second. Four machines were lost in that time, and the lead limit had fallen
@@ -57,12 +57,12 @@ A worker sent 21 MB in 200 messages a second. `benchmarks.multi_machine.time_use
 | **Count a brief pass in its own duration** (d2df775b), with two smaller changes to handovers | 48 x 10 | 3,220 to 4,420 |
 | Batches of 2,048 frames instead of 1,024; of 4,096 | 6 x 20 | 7,300 to 8,100; 6,500 |
 | A window of 24 steps instead of 3 | 6 x 20, 160 a step | 5,900 to 6,600, with up to 60 steps of delay instead of 13 |
-| A window of 8 steps | 15 x 8 under lag | 1,600 to 1,300 |
+| A window of 8 steps | 15 x 8 under lag | 1,600 to 1,500 |
 | A step that closes 35% short, with that window of 24 | 6 x 20, 160 a step | 6,000 |
 | A watch timer of 50 ms instead of 4 | 6 x 20 | 8,100 to 7,700 |
 | No relays | 6 x 20 | 8,100 to 6,000 |
 
 Only the first two are kept, the second in the job file. The other rows ran before the first, when capacities were wrong, so they may deserve another trial.
 
-**Wrong guess:** that the window explained the deficit against 0.3.1. The waits were real, but their cause was routing from passes that measured about 0 s. With those capacities the balancer also gave one stage
+**Wrong guess:** that the window explained the deficit against 0.3.1. The waits were real, but their likely cause was routing from passes that measured about 0 s. With those capacities the balancer also gave one stage
 16 workers and six others 9.
