@@ -91,7 +91,7 @@ CASES = [
 ]
 # These have their own tests below, or in test_benchmark_trials.py.
 OTHER_MODULES = {
-    *("quality.run", "quality.plot", "task_shards", "multi_machine.compare"),
+    *("quality.run", "quality.plot", "task_shards", "multi_machine.compare", "multi_machine.time_use"),
     *("multi_machine.inject", "multi_machine.timeline", "multi_machine.summarize", "multi_machine.plot"),
 }
 
@@ -179,3 +179,23 @@ def test_timeline_of_a_lagging_cluster_job_is_summarized_and_plotted(
     (tmp_path / "faults.json").write_text("{}")
     run_benchmark("multi_machine.plot", timeline_path, "faults.json", "plot.png")
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_time_use_of_a_running_job_is_recorded_and_reported(run_benchmark, tmp_path):
+    log_path = tmp_path / "use.jsonl"
+    log_path.touch()
+
+    def has_whole_interval():
+        lines = map(json.loads, log_path.read_text().split("\n")[:-1])
+        return any(line["time"] - line["times"].get("first pass", line["time"]) > 6 for line in lines)
+
+    settings = "--set=model.stages=2", "--set=model.width=16", "--set=training.total_frames=10000000000"
+    command = create_command("multi_machine.time_use", "record", log_path, "train", "--run-dir=run", *settings)
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        try:
+            wait_until(has_whole_interval)
+        finally:
+            process.terminate()
+    output = run_benchmark("multi_machine.time_use", "report", log_path)
+    assert re.search(r"\| first pass \| [\d.]+ \|", output), output
+    assert float(re.search(r"\| passes \| ([\d.]+) \|", output)[1]) > 0
