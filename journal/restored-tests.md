@@ -149,3 +149,17 @@ A comparison of syntax trees shows that d888251 changed only names and imports i
 | The random rollbacks never cut off a majority, and last at least 5 s | The others are bug 720. Only its short pause has an `xfail` test. |
 
 Of the twelve weaker checks after standbys, one left a promise unchecked under the defaults: damaged copies with standbys. It passed in [the independent check](promise-check.md#release-040).
+
+### A second review of those changes
+
+It read the differences from 545ff944, ran nothing, and found seven files weaker than before. None is restored.
+
+| File under `tests/` | What is weaker |
+|---|---|
+| `cluster/test_early_replacement.py` | One test kills two workers in place of a stop and a resume. The other needs `accept_loss=True`. |
+| `cluster/test_store_recovery.py` | A failure timeout of 3 s for 1 s, and three machines for two |
+| `promises/check.py` | A pin from before a recovery needs one copy, not `durable_copies`. |
+| `simulation/recovery.py` | `_has_lost_quorum` counts a restarted host without a lost record, so the operator may accept a loss more often. |
+| `simulation/test_rollbacks.py` | The loss of two of three copies needs the operator, and a cold start four disks for three. |
+| `simulation/test_store_recovery.py` | The planted fault grew from `Spread(3)` to `Spread(5)`, so the smaller one may go undetected. |
+| `known_bugs/test_lasting_lag_loss.py` | The reference has a longer lead, and the default case averages four seeds. |
