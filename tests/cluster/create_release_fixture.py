@@ -1,6 +1,6 @@
-"""Write interrupted runs and checkpoints of commit 3c89303 to an archive, for test_compatibility.py.
+"""Write interrupted runs and checkpoints of commit de1dd7b2 to an archive, for test_compatibility.py.
 
-PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/3c89303.tar.xz
+PYTHONPATH=RELEASE/src:RELEASE python tests/cluster/create_release_fixture.py tests/cluster/fixtures/de1dd7b2.tar.xz
 
 RELEASE is a checkout of that commit. Earlier revisions of this file wrote the other archives.
 """
@@ -24,7 +24,7 @@ SETTINGS = {"model.stages": 3, "limits.max_unsaved_steps": 4, "limits.max_stalen
 SETTINGS_BY_MODEL = {
     "dense": SETTINGS | {"model.width": 4, "data.path": "shards"},
     "soap": SETTINGS | {"model.width": 4, "data.path": "shards", "training.optimizer": "soap"},
-    "rate_hook": SETTINGS | {"model.factory": "release_model:build_with_rate_hook", "data.path": "shards"},
+    "own_rate": SETTINGS | {"model.factory": "release_model:build_with_rate_hook", "data.path": "shards"},
     "scheduler": SETTINGS | {"model.factory": "release_model:build_scheduled", "data.path": "shards"},
     "averaged": SETTINGS | {"model.factory": "release_model:build_averaged", "data.path": "shards"},
     "data_factory": SETTINGS
@@ -65,20 +65,21 @@ def build_averaged(feature_count, class_count):
     return Pipeline(stages, average_decay=0.9)
 
 
-def create_decaying_optimizer(parameters, learning_rate):
-    optimizer, step_count = torch.optim.AdamW(parameters.values(), learning_rate), 0
+def create_decaying_optimizer(parameters, learning_rate, stateful):
+    optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+    stateful["counts"] = counts = {"step": 0}
 
     def assign_rate(optimizer, *_):
-        nonlocal step_count
-        step_count += 1
-        optimizer.param_groups[0]["lr"] = 0.01 * 0.995**step_count
+        counts["step"] += 1
+        optimizer.param_groups[0]["lr"] = 0.01 * 0.995 ** counts["step"]
 
     optimizer.register_step_pre_hook(assign_rate)
     return optimizer
 
 
 def build_with_rate_hook(feature_count, class_count):
-    return Pipeline(build_stages(feature_count, class_count), create_optimizer=create_decaying_optimizer)
+    stages = build_stages(feature_count, class_count)
+    return Pipeline(stages, create_optimizer=create_decaying_optimizer, owns_learning_rate=True)
 
 
 class NoisyClips(torch.utils.data.Dataset):

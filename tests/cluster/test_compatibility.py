@@ -19,6 +19,7 @@ MODELS_BY_COMMIT = {
     "480e38d": ("dense", "scheduler", "data_factory"),
     "41aa943": ("dense", "scheduler", "averaged", "data_factory"),
     "3c89303": ("dense", "soap", "rate_hook", "scheduler", "averaged", "data_factory"),
+    "de1dd7b2": ("dense", "soap", "own_rate", "scheduler", "averaged", "data_factory"),
 }
 # The changelog's upgrade step for code that assigns `lr`.
 RATE_HOOK_UPGRADE = """

@@ -25,8 +25,8 @@ def test_job_of_version_1_opens_without_removed_settings_and_with_a_tree_for_sha
 
 
 def test_job_of_a_later_release_is_refused():
-    with pytest.raises(DataError, match="format version 6; this release reads versions 1 to 5"):
-        decode_job(msgspec.json.encode(create_fields() | {"format_version": 6}))
+    with pytest.raises(DataError, match="format version 7; this release reads versions 1 to 6"):
+        decode_job(msgspec.json.encode(create_fields() | {"format_version": 7}))
 
 
 def test_no_inverted_bit_changes_a_job_or_gives_a_traceback():

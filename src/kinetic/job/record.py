@@ -199,7 +199,7 @@ def _has_wrong_checksum(data: bytes, fields: dict[str, Any]) -> bool:
     body, field, checksum = data.rpartition(_CHECKSUM_FIELD)
     if field:
         return checksum != b"%d}" % zlib.crc32(body)
-    return fields.get("format_version") in (4, 5) and next(reversed(fields)) not in Job.__struct_fields__
+    return fields.get("format_version") in (4, 5, 6) and next(reversed(fields)) not in Job.__struct_fields__
 
 
 def decode_job(data: bytes, record_name: str = "the store's job record") -> Job:

@@ -10,8 +10,8 @@ from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
 from kinetic.protocol.zones import get_zone
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
-FORMAT_VERSION = 5
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
+FORMAT_VERSION = 6
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
 
 JOB_KEY = "job"
 CONTROL_KEY = "control"
