@@ -12,6 +12,7 @@ import pytest
 
 from kinetic.data import Corpus, SharShards, WebDatasetShards
 from kinetic.data.factory.tar.archive import read_range
+from kinetic.data.factory.tar.source import TarSource
 from kinetic.errors import ConfigError, DataError
 from tests.tar_support import decode_sample, write_shard, write_shards
 from tests.unit.test_data_factory import (  # noqa: F401
@@ -151,3 +152,104 @@ def test_shar_gives_the_examples_of_its_cuts(open_corpus, cuts, tmp_path, field)
     for text, features, length in zip(texts, batch.features, batch.lengths, strict=True):
         np.testing.assert_allclose(features[:length], expected[WORDS.index(text)].features[0], atol=1e-3)
     assert sorted(decode_transcripts(dataset, dataset.iterate_validation())) == sorted(WORDS)
+
+
+def convert_to_v7(data):
+    """Clear every header's magic field, which that format lacks, and compute its checksum again."""
+    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+        offsets, result = [member.offset for member in archive], bytearray(data)
+    for offset in offsets:
+        result[offset + 257 : offset + 512], result[offset + 148 : offset + 156] = bytes(255), b" " * 8
+        result[offset + 148 : offset + 155] = b"%06o\0" % sum(result[offset : offset + 512])
+    return bytes(result)
+
+
+def read_in_ranges(shards, step):
+    with open(shards.paths[0], "rb") as file:  # noqa: PTH123
+        bounds = pairwise([*range(0, shards.sizes[0], step), shards.sizes[0]])
+        return [item for start, stop in bounds for item in read_range(file, start, stop, shards.split_name)]
+
+
+@pytest.mark.parametrize("convert", [bytes, convert_to_v7])
+@pytest.mark.parametrize("seed", range(4))
+def test_ranges_of_concatenated_and_v7_files_have_the_samples_that_webdataset_reads(tmp_path, convert, seed):
+    webdataset, generator, paths = pytest.importorskip("webdataset"), random.Random(seed), []
+    near_silence = bytes(20) + b"\x80\x80" + bytes(490)  # `tarfile` takes this block for a header
+    for part, count in enumerate([generator.randint(1, 9), 0, 1, generator.randint(1, 9)]):
+        members = [
+            (f"{part}-{index}.{name}", generator.choice([b"", near_silence * 3, generator.randbytes(2000)]))
+            for index in range(count)
+            for name in generator.sample(["wav", "txt", "meta.json"], generator.randint(1, 3))
+        ]
+        write_shard(path := tmp_path / f"{part}.tar", members, tarfile.USTAR_FORMAT)
+        path.write_bytes(convert(path.read_bytes()))
+        paths.append(path)
+    expected = [
+        (sample["__key__"], {name: data for name, data in sample.items() if not name.startswith("__")})
+        for sample in webdataset.WebDataset(list(map(str, paths)), shardshuffle=False)
+    ]
+    (tmp_path / "joined.tar").write_bytes(b"".join(path.read_bytes() for path in paths))
+    for step in (100, 512, 1500, 20_000, 10**6):
+        samples = read_in_ranges(WebDatasetShards(tmp_path / "joined.tar"), step)
+        assert [(sample.key, sample.files) for sample in samples] == expected
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("a/{000..001}.tar::b/{000..001}.tar", ["a/000", "a/001", "b/000", "b/001"]),
+        ("a/000.tar::file://b/*.tar", ["a/000", "b/000", "b/001"]),
+        ("simplecache::file://a/000.tar::simplecache::file://b/001.tar", ["a/000", "b/001"]),
+        ("{a,b}/{000,001}.tar", ["a/000", "a/001", "b/000", "b/001"]),
+        ("a/00?.tar", ["a/000", "a/001"]),
+        ("b/00[1-2].tar", ["b/001"]),
+        ("[a]/000.tar", ["[a]/000"]),
+    ],
+)
+def test_patterns_name_the_shards_of_a_shell_and_of_webdataset(tmp_path, monkeypatch, pattern, expected):
+    monkeypatch.chdir(tmp_path)
+    for name in ("a", "b", "[a]"):
+        (tmp_path / name).mkdir()
+        write_shards(tmp_path / name, 51)
+        (tmp_path / name / "._000.tar").write_bytes(b"macOS")
+    assert WebDatasetShards(pattern).paths == [f"{tmp_path}/{name}.tar" for name in expected]
+
+
+def test_invalid_patterns_are_refused(tmp_path):
+    with pytest.raises(ConfigError, match="no command"):
+        WebDatasetShards(f"{tmp_path}/0.tar::pipe:cat 1.tar")
+    with pytest.raises(ConfigError, match="Unbalanced braces"):
+        WebDatasetShards(f"{tmp_path}/{{0..1.tar")
+
+
+def test_sample_that_cannot_be_decoded_is_named_with_its_members(open_corpus, tmp_path):  # noqa: F811
+    write_shard(tmp_path / "0.tar", [("README.md", b"A corpus."), ("0.npy", b""), ("0.txt", b"")])
+    with pytest.raises(DataError, match=r"KeyError: 'npy' \(in sample 'README' of .*0\.tar, .* are \['md'\]"):
+        read_all(open_corpus(create_corpus(tmp_path / "0.tar")))
+
+
+@pytest.mark.parametrize("options", [{"shard_size": 5}, {"shard_size": None}, {"compress_jsonl": False}])
+@pytest.mark.parametrize("cut_ids", ["a b a b c a b", "a a a a b b a", ".a b.c d/e .f.g h i j"])
+def test_shar_pairs_audio_and_transcripts_as_lhotse_does(tmp_path, options, cut_ids):
+    lhotse, soundfile, items = pytest.importorskip("lhotse"), pytest.importorskip("soundfile"), []
+    for index, cut_id in enumerate(cut_ids.split()):
+        soundfile.write(tmp_path / f"{index}.wav", np.full(800, index, np.int16), 8000)
+        recording = lhotse.Recording.from_file(tmp_path / f"{index}.wav")
+        supervision = lhotse.SupervisionSegment(cut_id, recording.id, 0, recording.duration, text=str(index))
+        items.append(lhotse.MonoCut(cut_id, 0, recording.duration, 0, [supervision], recording=recording))
+    (tmp_path / "shar").mkdir()
+    lhotse.CutSet.from_cuts(items).to_shar(tmp_path / "shar", {"recording": "wav"}, **options)
+    source = TarSource(SharShards(tmp_path / "shar"), "validation")
+    pairs = [
+        (round(cut.load_audio()[0, 0] * 32768), int(cut.supervisions[0].text))
+        for cut in source.fetch_examples(list(range(source.example_count)))
+    ]
+    assert pairs == [(index, index) for index in range(7)]
+    assert len(read_in_ranges(source.shards, 512)) == len(read_in_ranges(source.shards, 10**6))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 980: a range with fewer samples than microbatches repeats one")
+def test_epoch_of_small_microbatches_repeats_no_sample(open_corpus, tmp_path):  # noqa: F811
+    write_shards(tmp_path, 100, long_number=37)
+    batches = read_all(open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=1, bucket_clips=False))
+    assert sorted(list_numbers(batches)) == list(range(100))

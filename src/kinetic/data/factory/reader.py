@@ -33,7 +33,8 @@ def report_errors(description: str) -> Iterator[None]:
         raise type(error)(f"{description}: {error}") from error
     except Exception as error:
         lines = "".join(traceback.format_exception(error))
-        raise DataError(f"{description} raised {type(error).__name__}: {error}\n{lines}") from error
+        notes = "".join(f" ({note})" for note in getattr(error, "__notes__", ()))
+        raise DataError(f"{description} raised {type(error).__name__}: {error}{notes}\n{lines}") from error
 
 
 def retry_read(read_batch: Callable[[], Batch]) -> Batch:

@@ -5,6 +5,7 @@ It may have missed that member's extended name, so it needs one further file to 
 belongs to the range with the member before the previous sample's last file, and adjacent ranges partition the samples.
 """
 
+import re
 import tarfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -12,7 +13,18 @@ from typing import IO, NamedTuple
 
 from kinetic.errors import DataError
 
-NameSplitter = Callable[[str], tuple[str, str]]  # returns a member's key and its extension
+_ZERO_BLOCK = bytes(tarfile.BLOCKSIZE)
+# The one field that every format has. `tarfile` also accepts NUL bytes there, which nearly silent audio can match.
+_CHECKSUM_FIELD, _CHECKSUM_OFFSET = re.compile(rb" *[0-7]{3,7}[ \0]"), 148
+
+
+class MemberName(NamedTuple):
+    key: str
+    extension: str
+    ends_sample: bool = False  # even if the next file has the same key
+
+
+NameSplitter = Callable[[str], MemberName | None]  # returns None for a file that belongs to no sample
 
 
 class Sample(NamedTuple):
@@ -33,25 +45,26 @@ def read_samples(
 ) -> Iterator[Sample]:
     """Yield the samples from the header at `offset` that belong to the bytes before `stop`."""
     header_offset = owner_offset = offset if is_sample_start else None
-    key: str | None = None
+    open_key: str | None = None
     sample: Sample | None = None
     for member in _iterate_members(file, offset):
         previous_offset, header_offset = header_offset, member.offset_data - tarfile.BLOCKSIZE
-        if previous_offset is None or not _is_sample_file(member):
+        if previous_offset is None or member.isdir() or not (name := split_name(member.name)):
             continue
-        previous_key, (key, extension) = key, split_name(member.name)
-        if key != previous_key and owner_offset is not None:
+        if not member.isfile() or member.issparse() or member.name.endswith(".tar"):
+            raise DataError(f"its member {member.name!r} is a link, a tar file or sparse; expected a plain file")
+        if name.key != open_key and owner_offset is not None:
             if sample:
                 yield sample
             if owner_offset >= stop:
                 return
-            sample = Sample(member.offset, 0, key, {})
-        owner_offset = previous_offset
+            sample = Sample(member.offset, 0, name.key, {})
+        owner_offset, open_key = previous_offset, None if name.ends_sample else name.key
         if sample:
-            if extension in sample.files:
+            if name.extension in sample.files:
                 raise DataError(f"it has two members named {member.name!r}")
             file.seek(member.offset_data)
-            sample.files[extension] = file.read(member.size)
+            sample.files[name.extension] = file.read(member.size)
             padded_size = -(-member.size // tarfile.BLOCKSIZE) * tarfile.BLOCKSIZE
             sample = sample._replace(byte_count=member.offset_data + padded_size - sample.offset)
     if sample:
@@ -61,30 +74,26 @@ def read_samples(
 def _find_header(file: IO[bytes], start: int, stop: int) -> int | None:
     file.seek(first := -(-start // tarfile.BLOCKSIZE) * tarfile.BLOCKSIZE)
     for offset in range(first, stop, tarfile.BLOCKSIZE):
-        if (block := file.read(tarfile.BLOCKSIZE))[257:262] == b"ustar":
+        if _CHECKSUM_FIELD.match(block := file.read(tarfile.BLOCKSIZE), _CHECKSUM_OFFSET, _CHECKSUM_OFFSET + 8):
             with suppress(tarfile.HeaderError):
                 tarfile.TarInfo.frombuf(block, "utf-8", "surrogateescape")
                 return offset
     return None
 
 
-def _is_sample_file(member: tarfile.TarInfo) -> bool:
-    """Directories, files without an extension, and hidden ones such as the `._NAME` of macOS are not."""
-    name = member.name.rpartition("/")[2]
-    if member.isdir() or name.startswith(".") or "." not in name:
-        return False
-    if not member.isfile() or member.issparse() or name.endswith(".tar"):
-        raise DataError(f"its member {member.name!r} is a link, a tar file or sparse; expected a plain file")
-    return True
-
-
 def _iterate_members(file: IO[bytes], offset: int) -> Iterator[tarfile.TarInfo]:
-    file.seek(offset)
-    try:
-        with tarfile.TarFile(fileobj=file, encoding="utf-8") as archive:
-            yield from archive
-            file.seek(end := archive.offset)
-    except tarfile.TarError as error:
-        raise DataError(f"it is damaged or compressed ({error}); expected an uncompressed tar file") from error
-    if file.read(tarfile.BLOCKSIZE) != bytes(tarfile.BLOCKSIZE):  # `tarfile` takes an invalid header for the end
-        raise DataError(f"it is damaged or truncated at byte {end:,}")
+    """Continue after an end marker, as a reader that starts there does. `ignore_zeros` would skip damage too."""
+    while True:
+        file.seek(offset)
+        try:
+            with tarfile.TarFile(fileobj=file, encoding="utf-8") as archive:
+                yield from archive
+                file.seek(offset := archive.offset)
+        except tarfile.TarError as error:
+            raise DataError(f"it is damaged or compressed ({error}); expected an uncompressed tar file") from error
+        if (block := file.read(tarfile.BLOCKSIZE)) != _ZERO_BLOCK:  # `tarfile` takes an invalid header for the end
+            raise DataError(f"it is damaged or truncated at byte {offset:,}")
+        while block == _ZERO_BLOCK:
+            offset, block = offset + tarfile.BLOCKSIZE, file.read(tarfile.BLOCKSIZE)
+        if not any(block):
+            return

@@ -34,10 +34,11 @@ class TarSource(Source):
         self._samples: dict[int, Sample] = {}  # those of the last microbatch, by position
         self._get_window = lru_cache(2)(self._read_window)
         self.probe_bytes: dict[int, int] = {}  # by position
+        self._keys: dict[int, str] = {}  # of the probes and the held-out samples, by position
         start_count = PROBE_EXAMPLES if name == "train" else 1
         for start in (self.byte_count * index // start_count for index in range(start_count)):
             for position, sample in islice(self._iterate_range(start, self.byte_count), 1):
-                self.probe_bytes[position] = sample.byte_count
+                self.probe_bytes[position], self._keys[position] = sample.byte_count, sample.key
         if not self.probe_bytes:
             raise DataError(f"Corpus.{name} has no examples")
         self.sample_bytes_max = max(self.probe_bytes.values())
@@ -50,7 +51,8 @@ class TarSource(Source):
 
     @cached_property
     def _held_out_positions(self) -> list[int]:
-        return [position for position, _ in self._iterate_range(0, self.byte_count)]
+        self._keys = {position: sample.key for position, sample in self._iterate_range(0, self.byte_count)}
+        return list(self._keys)
 
     def _get_position(self, index: int) -> int:
         """Every process reads example 0, but only an evaluator lists the held-out ones."""
@@ -93,10 +95,8 @@ class TarSource(Source):
     def get_example_name(self, index: int) -> str:
         position = self._get_position(index)
         shard = bisect_right(self._offsets, position) - 1
-        sample = self._samples.get(position)
-        return (
-            f"{repr(sample.key) if sample else f'byte {position - self._offsets[shard]}'} of {self.shards.paths[shard]}"
-        )
+        key = self._samples[position].key if position in self._samples else self._keys.get(position)
+        return f"{repr(key) if key else f'byte {position - self._offsets[shard]}'} of {self.shards.paths[shard]}"
 
     def _read_sample(self, index: int) -> tuple[str, Sample]:
         position = self._get_position(index)
