@@ -5,7 +5,7 @@ import inspect
 from collections.abc import Iterator
 from typing import Any
 
-from braceexpand import UnbalancedBracesError, braceexpand
+from braceexpand import braceexpand
 
 from kinetic.errors import ConfigError, DataError
 
@@ -18,7 +18,7 @@ def list_shards(patterns: list[str], storage_options: dict[str, Any]) -> tuple[A
         raise ConfigError("expected the paths or URLs of tar files, such as s3://bucket/{00..99}.tar, and no command")
     try:
         urls = [url for pattern in patterns for part in _split_pattern(pattern) for url in braceexpand(part, False)]
-    except UnbalancedBracesError as error:
+    except ValueError as error:
         raise ConfigError(f"invalid shard pattern: {error}") from error
     first_filesystem, paths = fsspec.url_to_fs(urls[0], **storage_options)[0], []
     for url in urls:
