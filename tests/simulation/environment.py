@@ -7,7 +7,7 @@ import msgspec
 
 from kinetic.protocol.records import Roster
 from kinetic.protocol.recovery.state import STATE_KEY, DiskState, RecoveryState, decode_state
-from kinetic.protocol.version_format import select_abandoned_files, select_obsolete_files
+from kinetic.protocol.version_format import find_logged_ids, select_abandoned_files, select_obsolete_files
 
 STORE_TIMEOUT_SECONDS = 0.5
 
@@ -148,14 +148,29 @@ class Disk:
 
     def __init__(self, worker_id, host):
         self.worker_id, self.host = worker_id, host
-        self.files = {}  # version files by (stage, commit id)
+        self._files, self._blocks = {}, {}  # version files and their step records, by (stage, commit id)
+        self.logged_ids = {}  # see `DiskReport`; they outlast the files
         self.state = DiskState()
         self.is_full, self.is_new = False, True
+
+    @property
+    def files(self):
+        return self._files
+
+    @files.setter
+    def files(self, files):
+        """Return to a snapshot, which has no later step records than those of its `files`."""
+        self._files = files
+        self.logged_ids = find_logged_ids(self._blocks[key] for key in files.keys() & self._blocks.keys())
 
     def write_version(self, request, data):
         """Store the version, and return the keys of the files that this deletes."""
         stage = request.stage
         self.files[stage, request.id] = data
+        if request.block:
+            self._blocks[stage, request.id] = request.block
+            for logged_id in find_logged_ids([request.block]).values():
+                self.logged_ids[stage] = max(logged_id, self.logged_ids.get(stage, logged_id))
         commit_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
         deleted_ids = [] if request.sources else select_abandoned_files(commit_ids, request.confirmed, request.id.term)
         if request.confirmed:

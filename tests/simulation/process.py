@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.procedures import Procedure
-from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, ProcessLoad, WorkerRecord
+from kinetic.protocol.records import STANDBY_SLOT, WORKER_PREFIX, Member, ProcessLoad, StageState, WorkerRecord
 from kinetic.protocol.recovery.coordinator import Coordinator
 from kinetic.protocol.recovery.late_disks import select_missed_files
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState
@@ -132,8 +132,9 @@ class Process:
         ):
             self._start_node(server.state.epoch)
         else:
-            host, has_checkpoint = RecoveryHost(self._cluster, self), self._cluster.checkpoint is not None
-            flags = {"has_checkpoint": has_checkpoint, "has_roster": has_roster}
+            host, checkpoint = RecoveryHost(self._cluster, self), self._cluster.checkpoint
+            start_state = checkpoint.states[0] if checkpoint else StageState()
+            flags = {"read_start_state": lambda: start_state, "has_roster": has_roster}
             coordinator = Coordinator(self._cluster.plan, host, self.address, **flags)
             Procedure(coordinator.await_epoch(), self._start_node)
 

@@ -84,6 +84,7 @@ class FileService:
             previous.saved_steps,
             previous.ended_epoch,
             self._process.is_current,
+            dict(disk.logged_ids),
         ).add_process(self._process.epoch, self._process.continuity, self._process.now)
         self._call_later(self._process.machine.read_seconds, on_result, report)
 

@@ -11,8 +11,9 @@ from pyroaring import BitMap
 from kinetic.config import load_config
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import create_job, encode_job
-from kinetic.job.recovery.operator import recover_local_run
+from kinetic.job.recovery.operator import recover_local_run, recover_run
 from kinetic.job.recovery.rollback import check_disk, check_late_disk
+from kinetic.job.run import Run
 from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.ledger import decode_ids, encode_ids
@@ -35,7 +36,7 @@ from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 from kinetic.protocol.tensor_format import encode_tensors
 from kinetic.protocol.version_format import compute_checksum, encode_block, encode_version, verify_version
 from kinetic.storage.disk import Disk, DiskReader, Identity
-from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.storage.embedded_store import get_key_directory, open_embedded_store
 from tests.cluster.support import corrupt_file, hash_files
 
 NAMES = {"a": "0000-00", "b": "0000-01", "c": "0001-00", "d": "0001-01"}  # directories by worker id
@@ -357,3 +358,71 @@ def test_disk_whose_admission_the_store_lacks_keeps_and_reports_its_versions(run
     run.store.swap_record(ROSTER_KEY, 0, msgspec.json.encode(RosterRecord(active=roster)))
     warning, checksums = check_returned_disk(run, "c")
     assert (bool(warning), checksums) == (is_reported, [commit.sha256] * is_reported)
+
+
+def delete_versions(run, pattern="*"):
+    for path in run.path.glob(f"workers/*/versions/*/{pattern}.safetensors"):
+        path.unlink()
+
+
+def test_step_records_prove_a_save_whose_files_are_all_missing(run):
+    """Bug 805."""
+    for number in (1, 2):
+        run.write_version(0, (1, number), 10 * number, "ab")
+    delete_versions(run)
+    report = run.recover(accepts_loss=True)
+    assert not report.is_recovered and "stage 0, but the step records name one (commit 1-1)" in report.obstacles[0]
+
+
+def test_step_records_prove_a_later_save_until_its_loss_is_accepted(run):
+    for number in (1, 2, 3):
+        run.write_version(0, (1, number), 10 * number, "ab")
+    delete_versions(run, "1-[23]")
+    assert "has step 10, but the step records name a later one (commit 1-2)" in run.recover().risks[0]
+    assert run.recover(accepts_loss=True).is_recovered and run.recover().is_recovered
+
+
+def test_step_record_of_an_interrupted_commit_proves_no_save(run):
+    commit = run.write_version(0, (1, 1), 10, "ab")
+    run.write_version(0, (1, 2), 20, "ab")
+    delete_versions(run, "1-2")
+    run.assert_recovers(0, commit)
+
+
+def test_roster_proves_the_save_of_an_earlier_recovery(run):
+    run.write_version(0, (1, 1), 10, "ab")
+    assert run.recover().is_recovered
+    delete_versions(run)
+    shutil.rmtree(get_key_directory(run.path / "store", get_commit_record_key(0)))
+    assert "an earlier recovery has saved one" in run.recover(accepts_loss=True).obstacles[0]
+
+
+def test_copies_without_versions_and_step_records_need_the_flag(run, tmp_path):
+    run.write_version(0, (1, 1), 10, "ab")
+    (run.path / "workers").rename(tmp_path / "original")
+    ignore = shutil.ignore_patterns("*.safetensors", "*.log")
+    shutil.copytree(tmp_path / "original", run.path / "workers", ignore=ignore)
+    assert "copies without a version file" in run.recover().risks[0]
+
+
+@pytest.mark.parametrize("pending_names", [[], ["7.0123456789abcdef"]])
+@pytest.mark.parametrize("key", [JOB_KEY, get_commit_record_key(0)])
+def test_store_whose_copy_has_missed_a_revision_is_rebuilt(run, key, pending_names):
+    """Bug 811."""
+    run.write_record(0, commit := run.write_version(0, (1, 1), 10, "ab"))
+    (run.get_directory("a") / "job.json").write_bytes(encode_job(run.job))
+    shutil.rmtree(directory := get_key_directory(run.path / "store", key))
+    directory.mkdir()
+    for name in pending_names:
+        (directory / name).touch()
+    assert recover_run(run.path, accepts_loss=False, is_forced=False).is_recovered
+    assert run.read_record(0).commit.sha256 == commit.sha256
+
+
+def test_clients_find_the_directories_of_a_rebuilt_store(run):
+    """Bug 810."""
+    run.write_version(0, (1, 1), 10, "ab")
+    assert run.recover().is_recovered
+    with Run(run.path) as client:
+        assert client.fetch_versions({0: run.read_record(0).commit})[0]["weight"][0] == 10
+        assert len(list(client.fetch_segments(client.read_workers().values()))) >= 2

@@ -1,15 +1,37 @@
 """The state from which a stage of a restored run starts, also with other stages or steps (journal/changed-jobs.md)."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.backends.signature import decode_signatures
+from kinetic.errors import DataError, KineticError
 from kinetic.interfaces import Tensors
 from kinetic.job.record import Job
 from kinetic.learning.optimizer import restart_row_average
+from kinetic.paths import parse_location
 from kinetic.protocol.ledger import EMPTY_IDS, decode_ids, encode_ids
 from kinetic.protocol.records import StageState
 from kinetic.storage.checkpoint_format import Checkpoint
+
+
+def open_start_checkpoint(job: Job) -> Checkpoint | None:
+    """Return None for a job that was started without `--from`."""
+    if not job.checkpoint_path:
+        return None
+    checkpoint = Checkpoint(parse_location("--from", job.checkpoint_path), is_lazy=True)
+    if checkpoint.digest != job.checkpoint_digest:
+        raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
+    return checkpoint
+
+
+def read_start_state(job: Job) -> StageState | None:
+    """Return the first stage's state before its first commit, or None if the start checkpoint is unreadable."""
+    with suppress(KineticError, OSError):
+        checkpoint = open_start_checkpoint(job)
+        return checkpoint.get_state(0) if checkpoint else StageState()
+    return None
 
 
 def read_restored_stage(job: Job, checkpoint: Checkpoint, stage: int) -> tuple[StageState, Tensors]:

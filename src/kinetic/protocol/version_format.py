@@ -4,10 +4,12 @@ import hashlib
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import islice
 
 import msgspec
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from kinetic.interfaces import Tensors
@@ -76,6 +78,22 @@ def encode_block(block: RecordBlock) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(stored), 1)
 
 
+class BlockHeader(Struct, gc=False):
+    stage: int
+    id: tuple[int, int]
+    parent: tuple[int, int] | None
+
+
+_HEADER_DECODER = msgspec.msgpack.Decoder(BlockHeader)
+
+
+def decode_block_header(data: bytes) -> BlockHeader | None:
+    """Return None for a damaged block."""
+    with suppress(zlib.error, msgspec.DecodeError):
+        return _HEADER_DECODER.decode(zlib.decompress(data))
+    return None
+
+
 def decode_stored_block(data: bytes) -> StoredBlock:
     return msgspec.msgpack.decode(zlib.decompress(data), type=StoredBlock)
 
@@ -90,6 +108,15 @@ def unpack_block(block: StoredBlock) -> RecordBlock:
 
 def decode_block(data: bytes) -> RecordBlock:
     return unpack_block(decode_stored_block(data))
+
+
+def find_logged_ids(blocks: Iterable[bytes]) -> dict[int, CommitId]:
+    """Return each stage's newest commit that the encoded `blocks` prove acknowledged, as the parent of a leader's."""
+    logged_ids: dict[int, CommitId] = {}
+    for header in filter(None, map(decode_block_header, blocks)):
+        if header.parent and header.id[1]:  # A recovery, whose commits have number 0, may adopt an unacknowledged one.
+            logged_ids[header.stage] = max(CommitId(*header.parent), logged_ids.get(header.stage, NO_COMMIT_ID))
+    return logged_ids
 
 
 def find_acknowledged_id(file_ids: Iterable[CommitId]) -> CommitId:

@@ -42,6 +42,7 @@ from kinetic.protocol.recovery.late_disks import has_lost_admission, select_miss
 from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import (
     find_acknowledged_id,
+    find_logged_ids,
     select_abandoned_files,
     select_obsolete_files,
     select_unlisted_files,
@@ -67,6 +68,7 @@ _SEGMENT_HEADERS = {version: f"kinetic records {version}\n".encode() for version
 SMALL_VERSION_BYTES = 2 << 20  # of superseded files that a disk also keeps for each stage
 _FILE_BYTES_MIN = 128 << 10
 _SEGMENT_BYTES_MAX = 4 << 20
+_SURVEYED_RECORD_BYTES = 1 << 20  # of the newest blocks; it bounds the time of a report
 _LENGTH = struct.Struct("<I")
 
 
@@ -165,6 +167,15 @@ class DiskReader:
         blocks = (block for index, block in enumerate(split_segment(data)) if index in selected)
         return name, _replace_blocks(data, blocks)
 
+    def read_newest_blocks(self, byte_count: int) -> Iterator[bytes]:
+        """Yield the log's blocks from its end, until they total `byte_count`."""
+        for path in reversed(self.list_segments()):
+            with suppress(OSError):  # The writer may have deleted it in the meantime.
+                for block in reversed(list(split_segment(path.read_bytes()))):
+                    yield block
+                    if (byte_count := byte_count - len(block)) <= 0:
+                        return
+
     def list_segments(self) -> list[Path]:
         return sorted(path for path in self._record_directory.glob("*.log") if path.stem.isdecimal())
 
@@ -218,13 +229,15 @@ class Disk(DiskReader):
 
     def create_report(self, epoch: int, lists_pins: bool = False, *, reads_files: bool = True) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
+        # The records are read first, so that they name no later commit than the files.
+        logged_ids = find_logged_ids(self.read_newest_blocks(_SURVEYED_RECORD_BYTES)) if reads_files else {}
         with self._epoch_lock:
             state, file_ids = self.state_file.raise_epoch(epoch), self.list_version_ids()
         versions = read_newest_versions(file_ids, self.get_version_path) if reads_files else []
         pins = read_pins(file_ids, self.get_version_path) if lists_pins else ()
         files = self.state_file.is_damaged, file_ids, versions, pins
         history = state.is_restored, state.saved_steps, state.ended_epoch, self.state_file.is_current
-        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, *files, *history)
+        return DiskReport(self.worker_id, self.host, state.epoch, state.roster, *files, *history, logged_ids)
 
     def record_saved_steps(self, epoch: int, saved_steps: dict[int, int]) -> None:
         """Call it when `epoch` has ended. Some file systems can be rolled back under a running process."""

@@ -44,6 +44,19 @@ def get_key_directory(store_path: Path, key: str) -> Path:
     return store_path / _FORMAT_DIRECTORY / _encode_key(key)
 
 
+def delete_empty_keys(path: Path) -> None:
+    """Delete the keys without a revision, which a copy of a store that is in use has if a swap overtook the copying.
+
+    It is safe beside writers: the swap of a deleted pending file fails, and rmdir(2) refuses a key with a revision.
+    """
+    for directory in (path / _FORMAT_DIRECTORY).glob(f"{_KEY_PREFIX}*"):
+        with suppress(OSError):  # A read of the key reports it.
+            if not any(name.isdecimal() for name in _list_names(directory)):
+                for pending_path in directory.glob("*.*"):
+                    pending_path.unlink()
+                directory.rmdir()
+
+
 class RevisionFileStore:
     def __init__(self, path: Path) -> None:
         self._path = path.absolute()
@@ -120,7 +133,10 @@ class RevisionFileStore:
                 if os.fstat(file.fileno()).st_nlink > 1:
                     _sync_publication(directory, revision)
                 return Record(file.readall(), revision)
-        raise StoreUnavailableError(f"The store in {self._path} contains no readable revision of key {key!r}.")
+        raise StoreUnavailableError(
+            f"The store in {self._path} contains no readable revision of key {key!r}. If it was copied while its run "
+            "was training, `kinetic recover` rebuilds it."
+        )
 
     def _create_key(self, directory: Path, value: bytes) -> bool:
         staging_directory = self._root / f"staging-{secrets.token_hex(8)}"

@@ -1,36 +1,18 @@
 """Which step record blocks a disk has. It follows the log's files, so it also notices deleted and changed ones."""
 
 import secrets
-import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
-from msgspec import Struct
 from pyroaring import BitMap64
 
+from kinetic.protocol.version_format import BlockHeader, decode_block_header
 from kinetic.storage.disk import Disk, read_segment_version, split_segment
 
 _LENGTH_BYTES = 4  # before each block
-
-
-class BlockHeader(Struct, gc=False):
-    stage: int
-    id: tuple[int, int]
-    parent: tuple[int, int] | None
-
-
-_HEADER_DECODER = msgspec.msgpack.Decoder(BlockHeader)
-
-
-def decode_block_header(data: bytes) -> BlockHeader | None:
-    """Return None for a damaged block."""
-    with suppress(zlib.error, msgspec.DecodeError):
-        return _HEADER_DECODER.decode(zlib.decompress(data))
-    return None
 
 
 def pack_id(commit_id: tuple[int, int]) -> int:

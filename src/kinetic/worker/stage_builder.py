@@ -13,11 +13,10 @@ from kinetic.interfaces import Dataset, Model, StageModel, StageOptimizer, Tenso
 from kinetic.job.access import read_control
 from kinetic.job.initial_weights import describe_missing_file
 from kinetic.job.record import Job, create_job_model
-from kinetic.job.restore import read_restored_stage
+from kinetic.job.restore import open_start_checkpoint, read_restored_stage
 from kinetic.job.run import select_parameters
 from kinetic.learning.divergence import start_recovery
 from kinetic.network.network import Network
-from kinetic.paths import parse_location
 from kinetic.protocol.records import (
     WORKER_PREFIX,
     CommitRecord,
@@ -26,7 +25,6 @@ from kinetic.protocol.records import (
     WorkerRecord,
     get_commit_record_key,
 )
-from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.store import Store
 from kinetic.storage.transfer import fetch_version
 
@@ -83,13 +81,8 @@ class StageBuilder:
         return optimizer
 
     def read_initial_state(self) -> tuple[StageState, Tensors | None]:
-        job = self._job
-        if not job.checkpoint_path:
-            return StageState(), None
-        checkpoint = Checkpoint(parse_location("--from", job.checkpoint_path), is_lazy=True)
-        if checkpoint.digest != job.checkpoint_digest:
-            raise DataError(f"{job.checkpoint_path} is not the checkpoint from which this run was started")
-        return read_restored_stage(job, checkpoint, self._stage)
+        checkpoint = open_start_checkpoint(self._job)
+        return read_restored_stage(self._job, checkpoint, self._stage) if checkpoint else (StageState(), None)
 
     def _create_stage(self, dataset: Dataset, saved_parameters: Tensors | None) -> tuple[Model, StageModel]:
         job = self._job

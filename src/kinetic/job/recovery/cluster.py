@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from kinetic.errors import KineticError
@@ -11,6 +12,7 @@ from kinetic.job.access import Access
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job
 from kinetic.job.recovery.host import ThreadedHost
+from kinetic.job.restore import read_start_state
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Roster
 from kinetic.protocol.recovery.coordinator import Coordinator
@@ -59,7 +61,7 @@ async def await_epoch(
     """
     host = _WorkerHost(store, versions)
     name = f"process {os.getpid()} of {address}"
-    coordinator = Coordinator(job.plan, host, name, has_checkpoint=bool(job.checkpoint_path), **flags)
+    coordinator = Coordinator(job.plan, host, name, read_start_state=partial(read_start_state, job), **flags)
     result = asyncio.create_task(asyncio.to_thread(host.run_procedure, coordinator.await_epoch()))
     try:
         while not result.done():

@@ -14,10 +14,11 @@ from kinetic.job.access import WORKERS_NAME
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job
 from kinetic.job.recovery.host import ThreadedHost
+from kinetic.job.restore import read_start_state
 from kinetic.protocol.host import CopyRequest, CopyResult, Records
 from kinetic.protocol.procedures import StepError
-from kinetic.protocol.records import Member, Roster, WorkerRecord
-from kinetic.protocol.recovery.coordinator import Coordinator
+from kinetic.protocol.records import WORKER_PREFIX, Member, Roster, WorkerRecord
+from kinetic.protocol.recovery.coordinator import NO_ADDRESS, Coordinator
 from kinetic.protocol.recovery.state import STATE_KEY, DiskReport, RecoveryStatus, decode_state
 from kinetic.storage.disk import Disk, DiskReader, load_identity, read_identity
 from kinetic.storage.files import lock_directory
@@ -54,6 +55,18 @@ class _DirectoryHost(ThreadedHost):
             for path in directories
         }
         self.disk_error: OSError | None = None  # the newest
+
+    def register_directories(self, slots: Mapping[Path, Slot | None]) -> None:
+        """Write the records through which clients find the directories, unless the store has them."""
+        records = self._store.list_records(WORKER_PREFIX)
+        for path, slot in slots.items():
+            if path.name not in self._disks or not read_identity(path):
+                continue
+            member = Member(self._disks[path.name].worker_id, NO_ADDRESS, path.name, slot.number if slot else 0)
+            value, revision = records.get(key := WORKER_PREFIX + member.worker_id, (b"", 0))
+            if not value or Path(msgspec.msgpack.decode(value, type=WorkerRecord).data_dir).name != path.name:
+                record = WorkerRecord(member, slot.stage if slot else None, 0, str(path))
+                self._store.swap_record(key, revision, msgspec.msgpack.encode(record))
 
     def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None:
         """Only the workers are listed. They are not running, so the store may lack their records."""
@@ -101,14 +114,11 @@ class _DirectoryHost(ThreadedHost):
 
 def recover_directory(store: FencedStore, job: Job, run_directory: Path, *, accepts_loss: bool) -> RecoveryStatus:
     """Rebuild the store, unless the result has obstacles or unaccepted risks. The caller has locked `run_directory`."""
-    directories = [
-        path
-        for path in assign_directories(run_directory, job)
-        if (identity := read_identity(path)) is None or identity.run_id == job.run_id
-    ]
+    slots = assign_directories(run_directory, job)
+    directories = [path for path in slots if (identity := read_identity(path)) is None or identity.run_id == job.run_id]
     host = _DirectoryHost(store, job, directories)
     coordinator = Coordinator(
-        job.plan, host, "the launcher", has_checkpoint=bool(job.checkpoint_path), is_exclusive=True
+        job.plan, host, "the launcher", read_start_state=partial(read_start_state, job), is_exclusive=True
     )
 
     def attempt_recovery() -> int | None:
@@ -123,4 +133,5 @@ def recover_directory(store: FencedStore, job: Job, run_directory: Path, *, acce
         raise KineticError(f"cannot rebuild the store of {run_directory}: {cause}") from error
     if not epoch and host.disk_error:
         raise KineticError(f"cannot rebuild the store of {run_directory}: {host.disk_error}")
+    host.register_directories(slots)
     return msgspec.structs.replace(coordinator.status, coordinator="") if epoch else coordinator.status

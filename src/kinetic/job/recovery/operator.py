@@ -18,6 +18,7 @@ from kinetic.job.recovery.rollback import force_recovery
 from kinetic.job.run import Run
 from kinetic.job.store_checks import require_decodable_records
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK
+from kinetic.protocol.recovery.selection import NO_VERSION_OBSTACLE
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
@@ -26,6 +27,7 @@ from kinetic.protocol.recovery.state import (
     decode_state,
     decode_status,
 )
+from kinetic.storage.embedded_store import delete_empty_keys
 from kinetic.storage.files import lock_directory
 
 # In failure timeouts.
@@ -45,6 +47,11 @@ class RecoveryReport(Struct, frozen=True):
     def describe_state(self) -> str:
         lines = ["The store is up to date." if self.is_recovered else "The store must be rebuilt from the disks."]
         lines += [f"It waits, since {obstacle}." for obstacle in self.obstacles]
+        if any(obstacle.startswith(NO_VERSION_OBSTACLE) for obstacle in self.obstacles):
+            lines.append(
+                "Bring back the data directories that have it. A backup that was copied while the job ran may lack it. "
+                "If none has it, start a new run from a checkpoint with `--from`."
+            )
         if self.risks:
             subject = "Exactness" if self.risks == (INEXACT_RISK,) else "Saved steps"
             lines += [f"{subject} may have been lost:" if self.is_recovered else f"{subject} may be lost:"]
@@ -65,6 +72,7 @@ def read_stored_job(run_directory: Path) -> Job | None:
     directories = list((run_directory / WORKERS_NAME).glob("*/"))
     if not ((run_directory / STORE_NAME).is_dir() or directories):
         return None
+    delete_empty_keys(run_directory / STORE_NAME)
     with closing(Access(JobConfig().cluster, str(run_directory)).open_store()) as store:
         require_decodable_records(store, run_directory)
         restore_job_record(store, directories, None)

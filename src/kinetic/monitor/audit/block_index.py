@@ -10,9 +10,8 @@ from typing import NamedTuple
 import msgspec
 
 from kinetic.protocol.records import CommitId
-from kinetic.protocol.version_format import StoredBlock, decode_stored_block
+from kinetic.protocol.version_format import StoredBlock, decode_block_header, decode_stored_block
 from kinetic.storage.disk import hash_block, read_segment_version, split_segment
-from kinetic.storage.record_index import decode_block_header
 
 _PREFETCH_COUNT = 48  # two rounds of `Run.fetch_segments`
 _Location = tuple[int, int, int]  # a block's offset and size in the spool, and its segment's format version

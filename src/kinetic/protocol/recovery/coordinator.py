@@ -40,6 +40,7 @@ from kinetic.protocol.records import (
     Member,
     RecordBlock,
     Roster,
+    StageState,
     get_commit_record_key,
 )
 from kinetic.protocol.recovery.common_cut import set_common_cut
@@ -68,7 +69,8 @@ _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers t
 # Each failed attempt uses up terms, so after this many they are a minute or more apart.
 _QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
 _TAKEOVER_KEY = -1  # among the stages whose copies are awaited
-_NO_LEADER = Member("", "127.0.0.1:0", "", 0)  # No process listens on port 0.
+NO_ADDRESS = "127.0.0.1:0"  # No process listens on port 0.
+_NO_LEADER = Member("", NO_ADDRESS, "", 0)
 
 
 class _Survey(NamedTuple):
@@ -86,18 +88,20 @@ class Coordinator:
         host: RecoveryHost,
         name: str,
         *,
-        has_checkpoint: bool,
+        read_start_state: Callable[[], StageState | None],
         is_exclusive: bool = False,
         is_verified: bool = False,
         has_roster: bool = False,
     ) -> None:
-        """`name` identifies this process. See `select_versions` and `verify_store` for the flags.
+        """`name` identifies this process. See `select_versions` and `verify_store` for the other parameters.
 
         With `is_verified`, a launcher has just rebuilt the store.
         """
         self._is_verified, self._has_roster = is_verified, has_roster
         self._plan, self._host, self._name = plan, host, name
-        self._select_versions = partial(select_versions, plan, is_exclusive=is_exclusive, has_checkpoint=has_checkpoint)
+        self._select_versions = partial(
+            select_versions, plan, is_exclusive=is_exclusive, read_start_state=read_start_state
+        )
         self._is_exclusive = is_exclusive
         self._state: RecoveryState | None = None  # as this coordinator has last written it
         self._heartbeat: Procedure | None = None
@@ -260,6 +264,7 @@ class Coordinator:
             return None
         terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]
         terms += [commit_id.term for report in reports.values() for _, commit_id in report.file_ids]
+        terms += [commit_id.term for report in reports.values() for commit_id in report.logged_ids.values()]
         return _Survey(selection, reports, stored, max(terms), roster)
 
     async def _rebuild_store(self, survey: _Survey, epoch: int) -> None:

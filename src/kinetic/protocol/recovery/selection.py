@@ -5,18 +5,20 @@ acknowledgement. So a stage's file with the highest id contains every saved step
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster
+from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster, StageState
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.roster import RosterRecord, compute_quorum_spread, list_domains, may_hide_writes
 from kinetic.protocol.zones import Spread, get_zone
+
+NO_VERSION_OBSTACLE = "no disk that has reported has a valid version"
 
 
 class Selection(NamedTuple):
@@ -35,12 +37,12 @@ def select_versions(
     stored_roster: RosterRecord,
     *,
     is_exclusive: bool,
-    has_checkpoint: bool,
+    read_start_state: Callable[[], StageState | None],
 ) -> Selection:
     """`stored` and `stored_roster` may be arbitrarily old, so they are only one more witness beside the disks.
 
-    With `is_exclusive`, no other process uses the disks, and those that have not reported are gone. `has_checkpoint`
-    says that the job started from one, so that batches can be complete before a stage's first commit.
+    With `is_exclusive`, no other process uses the disks, and those that have not reported are gone.
+    `read_start_state` returns the first stage's state at the job's start, or None if its checkpoint is unreadable.
     """
     rosters = [report.roster for report in reports if report.roster]
     roster = max(rosters, key=lambda roster: roster.id, default=stored_roster.active)
@@ -54,19 +56,20 @@ def select_versions(
     risks = risks or describe_missing_domains(roster, trusted_reports, quorum, assumes_one_rollback=store_agrees)
     if not (roster.hosts or is_exclusive):
         risks.append("no disk that has reported knows the job's other disks")
+    if not (versions or stored) and any(report.is_restored for report in reports):
+        risks.append("the data directories are copies without a version file, which a copy of a running job may miss")
     empty_stages = [stage for stage in range(plan.stage_count) if risks and stage not in versions]
     risks += [f"stage {stage} would start from its initial weights" for stage in empty_stages]
-    witnesses = [item for item in reports if item.ended_epoch >= roster.epoch]
-    lost_stages = []
-    for stage, evidence in _find_lost_commits(plan, versions, stored, witnesses, has_checkpoint):
+    start_state = read_start_state() if 0 < len(versions) < plan.stage_count else None
+    obstacles = []
+    for stage, evidence in _find_lost_commits(plan, versions, stored, roster, reports, start_state):
         if stage in versions:
             risks.append(f"stage {stage}'s newest valid version has step {versions[stage].state.step}, but {evidence}")
         else:
-            lost_stages.append(stage)
-    obstacles = [f"no disk that has reported has a valid version of stage {stage}" for stage in lost_stages]
+            obstacles.append(f"{NO_VERSION_OBSTACLE} of stage {stage}, but {evidence}")
     if (domain_count := len({report.host for report in reports})) < plan.durable_copies:
         obstacles.append(f"only {domain_count} of durable_copies={plan.durable_copies} failure domains have reported")
-    versions, common = _limit_complete_batches(plan, versions), None
+    versions, common = _limit_complete_batches(plan, versions, start_state), None
     if plan.rule == "backprop" and versions and not (common := find_common_pins(plan, reports, versions, stored)):
         accepted_cut = max((record.inexact_cut for record in stored.values()), default=0)  # by an earlier recovery
         risks += [INEXACT_RISK] if count_saved_batches_max(versions) > accepted_cut else []
@@ -182,29 +185,45 @@ def _find_lost_commits(
     plan: Plan,
     versions: Mapping[int, Commit],
     stored: Mapping[int, CommitRecord],
-    witnesses: Sequence[DiskReport],
-    has_checkpoint: bool,
+    roster: Roster,
+    reports: Sequence[DiskReport],
+    start_state: StageState | None,
 ) -> Iterator[tuple[int, str]]:
-    """Yield each stage that provably had a later acknowledged commit, as after a partial rollback, with the proof."""
+    """Yield each stage that provably had a later acknowledged commit, as after a partial rollback, with the proof.
+
+    Evidence from before the epoch of `roster` does not count, since that recovery may have accepted the loss.
+    """
+    witnesses = [report for report in reports if report.ended_epoch >= roster.epoch]
+    restart = next((restart for restart in roster.restarts if restart.epoch == roster.epoch), None)
     complete = decode_ids(versions[0].state.complete) if 0 in versions else None
     for stage in range(plan.stage_count):
         version, stored_commit = versions.get(stage), stored[stage].commit if stage in stored else None
         commit_id = version.id if version else NO_COMMIT_ID
         witnessed_step = max((report.saved_steps.get(stage, -1) for report in witnesses), default=-1)
+        logged_id = max((report.logged_ids.get(stage, NO_COMMIT_ID) for report in reports), default=NO_COMMIT_ID)
+        one, state = ("a later one", version.state) if version else ("one", start_state)
+        # An earlier recovery has limited `complete`, but only in the commit record.
+        is_limited = complete and versions[0].id.number == 0 and commit_id >= versions[0].id
         if stored_commit and stored_commit.id > commit_id:
-            yield stage, f"the store names a later one of step {stored_commit.state.step}"
+            yield stage, f"the store names {one} of step {stored_commit.state.step}"
         elif stage + 1 in versions and versions[stage + 1].state.upstream_id > commit_id:
-            yield stage, f"stage {stage + 1} has seen a later one"
+            yield stage, f"stage {stage + 1} has seen {one}"
         elif witnessed_step > (version.state.step if version else -1):
             yield stage, f"a worker has seen step {witnessed_step} saved"
-        elif version and complete and versions[0].id.number == 0 and commit_id >= versions[0].id:
-            continue  # An earlier recovery has limited `complete`, but only in the commit record.
-        elif complete and not (complete <= decode_ids(version.state.applied) if version else has_checkpoint):
+        elif complete and not state:
+            yield stage, "the first stage has complete batches, and the job's start checkpoint is unreadable"
+        elif complete and state and not (is_limited or complete <= decode_ids(state.applied)):
             yield stage, "it lacks batches that the first stage has recorded as complete"
+        elif logged_id > commit_id and logged_id.term >= roster.epoch:
+            yield stage, f"the step records name {one} (commit {logged_id.term}-{logged_id.number})"
+        elif restart and restart.commit_ids[stage] > commit_id:
+            yield stage, f"an earlier recovery has saved {one}"
 
 
-def _limit_complete_batches(plan: Plan, versions: dict[int, Commit]) -> dict[int, Commit]:
-    """Make the first stage issue again what another stage has lost. Without a loss, this changes nothing."""
+def _limit_complete_batches(
+    plan: Plan, versions: dict[int, Commit], start_state: StageState | None
+) -> dict[int, Commit]:
+    """Make the first stage issue again what another stage has lost, or as one without a version may have lost."""
     if 0 not in versions:
         return versions
     complete = saved_complete = decode_ids(versions[0].state.complete)
@@ -212,6 +231,8 @@ def _limit_complete_batches(plan: Plan, versions: dict[int, Commit]) -> dict[int
         complete = complete & decode_ids(version.state.applied)
         if plan.has_predictor(stage):
             complete &= decode_ids(version.state.fed_back)
+    if start_state and any(plan.has_predictor(stage) for stage in range(plan.stage_count) if stage not in versions):
+        complete &= decode_ids(start_state.complete)
     if complete == saved_complete:
         return versions
     return versions | {0: replace(versions[0], state=replace(versions[0].state, complete=encode_ids(complete)))}

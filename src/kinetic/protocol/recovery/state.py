@@ -116,6 +116,7 @@ class DiskReport(Struct, frozen=True, array_like=True):
     saved_steps: dict[int, int] = {}
     ended_epoch: int = 0
     is_current: bool = False  # its worker has run since it caught up, so it is no snapshot of a volume
+    logged_ids: dict[int, CommitId] = {}  # by stage, the newest commit that its step records prove acknowledged
     served_epoch: int | None = None  # the epoch in which its worker is running
     is_witness: bool = False  # that worker's `Continuity` is intact
     has_kept_running: bool = False  # see `Continuity`
