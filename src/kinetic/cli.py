@@ -10,6 +10,7 @@ import typer
 
 from kinetic.commands import cluster, monitoring, planning, prepare, training
 from kinetic.errors import KineticError
+from kinetic.interrupts import install_interrupt_handlers
 from kinetic.streams import ignore_write_errors
 from kinetic.text import escape_text
 from kinetic.worker.forks import isolate_forks
@@ -61,7 +62,7 @@ def main() -> None:
     # Threads that spin at each barrier make an evaluation many times slower on a machine that is in use.
     os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # like Ctrl-C: save and stop
+    install_interrupt_handlers()  # SIGTERM is like Ctrl-C: save and stop
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is inherited as ignored, every child seems to exit with 0.
     isolate_forks()
     try:
@@ -70,5 +71,6 @@ def main() -> None:
         print(f"Error: {escape_text(str(error))}", file=sys.stderr)
         sys.exit(1)
     finally:  # An interrupt of the wait for a thread would finalize the interpreter under it, which aborts.
+        signal.setitimer(signal.ITIMER_REAL, 0)
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: os._exit(_INTERRUPTED_EXIT_CODE))

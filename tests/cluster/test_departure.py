@@ -1,5 +1,6 @@
 """Machines that get SIGTERM move their versions and step records, and give their slots to spares."""
 
+import re
 import shutil
 
 import pytest
@@ -84,7 +85,11 @@ def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_b
     for machine in machines:
         machine.process.terminate()
     for machine in machines:
-        assert machine.wait_for_exit() == 0 and "could not be moved" not in machine.read_output(), job.describe_state()
+        exit_code, output = machine.wait_for_exit(), machine.read_output()
+        reasons = re.findall(r"could not be moved \((.*?) of stages", output)
+        assert exit_code == output.count("could not be moved") == len(reasons), job.describe_state()
+        assert set(reasons) <= {"no disk that stays has the saved versions"}, job.describe_state()
+    assert any(machine.process.returncode for machine in machines)
     for name in "dcba":
         job.start_worker(name)
     job.wait_for_progress()

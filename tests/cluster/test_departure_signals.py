@@ -123,3 +123,30 @@ def test_machine_fails_if_the_store_stays_down_during_its_evacuation(create_hold
     (holder := create_holder({"cluster.failure_timeout_seconds": 0.5})).etcd.stop_member(0)
     holder.command.process.terminate()
     holder.assert_evacuation_fails()
+
+
+@pytest.mark.parametrize(
+    ("function_name", "is_before_stop"),
+    [
+        pytest.param(f"{PACKAGE}.worker:_get_exit_code", True, id="the worker has not seen the stop"),
+        pytest.param(f"{PACKAGE}.worker:Worker._wait_for_late_workers", False, id="the worker saves its steps"),
+        pytest.param(f"{PACKAGE}.logs:flush_logs", False, id="the worker has returned"),
+    ],
+)
+def test_machine_with_the_only_copy_fails_after_sigterm_while_its_job_stops(
+    create_job, cluster_settings, function_name, is_before_stop
+):
+    """Bug 802."""
+    settings = {"model.stages": 1, "cluster.replicas": 1, "cluster.durable_copies": 1}
+    job = create_job(cluster_settings | settings, microbatch_count=8)
+    job.environment |= (suspension := Breakpoint(job.directory, function_name)).create_environment()
+    command = job.start_worker("a")
+    job.wait_for_commit_records(job.run.is_complete)
+    suspension.enable()
+    if is_before_stop:
+        wait_until(suspension.find_suspended_pid, job.describe_state)
+    api.stop_run(job.job_file)
+    wait_until(suspension.find_suspended_pid, job.describe_state)
+    command.process.terminate()
+    assert command.wait_for_exit() == 1, job.describe_state()
+    assert "no disk that stays" in (output := command.read_output()) and output.endswith("keep this data directory\n")

@@ -19,6 +19,7 @@ from kinetic.protocol.locations import create_copy_request, merge_locations
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CONTROL_KEY, Commit, CommitId, CommitRecord, Control, Member, get_commit_record_key
 from kinetic.protocol.roster import list_location_guards
+from kinetic.protocol.version_format import find_acknowledged_id
 
 # Each is a number of failure timeouts.
 _IDLE_TIMEOUTS = 40  # the longest evacuation after its last copy, as when a spare does not finish its start
@@ -56,22 +57,20 @@ class Evacuation:
         self._stages: dict[int, _StageEvacuation] = {}
         self._silent_since = math.inf  # the start of the oldest poll since the store's last answer
         self._polled_at = -math.inf
-        self._is_polling = self._is_job_stopped = False
+        self._is_polling = False
 
     def list_unsettled_stages(self, since: float) -> list[int]:
         """Return the stages that may still need this disk, counting only the rounds that started from `since` on."""
         return [
             stage
             for stage, newest_id in self._host.get_newest_ids().items()
-            if not (
-                self._is_job_stopped or (stage in self._stages and self._stages[stage].is_settled(since, newest_id))
-            )
+            if not (stage in self._stages and self._stages[stage].is_settled(since, newest_id))
         ]
 
     def list_endangered_stages(self) -> list[int]:
         """Return the stages with a version of which the last round found no copy on a disk that stays."""
         # A stage whose files have been superseded and deleted gets no further round.
-        held_stages = () if self._is_job_stopped else self._host.get_newest_ids()
+        held_stages = self._host.get_newest_ids()
         return [stage for stage, item in self._stages.items() if item.has_last_copy and stage in held_stages]
 
     def has_timed_out(self, since: float) -> bool:
@@ -109,16 +108,16 @@ class Evacuation:
             return
         self._silent_since = math.inf
         control = msgspec.msgpack.decode(records[CONTROL_KEY][0], type=Control) if CONTROL_KEY in records else Control()
-        self._is_job_stopped = control.is_stopped or control.failure is not None  # Then no disk stays.
         commit_records = {
             stage: msgspec.msgpack.decode(record[0], type=CommitRecord)
             for stage in range(self._plan.stage_count)
             if (record := records.get(get_commit_record_key(stage)))
         }
         member_ids = {member.worker_id for record in commit_records.values() for member in record.get_members()}
-        for stage, newest_id in () if self._is_job_stopped else newest_ids.items():
+        for stage, newest_id in newest_ids.items():
             if stage not in self._stages:
                 self._stages[stage] = _StageEvacuation(self._plan, self._member, self._host, stage, self._poll_store)
+            self._stages[stage].is_job_stopped = control.is_stopped or control.failure is not None
             if not self._stages[stage].is_running:
                 commit_record = commit_records.get(stage) or CommitRecord(0, self._member)
                 self._stages[stage].start_round(self._polled_at, newest_id, commit_record, disks, member_ids)
@@ -136,6 +135,7 @@ class _StageEvacuation:
     ) -> None:
         self._plan, self._member, self._host, self._stage, self._on_progress = plan, member, host, stage, on_progress
         self.is_running = self.is_copying = self.has_last_copy = self._has_copied = False
+        self.is_job_stopped = False  # then no worker restarts, so a silent disk is not asked again
         self.progressed_at, self._newest_count = -math.inf, 0
         self._excluded_ids = {member.worker_id}  # of the disks that are leaving or silent, or have failed to write
         self._newest_id = self._awaited_id = CommitId(0, 0)
@@ -180,6 +180,7 @@ class _StageEvacuation:
         self._answers, self._has_new_candidates, self._has_copied = {}, False, False
         self._disks = disks
         if not self._versions:
+            self.has_last_copy = self._has_unrecorded_commit()
             self._settle()
             return
         asked_disks = [self._member, *self._select_disks(disks)]
@@ -293,11 +294,17 @@ class _StageEvacuation:
             self._end_round(has_progress=True)
         else:
             self._end_round(has_progress=False)
-            self.has_last_copy = not all(map(self._list_holders, self._versions))
-            retried_ids = {disk.worker_id for disk in self._disks if self._should_retry(disk)}
+            self.has_last_copy = self._has_unrecorded_commit() or not all(map(self._list_holders, self._versions))
+            retried_ids = {
+                disk.worker_id for disk in self._disks if not self.is_job_stopped and self._should_retry(disk)
+            }
             self._excluded_ids -= retried_ids
             if not (retried_ids or any(map(self._expects_target, self._versions))):
                 self._settle()
+
+    def _has_unrecorded_commit(self) -> bool:
+        """Return whether this disk proves a commit that the store has lost, so that no round can have moved it."""
+        return find_acknowledged_id([self._newest_id]) > self._record.commit_id
 
     def _should_retry(self, disk: Member) -> bool:
         """Return whether `disk` has failed only recently, and would add a failure domain that a version lacks."""

@@ -1,12 +1,12 @@
 """Runs the `Evacuation` of a cluster's worker that got SIGTERM. Its nodes may have closed, or never have existed."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
+from kinetic.errors import KineticError
 from kinetic.job.fenced_store import FencedStore
 from kinetic.protocol.evacuation import Evacuation
 from kinetic.protocol.plan import Plan
@@ -19,8 +19,6 @@ from kinetic.storage.versions import VersionService
 from kinetic.worker.service_host import ServiceHost
 from kinetic.worker.slots import read_holders
 from kinetic.worker.watchdog import Activity
-
-logger = logging.getLogger(__name__)
 
 
 class Departure(ServiceHost):
@@ -37,9 +35,10 @@ class Departure(ServiceHost):
         self._handle_tick()
 
     async def wait_for_copies(self, record_repair: RecordRepair) -> None:
-        """Return once disks that stay have this disk's versions and step records, or no further disk can be found.
+        """Return once disks that stay have this disk's versions and step records.
 
-        Raise `FencedError` if the store has been replaced or needs a recovery, and `TimeoutError` without progress.
+        Raise `FencedError` if the store has been replaced or needs a recovery, `TimeoutError` without progress, and
+        `KineticError` if some version has no copy on a disk that stays.
         """
         started_at, is_finished = time.monotonic(), False
         while not self._evacuation.has_timed_out(started_at):
@@ -50,17 +49,15 @@ class Departure(ServiceHost):
                 is_finished = False
                 await asyncio.sleep(self._plan.tick_seconds)
             elif is_finished:
-                if stages := self._evacuation.list_endangered_stages():
-                    logger.warning(
-                        "no disk that stays has the saved versions of stages %s; keep this data directory", stages
-                    )
-                return
+                break
             else:  # A commit may arrive meanwhile, so the versions are checked once more.
                 await record_repair.send_blocks(self._activity.extend_exit)
                 await self._leave_roster()
                 is_finished = True
         if stages := self._evacuation.list_unsettled_stages(started_at):
             raise TimeoutError(f"the evacuation of stages {stages} has timed out")
+        if stages := self._evacuation.list_endangered_stages():
+            raise KineticError(f"no disk that stays has the saved versions of stages {stages}")
 
     def get_newest_ids(self) -> Mapping[int, CommitId]:
         return self._disk.get_newest_ids()

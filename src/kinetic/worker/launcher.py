@@ -200,7 +200,7 @@ class Machine:
                 while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
                     time.sleep(job.plan.heartbeat_seconds)
                 startup.close()  # From now on, each worker renews its own slot.
-                if exit_code := supervisor.wait():
+                if (exit_code := supervisor.wait()) not in (ExitCode.STOPPED, ExitCode.EVACUATED):
                     _raise_failure(store)
                     raise KineticError(f"the workers exited with code {exit_code}")
 
@@ -212,13 +212,13 @@ class Machine:
         except KeyboardInterrupt:
             exit_code = self._supervisor.returncode if self._supervisor else None
             reason = "a worker has not confirmed it"
-            # SIGKILL follows a second interrupt. In the remaining cases, no worker has tried to evacuate its disk.
-            if exit_code not in (ExitCode.STOPPED, ExitCode.NOT_EVACUATED, -signal.SIGKILL):
+            # SIGKILL follows a second interrupt. In the remaining cases, some worker has not tried to evacuate.
+            if exit_code not in (ExitCode.EVACUATED, ExitCode.NOT_EVACUATED, -signal.SIGKILL):
                 try:
                     exit_code = self._evacuate_disks()
                 except (KineticError, KeyboardInterrupt) as error:
                     reason = str(error) or reason
-            if exit_code == ExitCode.STOPPED:
+            if exit_code == ExitCode.EVACUATED:
                 raise DepartureInterrupt from None
             message = f"the saved versions in {self.data_directory} may not have been moved ({reason})"
             raise KineticError(f"{message}; keep this data directory") from None
@@ -227,7 +227,7 @@ class Machine:
         """Return the exit code of workers that only leave. They run no user code, so the job needs no check."""
         disks = map(DiskReader, self._list_directories())
         if not any(disk.list_version_ids() or disk.list_segments() for disk in disks):
-            return ExitCode.STOPPED
+            return ExitCode.EVACUATED
         access = Access(self.config.cluster)
         with closing(access.open_store()) as store:
 

@@ -4,8 +4,8 @@ The supervisor is a fresh interpreter, so that thread limits are set before NumP
 therefore start at once and share its pages. The kernel kills it when its launcher dies, and the workers when it dies.
 It must have no second thread, whose locks would stay held in a forked worker.
 
-After SIGTERM, a cluster's supervisor exits 0 only if every worker has returned `ExitCode.STOPPED`. A worker that ends
-in any other way, before or after it got the signal, is replaced by a process that only evacuates its disk.
+After SIGTERM, a cluster's supervisor returns `ExitCode.EVACUATED` only if every worker has. A worker that ends without
+having tried is replaced by a process that only evacuates its disk. If it ended before the signal, the launcher does.
 """
 
 import ctypes
@@ -226,7 +226,8 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
     workers: dict[int, _Child] = {}  # by process id
     result: ExitCode | None = None  # set once the workers have been told to stop
     failure: str | None = None
-    is_cluster, is_evacuated = not assignment.access.run_directory, True
+    is_cluster = not assignment.access.run_directory
+    departures: list[ExitCode] = []  # `EVACUATED` or `NOT_EVACUATED`, for each worker that has left
 
     def start_worker(spec: WorkerSpec, crash_count: int) -> None:
         spec, activity = replace(spec, started_at=time.monotonic()), Activity()
@@ -244,13 +245,14 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
 
     def require_evacuation(child: _Child, exit_code: int) -> None:
         """Handle the end of a worker that was told to stop."""
-        nonlocal is_evacuated
-        if not is_cluster or result != ExitCode.STOPPED or exit_code == ExitCode.STOPPED:
+        if not is_cluster or result != ExitCode.STOPPED:
             return
         crash_count = child.crash_count + 1 if child.spec.is_leaving else 0
         is_permanent = exit_code == ExitCode.NOT_EVACUATED or (child.spec.is_leaving and exit_code == ExitCode.FAILED)
-        if is_permanent or crash_count >= _CRASH_COUNT_MAX:
-            is_evacuated = False
+        if exit_code == ExitCode.EVACUATED:
+            departures.append(ExitCode.EVACUATED)
+        elif is_permanent or crash_count >= _CRASH_COUNT_MAX:
+            departures.append(ExitCode.NOT_EVACUATED)
         else:
             start_worker(replace(child.spec, is_leaving=True), crash_count)
 
@@ -280,8 +282,8 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
                 exit_code = ExitCode.CRASHED
             if result is not None:
                 require_evacuation(child, exit_code)
-            elif exit_code == ExitCode.NOT_EVACUATED:  # Only this worker has got SIGTERM.
-                is_evacuated = False
+            elif exit_code in (ExitCode.EVACUATED, ExitCode.NOT_EVACUATED):  # Only this worker has got SIGTERM.
+                departures.append(ExitCode(exit_code))
             elif exit_code == ExitCode.FAILED:
                 failure = f"{_describe_worker(child.spec)} has failed: {cause}"
                 result = stop_workers(ExitCode.FAILED)
@@ -306,7 +308,9 @@ def _supervise_workers(assignment: Assignment) -> ExitCode:
     terminate_orphans(workers)
     if failure:  # Only now, so that the other workers have saved their steps.
         _record_failure(assignment, failure)
-    return result or (ExitCode.STOPPED if is_evacuated else ExitCode.NOT_EVACUATED)
+    if result or ExitCode.NOT_EVACUATED in departures:
+        return result or ExitCode.NOT_EVACUATED
+    return ExitCode.EVACUATED if len(departures) == len(assignment.workers) else ExitCode.STOPPED
 
 
 def main() -> ExitCode:

@@ -52,7 +52,7 @@ from kinetic.protocol.standby.group import NodeGroup
 from kinetic.protocol.standby.placement import Placement
 from kinetic.resources import release_free_memory
 from kinetic.storage.clones import transfer_versions
-from kinetic.storage.disk import Disk, load_identity
+from kinetic.storage.disk import MISSED_NAME, Disk, load_identity
 from kinetic.storage.files import create_directory, lock_directory, open_directory
 from kinetic.storage.spill import SpillFiles
 from kinetic.storage.transfer import fetch_worker_id
@@ -76,11 +76,12 @@ logger = logging.getLogger(__name__)
 
 
 class ExitCode(IntEnum):
-    STOPPED = 0  # the job is stopped, or the worker has left it and evacuated its disk
+    STOPPED = 0  # the job or this worker is stopped, and the job may still need its disk
     CRASHED = 1  # a restart may help
     FAILED = 3  # a restart would fail again
     EVICTED = 4  # a spare took the slot, the worker moves to another stage, or a recovery has begun; restart it
     NOT_EVACUATED = 5  # the worker has left a cluster's job, and other disks may lack its saved versions
+    EVACUATED = 6  # the worker has left a cluster's job, and disks that stay have all its saved versions
 
 
 class WorkerSpec(Struct, frozen=True):
@@ -254,8 +255,7 @@ class Worker:
     def _create_epoch_error(self) -> KineticError:
         return KineticError(
             f"{self._directory} has taken part in a later recovery than the store knows, so the store may lack "
-            "saved steps. Run `kinetic recover --force` and `kinetic resume`, or empty that directory "
-            "if it is obsolete."
+            "saved steps. Keep that directory, and run `kinetic recover --force` and `kinetic resume`."
         )
 
     async def _join_job(self, driver: Driver, disk: Disk) -> ExitCode:
@@ -528,13 +528,15 @@ class Worker:
                     await (departure or start_departure()).wait_for_copies(driver.record_repair)
                     break
                 departure = None
-        except JobEndedError:
-            pass
-        except (KineticError, TimeoutError) as error:
-            reason = str(error) or "the store has not been rebuilt"
+            if stages := disk.list_missed_stages():
+                raise KineticError(
+                    f"{self._directory / MISSED_NAME} has versions of stages {stages} that the job lacks"
+                )
+        except (JobEndedError, KineticError, TimeoutError) as error:
+            reason = ("" if isinstance(error, JobEndedError) else str(error)) or "the store has not been rebuilt"
             logger.warning("the saved versions could not be moved (%s); keep this data directory", reason)
             return ExitCode.NOT_EVACUATED
-        return ExitCode.STOPPED
+        return ExitCode.EVACUATED
 
     async def _rejoin_in_exit(self, driver: Driver, disk: Disk) -> None:
         """Get the store's epoch, which may take a recovery, and release the slot of this worker's earlier process."""
