@@ -41,6 +41,10 @@ class Batch:
     extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
     time_axis: int = 1  # of `features`
     collated_labels: NDArray[Any] | None = None  # from a data factory: `labels` in their original shape and padding
+    # True at the labels that Kinetic has added as padding, if the loss must get `IGNORED_LABEL` there. `labels` has 0,
+    # so that a job's digests do not depend on its loss.
+    label_padding_mask: NDArray[Any] | None = None
+    partial_keys: frozenset[str] = frozenset()  # the extra inputs that only some examples have, and `extras` lacks
 
 
 class Dataset(Protocol):

@@ -18,7 +18,7 @@ import numpy as np
 from msgspec import Struct
 
 from kinetic.errors import ConfigError, DataError
-from kinetic.interfaces import Tensors
+from kinetic.interfaces import ModelProfile, Tensors
 from kinetic.job.record import Job, migrate_job
 from kinetic.job.run import select_parameters
 from kinetic.paths import Location
@@ -33,7 +33,11 @@ MANIFEST_NAME = "manifest.json"
 MODEL_NAME = "model.safetensors"
 _STAGE_FILE_KINDS = ("predictor", "optimizer")
 TENSOR_FILE_NAMES = (MODEL_NAME, *(f"{kind}.safetensors" for kind in _STAGE_FILE_KINDS))
-DATA_FILE_NAMES = (*TENSOR_FILE_NAMES, "config.json", "generation_config.json")  # the last for `from_pretrained`
+BASE_MODEL_NAME, ADAPTER_MODEL_NAME = "base_model.safetensors", "adapter_model.safetensors"
+ADAPTER_CONFIG_NAME = "adapter_config.json"
+_ADAPTER_FILE_NAMES = (BASE_MODEL_NAME, ADAPTER_MODEL_NAME, ADAPTER_CONFIG_NAME)
+_PRETRAINED_FILE_NAMES = ("config.json", "generation_config.json", *_ADAPTER_FILE_NAMES)
+DATA_FILE_NAMES = (*TENSOR_FILE_NAMES, *_PRETRAINED_FILE_NAMES)
 
 
 class StageEntry(Struct, frozen=True):
@@ -94,9 +98,7 @@ def encode_checkpoint(
         }
     for name, tensors in contents.items():
         yield name, encode_tensors(tensors)
-    for name, text in (job.model_profile.chain or {}).get("model_files", {}).items():
-        if name in DATA_FILE_NAMES and name not in contents:
-            yield name, [text.encode()]
+    yield from encode_pretrained_files(job.model_profile, contents[MODEL_NAME])
     manifest = Manifest(
         format_version=FORMAT_VERSION,
         microbatch_count=count_microbatches(job.plan, applied),
@@ -106,6 +108,18 @@ def encode_checkpoint(
         files={name: _hash_tensors(tensors) for name, tensors in contents.items()},
     )
     yield MANIFEST_NAME, [_encode_manifest(manifest)]
+
+
+def encode_pretrained_files(
+    profile: ModelProfile, parameters: Tensors
+) -> Iterator[tuple[str, Iterable[bytes | memoryview]]]:
+    """Yield the files that `from_pretrained` of Transformers needs beside the model's."""
+    chain = profile.chain or {}
+    for name in _PRETRAINED_FILE_NAMES:
+        if (text := chain.get("model_files", {}).get(name)) is not None:
+            yield name, [text.encode()]
+        elif sources := chain.get("model_tensor_files", {}).get(name):
+            yield name, encode_tensors({key: parameters[source] for key, source in sources.items()})
 
 
 def _create_entry(commit: Commit, tensors: Tensors) -> StageEntry:

@@ -12,7 +12,7 @@ from kinetic.backends.pytorch.building.cached_modules import list_running_tensor
 from kinetic.backends.pytorch.building.definition import StageDefinition
 from kinetic.backends.pytorch.building.factory import is_lazy, load_saved_parameters
 from kinetic.backends.pytorch.evaluation.evaluator import PipelineEvaluator
-from kinetic.backends.pytorch.huggingface.splitting import list_model_files
+from kinetic.backends.pytorch.huggingface.export import list_model_files
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.losses.sums import Loss
 from kinetic.backends.pytorch.optimizers.factory import read_optimizer_options
@@ -71,6 +71,7 @@ class PytorchModel:
         self.stage_count = model.stages or len(pipeline.stages)
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = takes_batch(pipeline.loss)
+            dataset.masks_label_padding |= self._is_validated and builder.chain.masks_label_padding
         self._devices = _select_devices(model.device, self.stage_count)
         self._has_own_loss, self._average_decay = has_own_loss(pipeline), pipeline.average_decay
         if not self._is_validated:
@@ -79,7 +80,8 @@ class PytorchModel:
             if not is_trained:  # Otherwise `evaluate` builds the model again, because the dry run may have left caches.
                 del pipeline
                 self._unused = pipeline = validator.check_new_build()
-                builder.update_chain(model_files=list_model_files(pipeline.model))
+                texts, tensor_files = list_model_files(pipeline.model)
+                builder.update_chain(model_files=texts, model_tensor_files=tensor_files)
         elif not is_lazy(pipeline):
             self._unused = builder.complete_pipeline(pipeline, training.seed)
         self._optimizer_options = read_optimizer_options(pipeline)

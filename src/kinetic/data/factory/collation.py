@@ -25,6 +25,7 @@ _DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
 _IRREGULAR_KEY = "labels.irregular"  # marks labels that `pad_examples` has padded on another axis than time
+_LABEL_PADDING_KEY, _PARTIAL_KEYS_KEY = "labels.padding", "extras.partial"  # for the fields of `Batch`
 BATCH_LOSS_REMEDY = "a loss with a `batch` parameter gets the labels as collated (docs/own-model.md)"
 
 # "frame_values" are regression targets with one value for each frame, without a last axis. None keeps the dtype.
@@ -96,6 +97,18 @@ def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding:
     return result
 
 
+def _pad_labels(labels: Sequence[NDArray[Any]], axis: int | None = 0) -> dict[str, Any]:
+    """Return the stacked labels, and the mask of their padding if they are integers of different shapes."""
+    stacked = _stack_padded(labels, axis)
+    if stacked.dtype.kind != "i" or all(item.shape == stacked.shape[1:] for item in labels):
+        return {"labels": stacked}
+    return {"labels": stacked, _LABEL_PADDING_KEY: ~_stack_padded([np.ones_like(item, bool) for item in labels], axis)}
+
+
+def _list_partial_keys(extras: Sequence[Mapping[str, Any]]) -> frozenset[str]:
+    return frozenset(key for item in extras for key in item if not all(key in other for other in extras))
+
+
 def _count_prefix(mask: NDArray[Any], cause: str) -> NDArray[Any]:
     """Return the number of true values in each row of `mask`, which must all precede the false ones."""
     if (mask[:, 1:] > mask[:, :-1]).any():
@@ -119,7 +132,7 @@ def _pad_extras(extras: Sequence[dict[str, Any]]) -> dict[str, Any]:
     for key, values in result.items():
         with suppress(ConfigError, ValueError):  # `convert_collated` reports the values that are not arrays
             result[key] = _stack_padded([_convert_array(value, keeps_bool=True) for value in values], None)
-    return result
+    return result | {_PARTIAL_KEYS_KEY: _list_partial_keys(extras)}
 
 
 def pad_examples(
@@ -153,9 +166,9 @@ def pad_examples(
     def stack_labels(axis: int | None) -> dict[str, Any]:
         """`axis` is that of time, if the labels have one."""
         try:
-            stacked = {"labels": np.stack(labels) if axis is None else _stack_padded(labels, axis)}
+            stacked = {"labels": np.stack(labels)} if axis is None else _pad_labels(labels, axis)
         except ValueError:
-            stacked = {"labels": _stack_padded(labels, None), _IRREGULAR_KEY: np.ones(len(labels), bool)}
+            stacked = _pad_labels(labels, None) | {_IRREGULAR_KEY: np.ones(len(labels), bool)}
         has_added_axis = longest.ndim > max(item.ndim for item in original_labels)
         return stacked | {"labels": stacked["labels"][..., 0]} if has_added_axis else stacked
 
@@ -210,7 +223,9 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
         if tokenizer is None:
             raise ConfigError(f"the labels are text, such as {fields['labels'][0]!r}; set Corpus.tokenizer")
         token_ids = [np.array(tokenizer.encode_text(text), np.int64) for text in fields["labels"]]
-        fields |= {"labels": _stack_padded(token_ids), "label_lengths": [len(item) for item in token_ids]}
+        others |= _pad_labels(token_ids)
+        fields |= {"labels": others.pop("labels"), "label_lengths": [len(item) for item in token_ids]}
+    padding_mask, partial_keys = others.pop(_LABEL_PADDING_KEY, None), others.pop(_PARTIAL_KEYS_KEY, frozenset())
     if _EXTRA_LENGTHS_KEY in others:
         others["lengths"] = others.pop(_EXTRA_LENGTHS_KEY)
     if "lengths" not in fields and "attention_mask" in others and _EXTRA_LENGTHS_KEY not in result:
@@ -225,6 +240,7 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
             if (array := _convert_array(value, keeps_bool=True)).shape[:1] == features.shape[:1]:
                 extras[key] = array
     batch = Batch(features, arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
+    batch = replace(batch, label_padding_mask=padding_mask, partial_keys=partial_keys)
     return replace(batch, extras=extras, time_axis=features.ndim - 1 if is_time_last else 1), others.keys() - extras
 
 
@@ -333,7 +349,9 @@ def join_batches(batches: Sequence[Batch], label_padding: int = 0) -> Batch:
     first = batches[0]
     if len(batches) == 1:
         return first
-    extra_keys = [key for key in first.extras if all(key in batch.extras for batch in batches)]
+    batches = _add_omitted_masks(batches)
+    partial_keys = _list_partial_keys([batch.extras for batch in batches])
+    extra_keys = [key for key in batches[0].extras if key not in partial_keys]
     return Batch(
         join_arrays([batch.features for batch in batches], first.time_axis - 1),
         join_arrays([batch.labels for batch in batches], padding=min(label_padding, *map(get_label_padding, batches))),
@@ -342,4 +360,25 @@ def join_batches(batches: Sequence[Batch], label_padding: int = 0) -> Batch:
         [name for batch in batches for name in batch.names or ()] or None,
         {key: join_arrays([batch.extras[key] for batch in batches], None) for key in extra_keys},
         first.time_axis,
+        label_padding_mask=join_arrays([batch.label_padding_mask for batch in batches]),
+        partial_keys=partial_keys.union(*(batch.partial_keys for batch in batches)),
     )
+
+
+def _add_omitted_masks(batches: Sequence[Batch]) -> list[Batch]:
+    """A microbatch without padding may lack the masks and the lengths that the others have."""
+    has_mask = any("attention_mask" in batch.extras for batch in batches)
+    has_lengths = any(batch.lengths is not None for batch in batches)
+    has_label_padding = any(batch.label_padding_mask is not None for batch in batches)
+    results = []
+    for batch in batches:
+        row_count, time = len(batch.features), batch.features.shape[batch.time_axis]
+        if has_lengths and batch.lengths is None:
+            batch = replace(batch, lengths=np.full(row_count, time))
+        if has_mask and batch.lengths is not None and "attention_mask" not in batch.partial_keys:
+            mask = (np.arange(time) < batch.lengths[:, None]).astype(np.int64)
+            batch = replace(batch, extras={"attention_mask": mask, **batch.extras})
+        if has_label_padding and batch.label_padding_mask is None:
+            batch = replace(batch, label_padding_mask=np.zeros(batch.labels.shape, bool))
+        results.append(batch)
+    return results

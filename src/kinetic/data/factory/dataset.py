@@ -175,6 +175,8 @@ class FactoryDataset(CorpusLayout):
         _, batch = self.has_label_time, reader.read_batch(indices, *key)  # the probes configure the reader
         with report_errors(f"reading {reader.describe_examples(indices)}"):
             batch = keep_collated_labels(batch) if self.keeps_labels else self._complete_batch(batch)
+        if not (self.keeps_labels and self.masks_label_padding):
+            batch = replace(batch, label_padding_mask=None)
         names = reader.name_rows(indices, len(batch.labels))
         for name, array in (("features", batch.features), ("labels", batch.labels)):
             if array.dtype.kind == "f" and (position := find_non_finite(array)) is not None:

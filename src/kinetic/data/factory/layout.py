@@ -67,6 +67,7 @@ class CorpusLayout:
 
     def __init__(self, settings: DataSettings) -> None:
         self._settings, self.has_blank, self.keeps_labels = settings, settings.has_blank, settings.keeps_labels
+        self.masks_label_padding = False  # whether batches with collated labels have a `label_padding_mask`
 
     @cached_property
     def _opened(self) -> _OpenCorpus:
@@ -168,7 +169,7 @@ class CorpusLayout:
         return 2 * sum(map(has_label_time, self._converted_probes)) >= len(self._probes)
 
     @cached_property
-    def _padded_probe(self) -> Batch:
+    def padded_probe(self) -> Batch:
         """The probes with the fewest and the most labels. A microbatch of similar clips may have no padding."""
         sizes = [batch.labels.size for batch in self._probes]
         indices = [self._probe_indices[sizes.index(size)] for size in sorted({min(sizes), max(sizes)})]
@@ -179,14 +180,14 @@ class CorpusLayout:
             not self.has_blank
             and self.has_label_time
             and batch.label_lengths is None
-            and IGNORED_LABEL in self._padded_probe.labels[:, -1]
+            and IGNORED_LABEL in self.padded_probe.labels[:, -1]
         )
         return complete_batch(batch, needs_label_lengths=self.has_label_time, counts_class_0=counts_class_0)
 
     @cached_property
     def label_padding(self) -> int:
         """The value with which the collate function pads labels."""
-        return 0 if self.keeps_labels else get_label_padding(self._complete_batch(self._padded_probe))
+        return 0 if self.keeps_labels else get_label_padding(self._complete_batch(self.padded_probe))
 
     def reject_ambiguous_time_axis(self) -> None:
         batch = self._first_example

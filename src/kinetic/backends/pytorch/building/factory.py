@@ -90,6 +90,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new
             raise StageCountError(f"{name} returned a {type(stages).__name__}: set model.stages to split it")
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = pipeline.loss is None or takes_batch(pipeline.loss)
+            dataset.masks_label_padding = True
         batch = dataset.read_microbatches(range(1))
         with report_user_errors(f"splitting the {type(stages).__name__}"), seed_generators(seed, None):
             return split_model(pipeline, settings.stages, batch, is_verified=is_new)

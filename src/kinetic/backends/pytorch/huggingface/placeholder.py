@@ -9,10 +9,11 @@ from torch import Tensor
 from kinetic.backends.pytorch.torch_internals import disable_tensor_subclasses, tree_leaves, tree_map_only
 
 _METADATA_NAMES = frozenset(["__get__", "__set__", "__len__", "size", "dim", "numel", "is_floating_point"])
+_CONSTANT_NAMES = frozenset(["ones_like", "zeros_like", "full_like", "new_ones", "new_zeros", "new_full"])
 
 
 class Placeholder(Tensor):
-    """Every operation that involves one is skipped, and returns a `Placeholder` of the result's shape."""
+    """Every operation on its values is skipped, and returns a `Placeholder` of the result's shape."""
 
     @classmethod
     def __torch_function__(
@@ -25,6 +26,10 @@ class Placeholder(Tensor):
             if name in _METADATA_NAMES:
                 result = function(*args, **(kwargs or {}))
                 return result.as_subclass(cls) if isinstance(result, Tensor) else result
+            if name in _CONSTANT_NAMES:  # Masks and lengths may be derived from a shape. A float result may be filled.
+                result = function(*args, **(kwargs or {}))
+                is_filled = result.is_floating_point() and "ones" not in name
+                return create_placeholder(result.shape, result.dtype, result.device) if is_filled else result
             if name == "__setitem__" or (name.endswith("_") and name[0] != "_" and not isinstance(args[0], cls)):
                 raise ValueError(f"{name} writes values of another stage into a tensor of this stage")
             devices = [item.device for item in tree_leaves((args, kwargs)) if isinstance(item, Tensor)]

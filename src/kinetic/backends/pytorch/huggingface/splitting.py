@@ -1,10 +1,10 @@
 """Finds a model's blocks, assigns its tensors to stages, and checks that the stages compute the model's loss."""
 
-import inspect
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
 from typing import Any
 
@@ -13,19 +13,26 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch.building.splitting import balance_sizes
+from kinetic.backends.pytorch.huggingface.inputs import ModelInputs
 from kinetic.backends.pytorch.huggingface.losses import select_model_loss
 from kinetic.backends.pytorch.huggingface.stage import (
     SPLIT_REMEDY,
     ModelLayout,
     ModelStage,
     StageEnd,
-    list_forward_options,
     list_tensors,
+    select_outputs,
 )
+from kinetic.backends.pytorch.losses.batch_functions import takes_batch
+from kinetic.backends.pytorch.passes.boundary import convert_batch
+from kinetic.backends.pytorch.passes.named_inputs import call_with_accepted_inputs, list_stage_names
+from kinetic.backends.pytorch.passes.seeding import CPU
 from kinetic.backends.pytorch.pipeline import Pipeline
-from kinetic.backends.pytorch.torch_internals import tree_map_only
+from kinetic.backends.pytorch.torch_internals import is_batch_norm, tree_map_only
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
+
+_ROW_FIELDS = ("features", "labels", "lengths", "label_lengths", "label_padding_mask")
 
 
 def is_transformers_model(value: object) -> bool:
@@ -41,17 +48,6 @@ def untie_embeddings(model: Any) -> Any:
     return model
 
 
-def list_model_files(model: Any) -> dict[str, str]:
-    """Return the files that `from_pretrained` needs beside `model.safetensors`."""
-    if not is_transformers_model(model):
-        return {}
-    model.config.architectures = [type(model).__name__]
-    files = {"config.json": model.config.to_json_string()}
-    return files | (
-        {"generation_config.json": model.generation_config.to_json_string()} if model.can_generate() else {}
-    )
-
-
 def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verified: bool) -> Pipeline:
     """Split the model that is `pipeline.stages` between the blocks of its encoder, or else of the whole model."""
     model: Any = pipeline.stages
@@ -60,24 +56,49 @@ def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verifi
     blocks_name, blocks = _find_blocks(model)
     if stage_count > len(blocks):
         raise ConfigError(f"model.stages is {stage_count}, but {blocks_name} has only {len(blocks)} blocks")
-    parameters = inspect.signature(model.forward).parameters
-    inputs = {name: torch.tensor(values[:1]) for name, values in batch.extras.items() if name in parameters}
-    features, labels = torch.tensor(batch.features[:1]), torch.tensor(batch.labels[:1])
-    first_tensors, template = _trace_first_block(model, blocks_name, {model.main_input_name: features} | inputs)
+    has_row_loss = not (pipeline.loss is None or takes_batch(pipeline.loss))
+    (features,), targets = convert_batch(_select_first_example(batch), CPU, pass_lengths=False)
+    names = list_stage_names(ModelInputs(model).create_signature(has_labels=False), 1, targets)
+    trace_model = partial(_trace_first_block, model, blocks_name, features)
+    first_tensors, template = call_with_accepted_inputs(trace_model, names, targets, CPU)
     groups = _group_tensors(model, blocks, first_tensors)
     sizes = [sum(map(torch.numel, group)) for group in groups]
-    layout = ModelLayout(blocks_name, list(inputs), template, returns_loss=pipeline.loss is None)
+    loss, has_own_forward = select_model_loss(model), not type(model).forward.__module__.startswith("transformers.")
+    if has_row_loss and loss.kind == "causal":
+        _require_shifted_labels(features, targets.labels)
+    layout = ModelLayout(
+        blocks_name,
+        template,
+        # Under the user's loss the labels may not fit the model's own, which it computes whenever it gets them.
+        takes_labels=pipeline.loss is None or model.config.is_encoder_decoder or (has_own_forward and not has_row_loss),
+        returns_loss=pipeline.loss is None,
+        returns_lengths=has_row_loss and loss.kind.startswith("ctc"),
+    )
     stages = [
         ModelStage(model, layout, range(start, stop), [item for group in groups[start:stop] for item in group])
         for start, stop in pairwise([0, *balance_sizes(sizes, stage_count), len(blocks)])
     ]
     if is_verified:
-        _require_same_results(model, stages, features, inputs, labels)
+        compare_results = partial(_require_same_results, model, layout, stages, features)
+        call_with_accepted_inputs(compare_results, names + ["labels"] * layout.takes_labels, targets, CPU)
     pipeline = replace(pipeline, stages=stages, model=model, pass_lengths=False)
     if pipeline.loss is not None:
         return pipeline
-    loss = select_model_loss(model)
     return replace(pipeline, loss=loss.weight_loss, head_loss=pipeline.head_loss or loss.compute_head_loss)
+
+
+def _select_first_example(batch: Batch) -> Batch:
+    arrays = {name: values[:1] for name in _ROW_FIELDS if (values := getattr(batch, name)) is not None}
+    return replace(batch, **arrays, extras={name: values[:1] for name, values in batch.extras.items()})
+
+
+def _require_shifted_labels(tokens: Tensor, labels: Tensor) -> None:
+    is_scored = labels > 0
+    if labels.shape == tokens.shape and (labels == tokens)[is_scored].all() and labels[is_scored].diff().any():
+        raise ConfigError(
+            "the labels equal the input tokens, and Pipeline.loss would score each position on its own token. Use "
+            "kinetic.pytorch.compute_causal_lm_loss, or shift the labels in a loss with a `batch` parameter"
+        )
 
 
 def _find_blocks(model: Any) -> tuple[str, nn.ModuleList]:
@@ -118,7 +139,9 @@ def _disable_training(modules: Sequence[nn.Module]) -> Iterator[None]:
             layer.training = mode
 
 
-def _trace_first_block(model: Any, blocks_name: str, inputs: dict[str, Tensor]) -> tuple[list[Tensor], Any]:
+def _trace_first_block(
+    model: Any, blocks_name: str, features: Tensor, inputs: dict[str, Tensor]
+) -> tuple[list[Tensor], Any]:
     """Return the saved tensors that are used up to the end of the first block, and the structure of its result."""
     results: list[Any] = []
 
@@ -128,11 +151,14 @@ def _trace_first_block(model: Any, blocks_name: str, inputs: dict[str, Tensor]) 
 
     recorder, hook = _TensorRecorder(), model.get_submodule(blocks_name)[0].register_forward_hook(end_call)
     with hook, _disable_training([model]), recorder, suppress(StageEnd):
-        model(**inputs, **list_forward_options(model))
+        model(**ModelInputs(model).create_arguments(features, inputs))
     # A tensor of an enclosing module, such as the embedding of masked frames, may be used only in training.
     names = blocks_name.split(".")
     parents = [model.get_submodule(".".join(names[:count])) for count in range(1, len(names))]
     ids = recorder.tensors.keys() | {id(item) for parent in parents for item in parent.parameters(recurse=False)}
+    for layer in filter(is_batch_norm, model.modules()):  # Only training uses its counter.
+        if id(layer.running_mean) in ids:
+            ids.add(id(layer.num_batches_tracked))
     return [item for item in _list_saved_tensors(model) if id(item) in ids], results[0]
 
 
@@ -155,11 +181,12 @@ def _group_tensors(model: nn.Module, blocks: nn.ModuleList, first_tensors: list[
 
 
 def _require_same_results(
-    model: Any, stages: Sequence[ModelStage], features: Tensor, inputs: dict[str, Tensor], labels: Tensor
+    model: Any, layout: ModelLayout, stages: Sequence[ModelStage], features: Tensor, inputs: dict[str, Tensor]
 ) -> None:
     """A model may collect values from all its blocks by hooks, as for the auxiliary loss of a mixture of experts."""
     with _disable_training([model, *stages]):
-        result = model(**{model.main_input_name: features}, **inputs, labels=labels, **list_forward_options(model))
+        result = model(**(arguments := ModelInputs(model).create_arguments(features, inputs)))
+        expected_outputs = select_outputs(model, layout, arguments, result)
         if names := [name for name, value in result.items() if isinstance(value, tuple)]:
             raise ConfigError(
                 f"it collects {', '.join(names)} from all its blocks, which a stage cannot. {SPLIT_REMEDY}"
@@ -167,9 +194,10 @@ def _require_same_results(
         outputs: Sequence[Tensor] = [features]
         try:
             for stage in stages:
-                outputs = stage(*outputs, **inputs, **({"labels": labels} if stage is stages[-1] else {}))
+                named = {name: item for name, item in inputs.items() if name != "labels" or stage is stages[-1]}
+                outputs = stage(*outputs, **named)
         except (RuntimeError, ValueError, TypeError, IndexError) as error:
             raise ConfigError(f"its stages raise {type(error).__name__}: {error}. {SPLIT_REMEDY}") from error
-    for name, actual in zip(("logits", "loss"), outputs, strict=False):
-        if not torch.allclose(actual, result[name], rtol=1e-5, atol=1e-6, equal_nan=True):
+    for name, actual, expected in zip(("logits", "loss"), outputs, expected_outputs, strict=False):
+        if not torch.allclose(actual, expected, rtol=1e-5, atol=1e-6, equal_nan=True):
             raise ConfigError(f"the stages of {type(model).__name__} do not reproduce its {name}. {SPLIT_REMEDY}")

@@ -5,16 +5,16 @@ previous block then returns the previous stage's outputs, and the stage's last b
 """
 
 import copy
-import inspect
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
+from kinetic.backends.pytorch.huggingface.inputs import ModelInputs
 from kinetic.backends.pytorch.huggingface.placeholder import Placeholder, create_placeholder
-from kinetic.backends.pytorch.torch_internals import remove_tensor, tree_leaves, tree_map_only
+from kinetic.backends.pytorch.torch_internals import is_batch_norm, remove_tensor, tree_leaves, tree_map_only
 from kinetic.errors import ConfigError
 
 SPLIT_REMEDY = "Write its stages as modules (docs/own-model.md)"
@@ -27,14 +27,16 @@ class StageEnd(BaseException):
 @dataclass(frozen=True)
 class ModelLayout:
     blocks_name: str
-    input_names: Sequence[str]  # the extra inputs of a batch that `forward` accepts
     result_template: Any  # a block's result, with an empty tensor for each of its tensors
+    takes_labels: bool
     returns_loss: bool
+    returns_lengths: bool  # of the logits, for the user's CTC loss
 
 
 @dataclass
 class _Call:
     block_outputs: list[Tensor] = field(default_factory=list)  # of the previous stage
+    result: Any = None  # of the latest block
 
 
 class _Block(nn.Module):
@@ -59,21 +61,24 @@ class _EarlierBlock(_Block):
     def forward(self, *_: Any, **__: Any) -> Any:
         outputs = self._call.block_outputs
         tensors = iter(outputs if self._is_previous else map(_hide_values, outputs))
-        return tree_map_only(Tensor, lambda _: next(tensors), self._template)
+        self._call.result = tree_map_only(Tensor, lambda _: next(tensors), self._template)
+        return self._call.result
 
 
 class _OwnBlock(_Block):
-    def __init__(self, block: nn.Module, template: Any, drop_rate: float, *, is_end: bool) -> None:
+    def __init__(self, block: nn.Module, call: _Call, template: Any, drop_rate: float, *, is_end: bool) -> None:
         super().__init__(block)
-        self._template, self._drop_rate, self._is_end = template, drop_rate, is_end
+        self._call, self._template, self._drop_rate, self._is_end = call, template, drop_rate, is_end
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         if self.training and self._drop_rate and torch.rand([]) < self._drop_rate:
-            result = tree_map_only(Tensor, lambda _: args[0], self._template)
+            tensors = iter([args[0], *list_tensors(self._call.result)[1:]])  # such as WavLM's position bias
+            result = tree_map_only(Tensor, lambda _: next(tensors), self._template)
         else:
             result = self.block(*args, **kwargs)
         if self._is_end:
             raise StageEnd(result)
+        self._call.result = result
         return result
 
 
@@ -90,24 +95,18 @@ class ModelStage(nn.Module):
         self.model = _copy_structure(model, {id(tensor) for tensor in own_tensors}, blocks)
         parent = self.model.get_submodule(layout.blocks_name.rpartition(".")[0])
         drop_rate, copies = _disable_layer_drop(parent), self.model.get_submodule(layout.blocks_name)
-        if drop_rate and len(list_tensors(layout.result_template)) > 1:
-            raise ConfigError(f"the blocks of {type(model).__name__} pass on several tensors; set its layerdrop to 0")
         for index, block in enumerate(list(copies)):
             if index < indices.start:
                 is_previous = index == indices.start - 1
                 copies[index] = _EarlierBlock(block, self._call, layout.result_template, is_previous=is_previous)
             elif index in indices:
                 is_end = index == indices.stop - 1 and not self._is_last
-                copies[index] = _OwnBlock(block, layout.result_template, drop_rate, is_end=is_end)
+                # A first block that computes further tensors for the later ones is never dropped.
+                rate = drop_rate if index or len(list_tensors(layout.result_template)) == 1 else 0.0
+                copies[index] = _OwnBlock(block, self._call, layout.result_template, rate, is_end=is_end)
             copies[index].training = block.training
-        self.training, self._returns_loss = model.training, layout.returns_loss
-        self._options = list_forward_options(model)
-        parameters = [inspect.Parameter("tensors", inspect.Parameter.VAR_POSITIONAL)]
-        parameters += [
-            inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None) for name in layout.input_names
-        ]
-        parameters += [inspect.Parameter("labels", inspect.Parameter.KEYWORD_ONLY)] * self._is_last
-        self.forward_signature = inspect.Signature(parameters)
+        self.training, self._layout, self._inputs = model.training, layout, ModelInputs(model)
+        self.forward_signature = self._inputs.create_signature(has_labels=self._is_last and layout.takes_labels)
 
     def forward(self, *tensors: Tensor, **inputs: Tensor) -> tuple[Tensor, ...]:
         *self._call.block_outputs, source = tensors
@@ -117,16 +116,17 @@ class ModelStage(nn.Module):
             features = create_placeholder(source.shape[:-1], torch.float32, source.device)
         else:
             features = source
+        arguments = self._inputs.create_arguments(features, inputs)
         try:
-            result = self.model(**{self.model.main_input_name: features}, **inputs, **self._options)
+            result = self.model(**arguments)
         except StageEnd as end:
             outputs = (*list_tensors(end.args[0]), source)
         else:
             if not self._is_last:
                 raise ConfigError(f"{type(self.model).__name__} has skipped a block. {SPLIT_REMEDY}")
-            outputs = (result.logits, result.loss) if self._returns_loss else (result.logits,)
+            outputs = select_outputs(self.model, self._layout, arguments, result)
         finally:
-            self._call.block_outputs = []
+            self._call.block_outputs, self._call.result = [], None
         if any(isinstance(item, Placeholder) for item in outputs):
             raise ConfigError(
                 f"{type(self.model).__name__} uses an earlier stage's values other than its blocks' results. "
@@ -139,8 +139,26 @@ def list_tensors(value: Any) -> list[Tensor]:
     return [item for item in tree_leaves(value) if isinstance(item, Tensor)]
 
 
-def list_forward_options(model: Any) -> dict[str, bool]:
-    return {"use_cache": False} if "use_cache" in inspect.signature(model.forward).parameters else {}
+def select_outputs(model: Any, layout: ModelLayout, arguments: dict[str, Any], result: Any) -> tuple[Tensor, ...]:
+    """Return the last stage's outputs, given the `result` of the model for `arguments`."""
+    logits = getattr(result, "logits", None)
+    if logits is None:
+        raise ConfigError(f"{type(model).__name__} returns no `logits`; use the class of a task, such as ...ForCTC")
+    if layout.returns_loss:
+        if getattr(result, "loss", None) is None:
+            raise ConfigError(f"{type(model).__name__} returns no `loss`; set Pipeline.loss")
+        return logits, result.loss
+    if not layout.returns_lengths:
+        return (logits,)
+    if (mask := arguments.get("attention_mask")) is None:
+        return logits, torch.full(logits.shape[:1], logits.shape[1], device=logits.device)
+    return logits, get_output_lengths(model, mask.sum(-1))
+
+
+def get_output_lengths(model: Any, lengths: Tensor) -> Tensor:
+    """Return the frames of each clip's logits, as a model for CTC derives them for its own loss."""
+    result: Tensor = model._get_feat_extract_output_lengths(lengths)
+    return result.long()
 
 
 def _hide_values(tensor: Tensor) -> Placeholder:
@@ -164,6 +182,8 @@ def _copy_structure(model: nn.Module, own_ids: Collection[int], blocks: nn.Modul
             if id(tensor) in saved_ids and id(tensor) not in own_ids:
                 remove_tensor(module, name)
                 vars(module)[name] = _hide_values(tensor)
+                if is_batch_norm(module) and name == "running_mean":  # Only the stage that owns them updates them.
+                    vars(module)["track_running_stats"] = False
     return result
 
 

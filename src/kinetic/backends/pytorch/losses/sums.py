@@ -28,7 +28,12 @@ from kinetic.backends.pytorch.passes.frames import (
     pool_frames,
     resample_frames,
 )
-from kinetic.backends.pytorch.passes.named_inputs import copy_named_inputs, get_signature, list_requested_names
+from kinetic.backends.pytorch.passes.named_inputs import (
+    copy_named_inputs,
+    get_signature,
+    list_requested_names,
+    reject_partial_inputs,
+)
 from kinetic.backends.pytorch.pipeline import LossFunction, LossName, Pipeline
 from kinetic.backends.pytorch.validation.profile import ChainProfile
 from kinetic.data.factory.seeding import iterate_objects
@@ -107,6 +112,7 @@ class Loss:
 
     def prepare_targets(self, targets: Targets, device: torch.device) -> Targets:
         """Complete the targets of a new batch with the loss's denominator, or with its estimate."""
+        reject_partial_inputs(self.profile.input_names[: -1 if self.takes_batch else None], targets)
         if self.takes_batch:
             targets = add_lengths(targets) if self.profile.has_clips else targets
             name, ratio = self.profile.count_estimate

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from kinetic.errors import ConfigError, DataError, NonFiniteError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import IGNORED_LABEL, Batch
 
 FORMAT_VERSION = 3
 ALL_INPUTS = "*"  # among the names of requested inputs, it stands for every extra input
@@ -35,6 +35,7 @@ class Targets:
     square_norm: float = 0.0  # the sum of the squares of the usual gradient norms of the stages so far
     is_time_last: bool = False  # of the features; only the dry run reads it, so it does not travel
     collated_labels: Tensor | None = None  # see `Batch`; only metrics and the dry run read it, so it does not travel
+    partial_keys: frozenset[str] = frozenset()  # see `Batch`; only the first stage reads it
 
     @property
     def row_lengths(self) -> Tensor | None:
@@ -189,14 +190,19 @@ def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> 
     features = torch.tensor(batch.features, device=device)
     check_finite([features], "input features")
     extras = {name: torch.tensor(array) for name, array in batch.extras.items()}
+    labels = torch.tensor(batch.labels)
+    collated_labels = None if batch.collated_labels is None else torch.tensor(batch.collated_labels)
+    if batch.label_padding_mask is not None:
+        labels = collated_labels = labels.masked_fill(torch.tensor(batch.label_padding_mask), IGNORED_LABEL)
     targets = Targets(
-        torch.tensor(batch.labels),
+        labels,
         lengths,
         label_lengths,
         get_input_time(batch),
         extras,
         is_time_last=batch.time_axis != 1,
-        collated_labels=None if batch.collated_labels is None else torch.tensor(batch.collated_labels),
+        collated_labels=collated_labels,
+        partial_keys=batch.partial_keys,
     )
     return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets
 

@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
 from typing import Any, NamedTuple
 
 import torch
@@ -26,11 +27,11 @@ from kinetic.backends.pytorch.passes.boundary import (
 )
 from kinetic.backends.pytorch.passes.frames import arrange_frames, find_frame_axes
 from kinetic.backends.pytorch.passes.named_inputs import (
+    call_with_accepted_inputs,
     convert_first_inputs,
-    copy_named_inputs,
     get_signature,
     list_lengths_aliases,
-    list_requested_names,
+    list_stage_names,
 )
 from kinetic.backends.pytorch.passes.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers
@@ -111,12 +112,11 @@ def run_chain(
             description = f"{description[:-1]} (Pipeline(pass_lengths=False) omits the lengths),"
         with report_user_errors(description, batch), borrow_module(module, device):
             inputs = [tensor.detach().requires_grad_(tensor.requires_grad) for tensor in move_outputs(tensors, device)]
-            run.input_names.append(list_requested_names(get_signature(module), len(inputs), targets))
+            run.input_names.append(list_stage_names(get_signature(module), len(inputs), targets))
             if stage == 0 and pipeline.pass_lengths and len(inputs) == 1:
                 run.input_names[-1].extend(list_lengths_aliases(get_signature(module), targets))
-            named_inputs = copy_named_inputs(run.input_names[-1], targets, device)
-            with seed_generators(zlib.crc32(batch.features.tobytes(), stage), device, find_module_generators(module)):
-                tensors = convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
+            call = partial(_call_stage, module, inputs, zlib.crc32(batch.features.tobytes(), stage), device)
+            tensors = call_with_accepted_inputs(call, run.input_names[-1], targets, device)
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
             if before_backward:
@@ -130,6 +130,13 @@ def run_chain(
         ]
         run.outputs.append(tensors)
     return run
+
+
+def _call_stage(
+    module: nn.Module, inputs: list[Tensor], seed: int, device: torch.device, named_inputs: dict[str, Tensor]
+) -> list[Tensor]:
+    with seed_generators(seed, device, find_module_generators(module)):
+        return convert_outputs(module(*(tensor.clone() for tensor in inputs), **named_inputs))
 
 
 def _run_backward(run: DryRun, stage: int, module: nn.Module, inputs: list[Tensor], outputs: list[Tensor]) -> None:

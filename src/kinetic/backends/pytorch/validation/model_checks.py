@@ -27,13 +27,14 @@ from kinetic.backends.pytorch.heads.selection import Head
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch, takes_model
 from kinetic.backends.pytorch.losses.checks import check_loss
 from kinetic.backends.pytorch.losses.constant_loss import measure_constant_loss
+from kinetic.backends.pytorch.losses.label_padding import is_zero_padding_scored
 from kinetic.backends.pytorch.losses.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.losses.sums import Loss, collect_loss_modules
 from kinetic.backends.pytorch.losses.target_layouts import resolve_target_layout
 from kinetic.backends.pytorch.optimizers.checks import check_updater
 from kinetic.backends.pytorch.optimizers.factory import has_attached_code, read_optimizer_options
 from kinetic.backends.pytorch.passes.boundary import move_outputs
-from kinetic.backends.pytorch.passes.named_inputs import reject_dropped_inputs
+from kinetic.backends.pytorch.passes.named_inputs import expand_names, reject_dropped_inputs
 from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
 from kinetic.backends.pytorch.pipeline import Pipeline, get_layers, get_unsplit_model, split_sequential
 from kinetic.backends.pytorch.validation.dry_run import (
@@ -48,6 +49,7 @@ from kinetic.backends.pytorch.validation.probe import use_evaluation_mode
 from kinetic.backends.pytorch.validation.provenance import has_random_weights, has_trained_weights, sample_matrices
 from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_recomputed_stages
 from kinetic.backends.signature import encode_signatures
+from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, ModelProfile
 from kinetic.job.user_process import count_threads
@@ -83,6 +85,10 @@ class ModelValidator:
         builder, devices, training = self._builder, self._devices, self._training
         pipeline = builder.complete_pipeline(result, training.seed)
         self._first_layers.update(list_stateful_layers(get_unsplit_model(pipeline)))
+        if isinstance(self._dataset, FactoryDataset) and takes_batch(pipeline.loss):
+            self._dataset.masks_label_padding = self._dataset.masks_label_padding or is_zero_padding_scored(
+                pipeline, self._dataset.padded_probe
+            )
         batches = read_sample_batches(
             self._dataset, needs_two_clips=callable(pipeline.loss) and not takes_batch(pipeline.loss)
         )
@@ -202,6 +208,7 @@ class ModelValidator:
         if len(budgets) != len(pipeline.stages):
             budgets = list(map(compute_parameter_budget, pipeline.stages))
         chain = replace(chain, head_inputs=list(map(find_head_inputs, stage_samples)), head_budgets=budgets)
+        chain = replace(chain, masks_label_padding=getattr(self._dataset, "masks_label_padding", False))
         self._builder.profile = replace(self._builder.profile, chain=msgspec.to_builtins(chain))
         loss = Loss(pipeline, chain)
         runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
@@ -215,7 +222,8 @@ class ModelValidator:
                 constant_loss=measure_constant_loss(loss, samples.values(), self._dataset.class_count)
             )
         # These two reach the model as its lengths.
-        if unused := sorted(set(targets.extras).difference(["lengths", "attention_mask"], *chain.input_names)):
+        used = [expand_names(names, targets) for names in chain.input_names]
+        if unused := sorted(set(targets.extras).difference(["lengths", "attention_mask"], *used)):
             logger.warning(
                 "training ignores the batch inputs %s: no stage or loss has such a parameter", ", ".join(unused)
             )

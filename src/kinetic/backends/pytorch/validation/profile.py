@@ -59,6 +59,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     head_inputs: list[list[HeadInput]] = []  # of each stage
     is_time_last: bool = False  # whether the features are channel-first
     has_blank: bool = False  # whether the loss takes the label 0 for the blank of CTC
+    masks_label_padding: bool = False  # whether a loss of the batch gets -100 instead of 0 where Kinetic has padded
     count_estimate: tuple[str, float] = ("examples", 1.0)  # for a loss that takes the batch; see `fit_count_estimate`
     output_layouts: list[OutputLayout] = []  # for such a loss, of each output of the last stage
     has_frame_values: bool = False  # whether the target vector of an example holds one float for each frame
@@ -74,4 +75,5 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
     factory_probes: bytes = b""  # those with drawn buffers and frozen parameters, for a build that lacks the job's
     model_files: dict[str, str] = {}  # the texts that a checkpoint has beside its tensors, by name
+    model_tensor_files: dict[str, dict[str, str]] = {}  # its further tensor files: the model's name for each key
     buffer_rules: dict[str, BufferRule] = {}  # of the buffers that the dry run changed, if there are several replicas

@@ -1,0 +1,17 @@
+# The padding of labels
+
+**Problem.** A loss of the batch gets the labels as collated. Without a collator Kinetic padded them with 0, which Transformers and `cross_entropy` score
+([830](bugs/830-padding-scored.md)). But programs for 0.4.0 may rely on the 0, and the data digests of their runs cover it.
+
+| Option | Why not |
+|---|---|
+| Always -100 | A transducer that embeds its labels raises. A loss that counts `labels != 0` goes wrong without an error, and PyTorch's CTC loss does not check its targets. |
+| -100 only for Transformers | Own stages with `cross_entropy` still score the padding. |
+| -100 in `Batch.labels` | The digests change, so no earlier run would resume. |
+| **A mask beside the labels, applied if the loss needs it** | Chosen. |
+
+A model of Transformers always gets -100. For any other, the dry run computes the loss of one padded batch with each value. It selects -100 if that raises no error and
+scores less: a lower count, fewer outputs with a gradient, or fewer CTC targets. A loss that uses the lengths, or ignores 0, keeps the labels that it had.
+
+These options were compared by reasoning and by the four losses of `test_own_stages_get_the_padding_that_their_loss_ignores`. The trial cannot see into a stage that
+computes the loss itself, unless the count changes.
