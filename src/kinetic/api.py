@@ -9,7 +9,6 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
-from upath import UPath
 
 from kinetic.config import JobConfig, list_given_settings, load_config
 from kinetic.errors import ConfigError, DataError
@@ -35,7 +34,6 @@ from kinetic.job.user_process import call_user_code, use_user_process
 from kinetic.monitor import trace
 from kinetic.monitor.audit import auditor
 from kinetic.monitor.audit.report import AuditReport
-from kinetic.monitor.outputs.checkpoint_list import CHECKPOINTS_NAME
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.outputs.publisher import MetricsHandler, Publisher, UpdateHandler, import_callback
 from kinetic.monitor.status.observer import Observer
@@ -52,7 +50,8 @@ from kinetic.training.edited_model import score_checkpoint
 from kinetic.training.final_checkpoint import reject_foreign_checkpoint
 from kinetic.training.loop import FINAL_CHECKPOINT_PATH, follow_cluster_job, follow_local_run
 from kinetic.training.service import MonitorService
-from kinetic.training.uploads import open_upload_prefix, upload_checkpoints
+from kinetic.training.upload_prefix import open_upload_prefix
+from kinetic.training.uploads import upload_checkpoints
 from kinetic.worker.launcher import Machine, launch_local_run
 
 __all__ = [
@@ -131,8 +130,8 @@ def train_model(
             on_start(run)
             arguments = [str(job_file), *(f"--set={override}" for override in overrides)] if job_file else []
             with (
-                _upload_checkpoints(upload_prefix, run, run_directory),
                 MonitorService(run, run.config, run_directory, publisher, job_arguments=arguments) as service,
+                upload_checkpoints(upload_prefix, service),
             ):
                 return follow_local_run(run, service, run_directory, check_health, on_poll)
 
@@ -338,8 +337,8 @@ def monitor_run(
             with lock_directory(output_directory, timeout_seconds=1):
                 on_start(run)
                 with (
-                    _upload_checkpoints(upload_prefix, run, output_directory),
                     MonitorService(run, config, output_directory, publisher) as service,
+                    upload_checkpoints(upload_prefix, service),
                 ):
                     return follow_cluster_job(run, service, output_directory)
 
@@ -366,11 +365,6 @@ def serve_dashboard(
         directory = log_directory or run.access.run_directory
         with start_server(run, host, port, allowed_hosts, Path(directory) if directory else None) as url:
             yield url
-
-
-def _upload_checkpoints(prefix: UPath | None, run: Run, output_directory: Path) -> AbstractContextManager[None]:
-    keep_count = run.config.monitor.checkpoint_count
-    return upload_checkpoints(prefix, output_directory / CHECKPOINTS_NAME, run.job.run_id, keep_count)
 
 
 def _open_checkpoint(directory: PathOrUrl | None, location: Path | str) -> Checkpoint | None:

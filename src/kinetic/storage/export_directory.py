@@ -20,7 +20,7 @@ from kinetic.storage.checkpoint_format import (
     write_checkpoint,
 )
 from kinetic.storage.files import sync_directory
-from kinetic.storage.object_storage import require_empty_prefix, upload_files
+from kinetic.storage.object_storage import require_unused_prefix, upload_files
 
 _PARTIAL_NAME = ".partial"
 
@@ -28,7 +28,7 @@ _PARTIAL_NAME = ".partial"
 def prepare_output(directory: Location) -> None:
     """Raise `ConfigError` unless `write_output` may use `directory`."""
     if not isinstance(directory, Path):
-        require_empty_prefix(directory)
+        require_unused_prefix(directory)
         return
     if directory.is_dir():
         with _lock_output(directory):

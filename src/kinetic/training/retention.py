@@ -18,7 +18,8 @@ from kinetic.storage.checkpoint_format import MANIFEST_NAME
 from kinetic.storage.files import write_file
 
 MARKER_NAME = "periodic.json"
-_NAME_PATTERN = re.compile(r"periodic-([0-9]{6,})")
+UPLOAD_NAME_PATTERN = re.compile(r"microbatch-[0-9]{12,}-[0-9a-f]{8}")  # A downloaded checkpoint keeps this name.
+_NAME_PATTERN = re.compile(rf"periodic-([0-9]{{6,}})|{UPLOAD_NAME_PATTERN.pattern}")
 _FORMAT_VERSION = 1
 
 
@@ -40,7 +41,7 @@ def get_partial_path(path: Path) -> Path:
 
 def remove_partial_checkpoints(directory: Path) -> None:
     """Remove what a killed monitor has left. Another user's directory may remain."""
-    for pattern in (".periodic-*.partial-*", "..periodic-*.partial-*", ".final.partial-*"):
+    for pattern in (".periodic-*.partial-*", "..periodic-*.partial-*", ".final.partial-*", ".microbatch-*.partial-*"):
         for path in directory.glob(pattern):
             shutil.rmtree(path, ignore_errors=True)
 
@@ -52,7 +53,7 @@ def mark_checkpoint(path: Path, run_id: str, name: str | None = None) -> None:
 
 
 def list_checkpoints(directory: Path, run_id: str) -> list[Path]:
-    """Return the run's marked checkpoints, oldest first."""
+    """Return the run's marked checkpoints: the downloaded ones, and then the others, oldest first."""
     return [path for _, path in _list_numbered(directory) if _read_marker(path, run_id)]
 
 
@@ -79,7 +80,7 @@ def _is_writable(path: Path) -> bool:
 
 def _list_numbered(directory: Path) -> list[tuple[int, Path]]:
     return sorted(
-        (int(match[1]), path) for path in directory.glob("*") if (match := _NAME_PATTERN.fullmatch(path.name))
+        (int(match[1] or 0), path) for path in directory.glob("*") if (match := _NAME_PATTERN.fullmatch(path.name))
     )
 
 

@@ -121,12 +121,13 @@ class ScoreTable:
 
     def find_best(self) -> Score | None:
         """Return the existing checkpoint with the best `best_metric`, and the earliest of equals."""
-        candidates = [
-            score
-            for score in self.scores
-            if math.isfinite(score.metrics.get(self._metric_name, math.nan)) and self.has_directory(score)
-        ]
-        return min(candidates, key=lambda score: self._sign * score.metrics[self._metric_name], default=None)
+        candidates = [item for item in self.scores if self.compute_rank(item) < math.inf and self.has_directory(item)]
+        return min(candidates, key=self.compute_rank, default=None)
+
+    def compute_rank(self, score: Score) -> float:
+        """Return a value that is lower for a better `best_metric`, and infinite if that is missing or not finite."""
+        value = score.metrics.get(self._metric_name, math.nan)
+        return self._sign * value if math.isfinite(value) else math.inf
 
     def find_last_healthy(self, rejected_name: str | None = None) -> Score | None:
         """Return the newest existing checkpoint whose loss is not clearly higher than the lowest one of the run."""

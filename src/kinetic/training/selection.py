@@ -47,6 +47,7 @@ class CheckpointSelector:
         self.output_handle = DirectoryHandle(output_directory)
         self.has_current_scores = not self.table.scores
         self._evaluated_path: Path | None = None
+        self._held_path: Path | None = None
         self._taken_names: set[str] = set()
         self._damaged_paths: list[Path] = []  # They are neither candidates nor deleted.
         self.job = replace(run.job, config=config, import_paths=run.import_paths)
@@ -139,6 +140,34 @@ class CheckpointSelector:
             sync_directory(self.directory)
             self._delete_old_checkpoints()
         return path
+
+    def import_checkpoint(self, name: str, write_files: Callable[[Path], None]) -> None:
+        """Add a checkpoint that another monitor of the run has taken. It is retained until it has a score."""
+        partial_path = retention.get_partial_path(path := self.directory / name)
+        try:
+            write_files(partial_path)
+            with self._lock_checkpoints():
+                self.table.retained_names = [*(self.table.retained_names or ()), name]
+                self.table.write_scores()
+                retention.mark_checkpoint(partial_path, self._run.job.run_id, name)
+                if path.exists():  # a damaged copy, or one that the user has made
+                    rename_to_superseded(path)
+                partial_path.rename(path)
+                sync_directory(self.directory)
+                self.pending_paths.append(path)
+                self._delete_old_checkpoints()
+        finally:
+            shutil.rmtree(partial_path, ignore_errors=True)
+
+    @contextmanager
+    def hold_checkpoint(self, path: Path) -> Iterator[None]:
+        """Exclude `path` from retention while the context is open. It may have been deleted before."""
+        with self._lock_checkpoints():
+            self._held_path = path
+        try:
+            yield
+        finally:
+            self._held_path = None
 
     def list_unscored(self) -> list[Path]:
         paths = retention.list_checkpoints(self.directory, self._run.job.run_id)
@@ -385,7 +414,7 @@ class CheckpointSelector:
 
     def _delete_old_checkpoints(self) -> None:
         protected = [self.directory / name for name in self._list_protected_names()]
-        protected += [self._evaluated_path] if self._evaluated_path else []
+        protected += filter(None, (self._evaluated_path, self._held_path))
         protected += [self.directory / name for name in self.table.retained_names or ()]
         protected += self._damaged_paths
         if (link := self.directory / BEST_NAME).is_symlink():  # It does not move while evaluations are pending.

@@ -65,10 +65,10 @@ class MonitorService:
         self._publisher, self._is_rise_expected = publisher, not config.predictor.drift_monitor
         self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()
-        self._selector = CheckpointSelector(run, config, output_directory)
+        self.selector = CheckpointSelector(run, config, output_directory)
         self._early_stopping_reason: str | None = None
         self._checkpoint_age_seconds = _read_checkpoint_age(output_directory, run.job.run_id)
-        publisher.require_same_directory = self._selector.output_handle.require_same_directory
+        publisher.require_same_directory = self.selector.output_handle.require_same_directory
         self._entries: queue.SimpleQueue[Entry] = queue.SimpleQueue()
         self._closed = threading.Event()
         self._due_at: dict[str, float] = {}
@@ -90,9 +90,9 @@ class MonitorService:
         ]
 
     def __enter__(self) -> Self:
-        if not (self._run.access.run_directory and self._selector.evaluator.process):  # Else it would delay the log.
+        if not (self._run.access.run_directory and self.selector.evaluator.process):  # Else it would delay the log.
             try:
-                self._selector.build_evaluator()
+                self.selector.build_evaluator()
             except OtherDataError:
                 raise
             except Exception:  # The first evaluation repeats and reports it.
@@ -103,7 +103,7 @@ class MonitorService:
 
     def __exit__(self, *_: object) -> None:
         self._closed.set()
-        if process := self._selector.evaluator.process:
+        if process := self.selector.evaluator.process:
             process.close()
         self.stop_tasks(_JOIN_TIMEOUT_SECONDS)
         if entries := self._drain_entries():
@@ -114,7 +114,7 @@ class MonitorService:
     def poll_run(self, *, is_final: bool = False) -> None:
         """Raise `ConfigError` if the evaluation does not return `monitor.best_metric`."""
         if self._newest_metrics is not None:
-            self._selector.require_metric(self._newest_metrics)
+            self.selector.require_metric(self._newest_metrics)
         if not self._is_due("status", max(1.0, self._run.plan.heartbeat_seconds)) and not is_final:
             return
         status = self.status = self._observer.read_status()
@@ -125,15 +125,15 @@ class MonitorService:
 
     def rename_superseded_result(self) -> None:
         """Make the name `final` available, unless that checkpoint is the job's result. Cancel the tasks first."""
-        path = self._selector.directory / FINAL_NAME
+        path = self.selector.directory / FINAL_NAME
         if new_path := rename_superseded_checkpoint(path, self._run):
             self._add_entry("transition", f"{path} is not the result of the job, and was renamed to {new_path.name}")
-        self._selector.remove_stale_scores()
+        self.selector.remove_stale_scores()
 
     def should_stop_early(self) -> bool:
         """Once this returns true, no further checkpoint is taken or evaluated."""
         if not (
-            reason := self._early_stopping_reason or self._selector.get_early_stopping_reason(self._initial_saved_count)
+            reason := self._early_stopping_reason or self.selector.get_early_stopping_reason(self._initial_saved_count)
         ):
             return False
         self.stop_tasks()
@@ -149,36 +149,36 @@ class MonitorService:
     def conclude_early(self) -> Path:
         """Return the best checkpoint. Raise `TrainingError` if it is clearly worse than the start."""
         self._link_best()
-        best = self._selector.table.find_best()
+        best = self.selector.table.find_best()
         if not best:
-            raise TrainingError(f"the best checkpoint is no longer in {self._selector.directory}")
-        history = read_loss_history(Checkpoint(self._selector.directory / best.name, is_lazy=True))
+            raise TrainingError(f"the best checkpoint is no longer in {self.selector.directory}")
+        history = read_loss_history(Checkpoint(self.selector.directory / best.name, is_lazy=True))
         start = self._require_no_regression(best, history.loss_scale)
-        trained, predictions = self._selector.score_training_sample(best.name)
+        trained, predictions = self.selector.score_training_sample(best.name)
         self._check_predictions(predictions, trained, history.step_count, start)
-        link = self._selector.directory / BEST_NAME
-        return link if link.is_symlink() else self._selector.directory / best.name
+        link = self.selector.directory / BEST_NAME
+        return link if link.is_symlink() else self.selector.directory / best.name
 
     def conclude_run(self) -> None:
         """Evaluate the final checkpoint. Raise `TrainingError` if it is clearly worse than the model has been."""
         self._score_remaining()
-        path = self._selector.directory / FINAL_NAME
-        score = self._selector.table.get_score(FINAL_NAME)
+        path = self.selector.directory / FINAL_NAME
+        score = self.selector.table.get_score(FINAL_NAME)
         if not score:
-            score = self._selector.score_checkpoint(path, lambda: None, None)
+            score = self.selector.score_checkpoint(path, lambda: None, None)
             self._log_score("Final", score)
-            self._selector.require_metric(score.metrics)
+            self.selector.require_metric(score.metrics)
         self._link_best()
         checkpoint = Checkpoint(path, is_lazy=True)
         history = read_loss_history(checkpoint)
         start = self._require_no_regression(score, history.loss_scale)
-        comparisons = self._selector.list_comparisons(score)
-        trained, predictions = self._selector.score_training_sample(FINAL_NAME)
-        call_evaluator = self._selector.evaluator.call_function
+        comparisons = self.selector.list_comparisons(score)
+        trained, predictions = self.selector.score_training_sample(FINAL_NAME)
+        call_evaluator = self.selector.evaluator.call_function
         if verdict := judge_run(
-            *(history, comparisons, trained, self._selector.table.evaluated_training_loss),
+            *(history, comparisons, trained, self.selector.table.evaluated_training_loss),
             held_out_loss=score.loss,
-            measure_step_losses=lambda: call_evaluator(measure_step_losses, self._selector.job, checkpoint),
+            measure_step_losses=lambda: call_evaluator(measure_step_losses, self.selector.job, checkpoint),
         ):
             self._report_verdict(verdict, "the run ended worse than it had been", FINAL_NAME)
         self._check_predictions(predictions, trained, history.step_count, start)
@@ -188,14 +188,21 @@ class MonitorService:
         self.stop_tasks()
         control = self._run.read_control()
         self.status = replace(self.status, state="failed", reason=failure)
-        if self._selector.list_unscored() or self._selector.table.scores or self._run.job.checkpoint_path:
+        if self.selector.list_unscored() or self.selector.table.scores or self._run.job.checkpoint_path:
             self._score_remaining()
         return self._create_error(f"the job failed at {failure.rstrip()}", is_input_failure=control.is_input_failure)
+
+    def score_imported_checkpoints(self) -> None:
+        """Evaluate those that have arrived since the run was concluded, and publish the remaining log entries."""
+        if self.selector.pending_paths or not self.selector.has_current_scores:
+            self._score_remaining()
+        if entries := self._drain_entries():
+            self._publisher.publish_entries(self.status, entries)
 
     def _check_predictions(
         self, predictions: PredictionSummary, trained: Score, step_count: int, start: Comparison | None
     ) -> None:
-        summarize_start, job = partial(self._selector.summarize_start, trained.microbatch_count), self._run.job
+        summarize_start, job = partial(self.selector.summarize_start, trained.microbatch_count), self._run.job
         has_trained_start = bool(job.checkpoint_path) or not job.model_profile.has_random_weights
         if verdict := judge_predictions(predictions, step_count, summarize_start, has_trained_start=has_trained_start):
             self._report_verdict(verdict, "the model has collapsed", trained.name)
@@ -204,12 +211,12 @@ class MonitorService:
 
     def _report_verdict(self, verdict: Verdict, failure: str, name: str) -> None:
         if verdict.is_failure and not self._is_rise_expected:
-            raise self._create_error(f"{failure}, in {self._selector.directory / name}. {verdict.text}", name)
+            raise self._create_error(f"{failure}, in {self.selector.directory / name}. {verdict.text}", name)
         self._add_entry("transition", f"Warning: {verdict.text}")
 
     def _require_no_regression(self, score: Score, loss_scale: float) -> Comparison | None:
         """Return the comparison of `score` with the start."""
-        if not (comparison := self._selector.compare_with_start(score)):
+        if not (comparison := self.selector.compare_with_start(score)):
             self._add_entry("transition", "Warning: the result could not be compared with the initial weights.")
             return None
         result, start = comparison
@@ -217,7 +224,7 @@ class MonitorService:
             raise self._create_error(
                 f"training made the model worse: its held-out loss was {start.loss:.4g} after "
                 f"{start.microbatch_count:,} microbatches, and is {result.loss:.4g} in the checkpoint "
-                f"{self._selector.directory / result.name}.",
+                f"{self.selector.directory / result.name}.",
                 result.name,
             )
         return comparison
@@ -225,14 +232,14 @@ class MonitorService:
     def _create_error(
         self, reason: str, rejected_name: str | None = None, *, is_input_failure: bool = False
     ) -> TrainingError:
-        healthy = self._selector.find_healthy_checkpoint(rejected_name)
+        healthy = self.selector.find_healthy_checkpoint(rejected_name)
         if is_input_failure:
             recovery = "There is no healthy checkpoint."
             if healthy:
                 recovery = f"The last healthy checkpoint is {healthy[0]}, with held-out loss {healthy[1].loss:.4g}."
             recovery += " Correct the cause, and then resume the job."
         else:
-            recovery = self._selector.describe_recovery(healthy, self._job_arguments)
+            recovery = self.selector.describe_recovery(healthy, self._job_arguments)
         message = f"{reason}\n{recovery}"
         self._publisher.publish_entries(self.status, self._drain_entries())
         self._publisher.write_entries(self.status, [create_entry(self.status, "error", message=message)])
@@ -282,14 +289,14 @@ class MonitorService:
                     self.status = Observer(run).read_status()
                     if self.status.is_training:
                         self._entries.put(create_training_entry(self.status))
-                    if reason := self._selector.get_early_stopping_reason(self._initial_saved_count):
+                    if reason := self.selector.get_early_stopping_reason(self._initial_saved_count):
                         self._early_stopping_reason = reason
                         update_control(run.store, lambda control: replace(control, is_stopped=True))
                         self._closed.set()
             previous_status = self.status
 
     def _exclude_damaged_checkpoints(self) -> None:
-        for error in self._selector.exclude_damaged_checkpoints():
+        for error in self.selector.exclude_damaged_checkpoints():
             self._add_entry("error", f"A checkpoint is no longer used: {error}")
 
     def _run_checkpoints(self) -> None:
@@ -304,7 +311,7 @@ class MonitorService:
                 self._is_taking_checkpoint, wait_seconds = True, min(period_seconds, _RETRY_SECONDS)
                 with self._report_errors("periodic checkpoint"):
                     self._exclude_damaged_checkpoints()
-                    path = self._selector.take_checkpoint(lambda _: self._sleep_while_open())
+                    path = self.selector.take_checkpoint(lambda _: self._sleep_while_open())
                     self._checkpoint_losses = {path: self.status.loss}
                     self._add_entry("checkpoint", f"Checkpoint {path}")
                     self._has_new_checkpoint.set()
@@ -318,9 +325,12 @@ class MonitorService:
         period_seconds, previous_count = self._settings.evaluate_seconds or math.inf, self.status.saved_microbatches
         sample_due_at, pinned_count = time.monotonic() + period_seconds, self.status.checkpoint_microbatches
         while not self._closed.wait(_POLL_SECONDS):
+            if self.selector.pending_paths:
+                with suppress(_ClosedError):
+                    self._score_start(self._sleep_while_open, 1)
             if self._has_new_checkpoint.is_set():
                 self._has_new_checkpoint.clear()
-                for path in self._selector.list_unscored()[-1:]:
+                for path in self.selector.list_unscored()[-1:]:
                     self._score_checkpoint(path, self._sleep_while_open, 1)
             if self.status.checkpoint_microbatches != pinned_count and not self._is_taking_checkpoint:
                 pinned_count = self.status.checkpoint_microbatches
@@ -343,14 +353,14 @@ class MonitorService:
         with self._report_errors("held-out evaluation"), self._run.reopen() as run:
             microbatch_count, parameters = fetch_aligned_parameters(run, sleep)
             training_loss = self.status.loss
-            score = self._selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
+            score = self.selector.score_sample(microbatch_count, parameters, self._sleep_while_open)
             self._log_metrics(f"After {microbatch_count:,} microbatches", microbatch_count, score.metrics)
-            self._selector.record_training_loss(training_loss)
+            self.selector.record_training_loss(training_loss)
         return time.monotonic() - started_at - waited_seconds
 
     def _score_requested_checkpoint(self, microbatch_count: int | None) -> None:
         """Evaluate a checkpoint that another client has requested, from the versions that the workers hold for it."""
-        own_counts = [summary.microbatch_count for summary in list_checkpoints(self._selector.directory)]
+        own_counts = [summary.microbatch_count for summary in list_checkpoints(self.selector.directory)]
         if (
             not self._settings.evaluate_seconds
             or not microbatch_count
@@ -359,45 +369,45 @@ class MonitorService:
             return
         with self._report_errors("evaluation of a requested checkpoint"), self._run.reopen() as run:
             if parameters := fetch_pinned_parameters(run, microbatch_count):
-                score = self._selector.evaluate_parameters("", microbatch_count, parameters, self._sleep_while_open, 1)
+                score = self.selector.evaluate_parameters("", microbatch_count, parameters, self._sleep_while_open, 1)
                 self._log_metrics(REQUESTED_LABEL, microbatch_count, score.metrics)
 
     def _score_remaining(self) -> None:
         self.stop_tasks()
         self._score_start(lambda: None, None)
-        for path in self._selector.list_unscored():
+        for path in self.selector.list_unscored():
             self._score_checkpoint(path, lambda: None, None)
 
     def _score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> None:
-        if not self._selector.has_current_scores:
+        if not self.selector.has_current_scores:
             with self._report_errors("evaluation of the earlier checkpoints"):
                 self._exclude_damaged_checkpoints()
-                for score in self._selector.refresh_scores(on_batch, thread_count):
+                for score in self.selector.refresh_scores(on_batch, thread_count):
                     self._log_score(f"Checkpoint {score.name}, with changed held-out data or metrics", score)
                 self._link_best()
-        if not self._selector.table.get_score(START_NAME):
+        if not self.selector.table.get_score(START_NAME):
             with self._report_errors("evaluation of the initial weights"):
                 on_batch()
-                self._log_score("Start", self._selector.score_start(on_batch, thread_count))
-        while self._selector.pending_paths:
-            path = self._selector.pending_paths[0]
+                self._log_score("Start", self.selector.score_start(on_batch, thread_count))
+        while self.selector.pending_paths:
+            path = self.selector.pending_paths[0]
             if path.exists():
                 self._score_checkpoint(path, on_batch, thread_count)
             on_batch()  # A cancelled evaluation leaves the checkpoint pending.
-            self._selector.pending_paths.remove(path)
+            self.selector.pending_paths.remove(path)
         self._link_best()
 
     def _score_checkpoint(self, path: Path, on_batch: Callable[[], None], thread_count: int | None) -> None:
         training_loss = self._checkpoint_losses.get(path)
         with self._report_errors(f"evaluation of {path}"):
-            self._log_score(f"Checkpoint {path.name}", self._selector.score_checkpoint(path, on_batch, thread_count))
-            self._selector.record_training_loss(training_loss)
+            self._log_score(f"Checkpoint {path.name}", self.selector.score_checkpoint(path, on_batch, thread_count))
+            self.selector.record_training_loss(training_loss)
             self._link_best()
 
     def _link_best(self) -> None:
         with self._report_errors("link to the best checkpoint"):
             self._exclude_damaged_checkpoints()
-            if path := self._selector.link_best():
+            if path := self.selector.link_best():
                 self._add_entry("checkpoint", f"{_BEST_LABEL} {path}")
 
     def _log_score(self, label: str, score: Score) -> None:
