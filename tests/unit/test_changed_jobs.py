@@ -136,3 +136,33 @@ def test_tensors_in_stateful_are_refused():
     chain = Chain(partial(build_pipeline, [4], create_optimizer=create_optimizer)).train_steps(range(2))
     with pytest.raises(DataError, match="`stateful` holds tensors"):
         regroup_chain(chain, partial(build_pipeline, [3, 5], create_optimizer=create_optimizer))
+
+
+def train_with_scheduler_in_hook(get_groups, saved_indices, indices):
+    """Return the parameters after a restore to the stages of `indices`, and those without a restore."""
+
+    def create_optimizer(parameters, learning_rate):
+        optimizer = torch.optim.SGD(get_groups(parameters), learning_rate)
+        scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 0.9**step)
+        optimizer.register_step_post_hook(lambda *_: scheduler.step())
+        return optimizer
+
+    options = {"create_optimizer": create_optimizer, "owns_learning_rate": True}
+    chain = Chain(partial(build_pipeline, saved_indices, **options), rule="backprop").train_steps(range(3))
+    regrouped = regroup_chain(chain, partial(build_pipeline, indices, **options), rule="backprop")
+    return [item.train_steps(range(3, 6)).get_parameters() for item in (regrouped, chain)]
+
+
+@pytest.mark.parametrize(("saved_indices", "indices"), [([3, 4, 6], [5]), ([4], [3, 5, 6])])
+def test_scheduler_with_rates_of_other_layers_is_refused(saved_indices, indices):
+    def get_layer_groups(parameters):
+        return [{"params": [item], "lr": 0.1 * 0.5 ** int(name[0])} for name, item in parameters.items()]
+
+    def get_shape_groups(parameters):
+        return [
+            {"params": [item for item in parameters.values() if item.ndim == ndim], "lr": 0.1 / ndim} for ndim in (1, 2)
+        ]
+
+    with pytest.raises(DataError, match=r"stateful\['scheduler 0'\] has values for the parameters or groups"):
+        train_with_scheduler_in_hook(get_layer_groups, saved_indices, indices)
+    torch.testing.assert_close(*train_with_scheduler_in_hook(get_shape_groups, saved_indices, indices))

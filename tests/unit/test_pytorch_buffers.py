@@ -447,3 +447,36 @@ def test_replicas_may_differ_only_by_the_rounding_of_their_initial_values(is_rou
     else:
         with pytest.raises(ConfigError, match=r"differ between replicas.*'0\.frequencies'"):
             chain.run_forward(0)
+
+
+class RareCounter(nn.Linear):
+    def __init__(self):
+        super().__init__(FEATURE_COUNT, CLASS_COUNT)
+        self.register_buffer("count", torch.zeros(()))
+
+    def forward(self, values):
+        self.count += self.training and bool(values.max() > 100)
+        return super().forward(values)
+
+
+class CountingLoss(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(()))
+        self.scale = nn.Parameter(torch.ones(()))
+
+    def forward(self, outputs, labels):
+        self.count += self.training
+        return nn.functional.cross_entropy(self.scale * outputs, labels)
+
+
+@pytest.mark.parametrize(
+    ("factory", "expected"),
+    [
+        (lambda: [RareCounter()], True),
+        (lambda: Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], loss=CountingLoss()), True),
+        (lambda: [nn.Sequential(nn.BatchNorm1d(FEATURE_COUNT), nn.Linear(FEATURE_COUNT, CLASS_COUNT))], False),
+    ],
+)
+def test_sole_replica_stays_alone_if_any_pass_could_change_a_buffer(factory, expected):
+    assert Chain(factory).model.profile.needs_sole_replica == expected

@@ -234,9 +234,10 @@ class DenseStage:
         features, payload = EMPTY, saved_context.payload
         if saved_context.features is not None:
             features, payload = decode_matrix(saved_context.features, "features"), saved_context.projection
-        elif self._dataset is not None:
+        elif self._dataset is not None:  # They are rounded as kept ones are, so that the gradient is the same.
             batch = select_frames(self._dataset.read_microbatches(saved_context.ids))
-            features, payload = batch.features, self._encode_projection(input_WF, batch)
+            payload = self._encode_projection(input_WF, batch)
+            features = decode_matrix(encode_items(batch.features, self._wire_dtype), "features")
         return features, memoryview(payload)[_count_header_bytes(*_PAYLOAD_HEADER.unpack_from(payload)) :]
 
     def _encode_projection(self, input_WF: Array, batch: Batch) -> bytes:

@@ -18,7 +18,7 @@ from kinetic.backends.pytorch.passes.boundary import move_outputs
 from kinetic.backends.pytorch.passes.named_inputs import convert_first_inputs, copy_named_inputs
 from kinetic.backends.pytorch.passes.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.pipeline import Pipeline
-from kinetic.backends.pytorch.torch_internals import is_spectral_norm
+from kinetic.backends.pytorch.torch_internals import EXTRA_STATE_NAME, is_spectral_norm
 from kinetic.backends.pytorch.validation.dry_run import DryRun, borrow_module
 from kinetic.interfaces import Batch, Tensors
 
@@ -30,7 +30,7 @@ class BufferPolicy:
     is_sequential: bool  # whether one replica makes all passes of a stage, which then need no rules
     microbatch_count: int
     rules: dict[str, BufferRule]
-    has_sequential_changes: bool = False  # whether `add_stage_rules` has found a change that has no rule
+    has_sequential_changes: bool = False  # whether a stage has a buffer that a pass could change without a rule
 
     def add_rules(self, state: FixedState, functions: Sequence[TrialFunction], values: Tensors) -> None:
         """Measure the rules of the buffers that `functions` change, starting from `values`."""
@@ -60,7 +60,13 @@ class BufferPolicy:
     def add_stage_rules(
         self, pipeline: Pipeline, stage: int, state: FixedState, runs: list[tuple[Batch, DryRun]], device: torch.device
     ) -> None:
-        """Measure the rules of a stage on the batches of the dry run."""
+        """Measure the rules of a stage on the batches of the dry run.
+
+        A sole replica needs none. No sample can show that its passes never change a buffer, so any of them may.
+        """
+        if self.is_sequential:
+            self.has_sequential_changes |= any(not name.endswith(EXTRA_STATE_NAME) for name in state.read_buffers())
+            return
         module = pipeline.stages[stage]
         generators = find_module_generators(module)
 
@@ -77,13 +83,7 @@ class BufferPolicy:
         if not (initial := state.read_buffers()):
             return
         with borrow_module(module, device):
-            if self.is_sequential:
-                results = compute_results(0, initial)[1]
-                self.has_sequential_changes |= any(
-                    results[name].tobytes() != initial[name].tobytes() for name in initial
-                )
-            else:
-                self.add_rules(state, [partial(compute_results, index) for index in range(len(runs))], initial)
+            self.add_rules(state, [partial(compute_results, index) for index in range(len(runs))], initial)
 
 
 def _compute_buffers(function: TrialFunction, values: Tensors) -> Tensors:

@@ -62,12 +62,12 @@ class Head:
     ) -> tuple[float, Sequence[Tensor | None], Sequence[Tensor | None]]:
         """Return the mean loss, the synthetic gradients of `get_differentiable(outputs)`, and the head's gradients."""
         tensors = [item.detach().requires_grad_(item.requires_grad or index == 0) for index, item in enumerate(outputs)]
+        sources = get_differentiable(tensors)
         with seed_generators(seed ^ 1, self._device):
             loss_sum = self._loss.compute_sum(self._run_module(tensors[: -self._tied_count or None], targets), targets)
-        sources = get_differentiable(tensors)
-        gradients = self._scaler.compute_gradients(
-            [loss_sum], [torch.ones_like(loss_sum)], [*sources, *self.parameters.parameters]
-        )
+            gradients = self._scaler.compute_gradients(
+                [loss_sum], [torch.ones_like(loss_sum)], [*sources, *self.parameters.parameters]
+            )
         return loss_sum.item() / targets.label_count, gradients[: len(sources)], gradients[len(sources) :]
 
     def _run_module(self, tensors: list[Tensor], targets: Targets) -> list[Tensor]:

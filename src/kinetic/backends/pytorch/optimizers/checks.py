@@ -12,9 +12,8 @@ from torch.overrides import TorchFunctionMode
 from kinetic.backends.pytorch.building.parameters import create_layout
 from kinetic.backends.pytorch.optimizers.factory import has_attached_code
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
-from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
-from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
-from kinetic.data.factory.seeding import find_generators, iterate_objects
+from kinetic.backends.pytorch.torch_internals import tree_leaves
+from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 from kinetic.learning.layout import Array
 from kinetic.learning.schedule import StepRate
@@ -52,11 +51,9 @@ def _check_failover(create_updater: _UpdaterFactory, weights: Array, model: nn.M
 
     def run_steps(updater: TorchUpdater, steps: range) -> list[Any]:
         """Return the rates after `steps`."""
-        updater.is_random = True
-        generators = find_generators({"step": [[item.step, *list_step_hooks(item)] for item in updater.optimizers]})
         for step in steps:
             np.random.default_rng(step).standard_normal(dtype=np.float32, out=gradient)
-            with seed_generators(step, CPU, generators), _ModelAccessGuard(model):
+            with _ModelAccessGuard(model):
                 updater.advance_schedulers(step / updater.job_steps)
                 updater.apply_gradient(0.01, [True] * len(updater.parameters), StepRate(step, 1.0, 1.0))
         return [float(group.get("lr") or 0) for item in updater.optimizers for group in item.param_groups]

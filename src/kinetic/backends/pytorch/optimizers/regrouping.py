@@ -14,7 +14,7 @@ from torch import Tensor
 from kinetic.backends.pytorch.buffers.counters import APPLIED_IDS_NAME
 from kinetic.backends.pytorch.losses.skipped_clips import SKIPPED_CLIPS_NAME
 from kinetic.backends.pytorch.optimizers.averaging import TRAINED_NAME
-from kinetic.backends.pytorch.optimizers.registered_state import STATEFUL_PREFIX
+from kinetic.backends.pytorch.optimizers.registered_state import join_objects
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers, get_state_prefix, has_arrays
 from kinetic.backends.pytorch.optimizers.state_encoding import StateEncoder, decode_state
 from kinetic.backends.pytorch.optimizers.state_layout import LAYOUT_NAME, decode_layouts, encode_layouts
@@ -76,9 +76,7 @@ def _join_moments(pairs: list[tuple[Tensors, Layout]], layout: Layout, factors: 
 
 def _join_optimizers(sources: list[Tensors], layout: Layout, factors: list[float]) -> Tensors:
     """Return the state of the user's optimizers and of `stateful`."""
-    state = {name: values for name, values in sources[-1].items() if name.startswith(STATEFUL_PREFIX)}
-    if any(values.size > 1 for name, values in state.items() if name != f"{STATEFUL_PREFIX}structure"):
-        raise DataError("an entry of `stateful` holds tensors, which cannot be divided among other stages")
+    state = join_objects(sources)
     if len(counts := set(map(count_saved_optimizers, sources))) > 1:
         raise DataError("saved stages with different numbers of optimizers cannot be joined")
     parameters = {name: torch.empty(0) for name in layout.shapes}  # The encoding needs only their identities.

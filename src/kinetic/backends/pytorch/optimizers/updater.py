@@ -18,8 +18,9 @@ from kinetic.backends.pytorch.optimizers.factory import (
 )
 from kinetic.backends.pytorch.optimizers.registered_state import SharedObjects, dump_objects, load_objects
 from kinetic.backends.pytorch.optimizers.state import OptimizerState, count_saved_optimizers
-from kinetic.backends.pytorch.passes.seeding import CPU, derive_seed, read_generator_states, seed_generators
-from kinetic.backends.pytorch.torch_internals import get_step_pre_hooks
+from kinetic.backends.pytorch.passes.seeding import CPU, derive_seed, seed_generators
+from kinetic.backends.pytorch.torch_internals import get_step_pre_hooks, list_step_hooks
+from kinetic.data.factory.seeding import find_generators
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.adamw import GradientTransform
@@ -77,8 +78,8 @@ class TorchUpdater:
             type(item) is torch.optim.AdamW for item in self.optimizers
         )
         self._seed = derive_seed(training.seed, zlib.crc32(" ".join(parameters).encode()))
-        # Whether a step draws random numbers; None until the first one has shown it.
-        self.is_random: bool | None = None if self.has_user_code else False
+        roots = [[item.step, *list_step_hooks(item)] for item in self.optimizers] if self.has_user_code else []
+        self._generators = find_generators({"step": roots})
         self.is_awaiting_generators = False
 
     def advance_schedulers(self, progress: float) -> None:
@@ -103,15 +104,13 @@ class TorchUpdater:
         for (parameter, view), is_used in zip(self._gradients, has_gradient, strict=True):
             parameter.grad = view if is_used else None
         previous = self._weights.copy() if self._needs_change else None
-        if self.is_random is False:
+        if not self.has_user_code:
             self._step_optimizers(rate, transform)
         else:  # This excludes concurrent passes, which have seeded the same generators.
             self.is_awaiting_generators = True
-            with seed_generators(derive_seed(self._seed, rate.step), CPU):
+            with seed_generators(derive_seed(self._seed, rate.step), CPU, self._generators):
                 self.is_awaiting_generators = False
-                states = read_generator_states()
                 self._step_optimizers(rate, transform)
-                self.is_random = self.is_random or states != read_generator_states()
         for (parameter, _), view in zip(self._gradients, self._views, strict=True):
             if parameter.data_ptr() != view.data_ptr():  # the optimizer assigned to `data`
                 parameter.data = view.copy_(parameter.data)

@@ -1,4 +1,8 @@
-"""Seeded random numbers for user code, so that a repeated forward pass draws the same dropout masks."""
+"""Seeded random numbers for user code, so that a repeated pass or step draws the same values.
+
+Every forward pass, backward pass and step that can call user code runs inside `seed_generators`, whether or not an
+earlier one has drawn a number.
+"""
 
 import random
 import struct
@@ -25,12 +29,6 @@ _BASE_ATTRIBUTES = vars(nn.Module()).keys()
 def derive_seed(*keys: int) -> int:
     """Return a 32-bit seed, which is all that PyTorch's CPU generator uses."""
     return zlib.crc32(struct.pack(f"<{len(keys)}q", *keys))
-
-
-def read_generator_states() -> tuple[bytes, object, bytes, int]:
-    """Return the states of the global generators inside `seed_generators`."""
-    state = _NUMPY_GENERATOR.state["state"]
-    return torch.get_rng_state().numpy().tobytes(), random.getstate(), state["key"].tobytes(), state["pos"]
 
 
 def lock_generators() -> AbstractContextManager[bool]:

@@ -254,7 +254,7 @@ class PytorchStage:
         outputs, row_count = get_differentiable(forward_pass.outputs), forward_pass.targets.label_count
         factor = self._get_sum_factor(saved_context.ids, count_ratio * row_count) if accumulate else None
         result, arrays = self._backpropagate(
-            forward_pass.inputs, outputs, gradients, loss_or_trust, count_ratio, factor, square_norm
+            forward_pass.inputs, outputs, gradients, forward_pass.seed, loss_or_trust, count_ratio, factor, square_norm
         )
         norm_share = square_norm and self._square_norm / square_norm
         if accumulate and is_interim:
@@ -344,7 +344,7 @@ class PytorchStage:
         loss, factor = loss_sum.item() / row_count, self._get_sum_factor(ids, row_count)
         gradients, square_norm = [torch.full_like(loss_sum, 1 / factor)], forward_pass.targets.square_norm
         result, arrays = self._backpropagate(
-            *(forward_pass.inputs, [loss_sum], gradients, loss, forward_pass.count_ratio),
+            *(forward_pass.inputs, [loss_sum], gradients, forward_pass.seed, loss, forward_pass.count_ratio),
             sum_factor=factor if accumulate else None,
             square_norm=square_norm,
         )
@@ -378,7 +378,7 @@ class PytorchStage:
             for index, gradient in enumerate(synthetic)
         ]
         saved_context.interim, arrays = self._backpropagate(
-            inputs, outputs, synthetic, weights.interim_trust, 1.0, factor if accumulate else None
+            inputs, outputs, synthetic, forward_pass.seed, weights.interim_trust, 1.0, factor if accumulate else None
         )
         if accumulate:
             head_arrays = self._convert_gradients(head_gradients)
@@ -393,15 +393,17 @@ class PytorchStage:
         inputs: list[Tensor],
         outputs: list[Tensor],
         gradients: Sequence[Tensor | None],
+        forward_seed: int,
         loss_or_trust: float,
         count_ratio: float,
         sum_factor: float | None,
         square_norm: float = 0.0,
     ) -> tuple[bytes, Gradients]:
         """Return the encoded gradients of `inputs`, and the weight gradients times `sum_factor` unless that is None."""
-        results = self._scaler.compute_gradients(
-            outputs, gradients, [*inputs, *(self._weights.parameters if sum_factor else [])]
-        )
+        with seed_generators(derive_seed(forward_seed), self._device, self._generators):
+            results = self._scaler.compute_gradients(
+                outputs, gradients, [*inputs, *(self._weights.parameters if sum_factor else [])]
+            )
         input_gradients = [None if result is None else result.to_dense() for result in results[: len(inputs)]]
         check_finite([item for item in input_gradients if item is not None], "gradient of the stage's input")
         encoded = (
@@ -425,7 +427,8 @@ class PytorchStage:
         lengths = find_lengths([arrange_frames(first, self._axes, targets), *others], targets)
         indices = list_unalignable_clips(targets.labels, lengths, targets.label_lengths)
         if indices and self._named_clip_count < NAMED_CLIP_COUNT_MAX:
-            known = self._dataset.read_microbatches(ids).names
+            with lock_generators():
+                known = self._dataset.read_microbatches(ids).names
             names = [known[index] if known else f"clip {index} of microbatch {ids.start}" for index in indices]
             self._named_clip_count += len(names)
         self._side_sums.skipped.add_clips(SkippedClips(len(indices), names))
