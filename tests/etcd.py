@@ -106,11 +106,7 @@ class EtcdCluster:
                 self.start_member(index)
             self.wait_until_healthy()
             if self.password is not None:
-                self.post_request("auth/user/add", {"name": "root", "password": self.password})
-                self.post_request("auth/role/add", {"name": "root"})
-                self.post_request("auth/user/grant", {"user": "root", "role": "root"})
-                self.post_request("auth/enable", {})
-                self.log_in()
+                self.enable_authentication()
         except BaseException:
             self.close()
             raise
@@ -132,6 +128,14 @@ class EtcdCluster:
 
     def open_store(self, job_name="job", **options):
         return EtcdStore(self.build_url(job_name), **{"timeout_seconds": 20, **self.store_options, **options})
+
+    def enable_authentication(self):
+        self._headers = {}
+        self.post_request("auth/user/add", {"name": "root", "password": self.password})
+        self.post_request("auth/role/add", {"name": "root"})
+        self.post_request("auth/user/grant", {"user": "root", "role": "root"})
+        self.post_request("auth/enable", {})
+        self.log_in()
 
     def log_in(self):
         response = self.post_request("auth/authenticate", {"name": "root", "password": self.password})

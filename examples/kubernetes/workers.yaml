@@ -48,7 +48,13 @@ spec:
       labels: {app: kinetic}
     spec:
       # A secret's files belong to root. fsGroup lets another user read them, and write to the data volume.
-      securityContext: {runAsNonRoot: true, runAsUser: 1000, runAsGroup: 1000, fsGroup: 1000}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 1000
+        runAsGroup: 1000
+        fsGroup: 1000
+        # By default, each mount changes the owner of every file, after which the volume counts as a restored copy.
+        fsGroupChangePolicy: OnRootMismatch
       # Nothing is saved unless the workers span cluster.durable_copies nodes.
       topologySpreadConstraints:
         - maxSkew: 1

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, list_given_settings, load_config
 from kinetic.errors import ConfigError, DataError
 from kinetic.job import checkpoints
-from kinetic.job.access import update_control
 from kinetic.job.code_allowlist import (
     FunctionReference,
     allow_functions,
@@ -187,7 +186,7 @@ def run_workers(
 def stop_run(location: Path | str) -> None:
     """Ask every worker to save its steps and exit."""
     with Run(location) as run:
-        update_control(run.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
+        run.request_stop()
 
 
 @guard_paths

@@ -17,6 +17,10 @@ class StageCountError(ConfigError):
     """The model can be split into any number of stages, and the job gives none."""
 
 
+class StoreCredentialsError(ConfigError):
+    """The store has rejected the user name, the password or the user's permissions."""
+
+
 class JobNotStartedError(ConfigError):
     """The store has no job record, which the first worker creates."""
 

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import time
+from contextlib import closing
 
 import msgspec
 import pytest
@@ -90,6 +91,19 @@ def test_running_job_outlasts_a_restore(create_cluster_job, etcd, tmp_path):
     assert api.recover_run(job.job_file).is_recovered
 
 
+@pytest.mark.parametrize("etcd", [{"uses_tls": True, "password": "secret"}], indirect=True)
+def test_running_job_outlasts_an_empty_etcd_that_gets_its_users_later(create_cluster_job, etcd):
+    """Bug 857."""
+    job = create_cluster_job()
+    wait_for_roster(job, machines := start_machines(job, "abcd"))
+    saved_records = job.wait_for_progress()
+    etcd.replace_data(None)
+    wait_until(lambda: all("authentication is not enabled" in item.read_output() for item in machines.values()))
+    etcd.enable_authentication()
+    assert_job_continues(job, saved_records)
+    assert all(machine.process.poll() is None for machine in machines.values())
+
+
 def test_running_job_outlasts_an_old_record_in_a_running_etcd(create_cluster_job):
     """Bug 501. A memory snapshot has the same effect."""
     job, key = create_cluster_job(), get_commit_record_key(1)
@@ -166,17 +180,20 @@ def resume_two_followers(workers, record):
 
 
 def test_paused_leader_waits_for_the_machines_that_have_later_steps(create_cluster_job, etcd, tmp_path):
-    """Bug 293. If the snapshot took long enough for a gap, the other two machines could not verify the store."""
-    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4, "cluster.failure_timeout_seconds": 3})
+    """Bug 293. The snapshot is a read of the records, since a copy of etcd's files may last long enough for a gap."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
     machines = start_machines(job, "abcd")
     wait_for_roster(job, machines)
     workers = job.run.read_workers()
     with stop_processes([worker.pid for worker in workers.values()]):
-        snapshot, snapshot_record = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0]
+        snapshot = job.run.store.list_records("")
+        snapshot_record = msgspec.msgpack.decode(snapshot[get_commit_record_key(0)].value, type=CommitRecord)
         late_names = resume_two_followers(workers, snapshot_record)
         saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > snapshot_record.term)
         kill_machines(machines, late_names)
-        etcd.replace_data(snapshot)
+        etcd.replace_data(None)
+        with closing(etcd.open_store()) as store:
+            assert all(store.swap_record(key, 0, record.value) for key, record in snapshot.items())
 
     report = wait_for_risks(job)
     assert report.risks == tuple(f"failure domain {name} has a disk that has not reported" for name in late_names)
@@ -235,13 +252,13 @@ def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapsh
     with stop_processes([worker.pid for worker in workers.values()]):
         snapshot, old_commit = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0].commit
         restored_name, late_name = (workers[worker_id].member.host for worker_id in old_commit.locations[:2])
-        files = {path: path.read_bytes() for path in list_version_files(job, restored_name)}
+        files = {path: path.read_bytes() for path in list_saved_files(job, restored_name)}
         kill_machines(machines, machines.keys() - {restored_name, late_name})
     saved_records = job.wait_for_commit_records(
         lambda records: records[0].commit.state.step > old_commit.state.step + 20
     )
     kill_machines(machines, machines)
-    for path in list_version_files(job, restored_name):
+    for path in list_saved_files(job, restored_name):
         path.unlink()
     for path, data in files.items():
         path.write_bytes(data)
@@ -253,6 +270,10 @@ def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapsh
     assert expected[0] in api.get_status(job.job_file).reason
     start_machines(job, [late_name])
     assert_job_continues(job, saved_records)
+
+
+def list_saved_files(job, name):
+    return [*list_version_files(job, name), *(job.directory / name).glob("*/records/*.log")]
 
 
 def list_version_files(job, name, pattern="versions/*"):

@@ -37,3 +37,5 @@ def test_pod_can_read_its_job_and_write_to_a_persistent_volume(tmp_path, kind, e
     # The files of a secret belong to root and to the group fsGroup.
     assert volumes[mounts[config.cluster.credentials]]["secret"]["defaultMode"] == 0o440
     assert pod["securityContext"]["fsGroup"] and pod["securityContext"]["runAsUser"]
+    if expected_command == "worker":  # Bug 858: a recursive chown at each mount looks like a restore.
+        assert pod["securityContext"]["fsGroupChangePolicy"] == "OnRootMismatch"

@@ -134,7 +134,7 @@ def _fetch_cut(
 
 
 def _require_running(run: Run) -> None:
-    control = run.read_control()
+    control = run.read_trusted_control()
     if control.failure or control.is_stopped:
         state = "has failed" if control.failure else "is stopped"
         raise KineticError(f"the job {state} before its end; a checkpoint needs running workers, so resume it first")
@@ -142,7 +142,7 @@ def _require_running(run: Run) -> None:
 
 def _require_readable(run: Run, stage: int) -> None:
     """A version of `stage` could not be fetched. Raise if the workers have exited, since waiting cannot help then."""
-    control = run.read_control()
+    control = run.read_trusted_control()
     if not control.failure and not control.is_stopped:
         return
     if run.access.run_directory:

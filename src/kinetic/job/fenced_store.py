@@ -2,12 +2,12 @@
 
 import random
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from kinetic.errors import FencedError, StoreUnavailableError
+from kinetic.errors import FencedError, StoreCredentialsError, StoreUnavailableError
 from kinetic.job.record import Job, decode_job
 from kinetic.protocol.context import ignore_event
 from kinetic.protocol.host import Guard
@@ -27,6 +27,15 @@ class RecoveryStartedError(FencedError):
 
 def get_trust_prefix(run_id: str) -> str:
     return f"{TRUSTED_PROCESS.key}{run_id}/"
+
+
+@contextmanager
+def treat_rejection_as_outage() -> Iterator[None]:
+    """For credentials that the store has accepted before. A replacement of etcd gets its users only after its start."""
+    try:
+        yield
+    except StoreCredentialsError as error:
+        raise StoreUnavailableError(f"{error} If it was replaced, create its users and enable them again.") from error
 
 
 class FencedStore:
@@ -70,6 +79,7 @@ class FencedStore:
     def delete_record(self, key: str, expected_revision: int) -> None:
         self._send_request(partial(self.unfenced.delete_record, key, expected_revision))
 
+    @treat_rejection_as_outage()
     def check_trust(self, *, asks_all: bool = False) -> bool:
         """The workers of a large job search at random times, so that the first can start a recovery for all."""
         plan = self._job.plan
@@ -89,13 +99,26 @@ class FencedStore:
 
         return bool(self._send_conditionally(add_key, guards))
 
+    def confirm_stop(self, resume_id: str) -> None:
+        """Let clients believe the stop or the failure of `resume_id` in an untrusted process of the store."""
+        if not self.check_trust():
+            self._send_request(partial(self.unfenced.add_process_key, self._get_stop_prefix(resume_id)))
+
+    @treat_rejection_as_outage()
+    def is_stop_confirmed(self, resume_id: str) -> bool:
+        return self.unfenced.share_process_key(self._get_stop_prefix(resume_id), asks_all=False)
+
     def compact_history(self) -> None:
         self.unfenced.compact_history()
 
     def close(self) -> None:
         self.unfenced.close()
 
+    def _get_stop_prefix(self, resume_id: str) -> str:
+        return f"{self._trust_prefix}stops/{resume_id}/"
+
     def _send_request(self, request: Callable[..., T]) -> T:
+        was_rejected = False
         while True:
             try:
                 guards = self._guards = self._guards or self._read_guards()
@@ -106,6 +129,10 @@ class FencedStore:
                 raise
             except GuardError:
                 self._guards = ()
+            except StoreCredentialsError:
+                if was_rejected:  # The store has accepted the read of the guards, so the user lacks a permission.
+                    raise
+                self._guards, was_rejected = (), True
 
     def _send_conditionally(self, request: Callable[..., T], guards: Sequence[Guard]) -> T | None:
         """Return None if one of the caller's `guards` does not hold."""
@@ -124,6 +151,7 @@ class FencedStore:
     def _bind_guard(self, guard: Guard) -> Guard:
         return guard._replace(key=self._trust_prefix) if guard.is_per_process else guard
 
+    @treat_rejection_as_outage()
     def _read_guards(self) -> tuple[Guard, ...]:
         run_id, records = self._job.run_id, self.unfenced.get_records([JOB_KEY, STATE_KEY])
         stored = decode_job(records[JOB_KEY].value) if JOB_KEY in records else None

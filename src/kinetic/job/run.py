@@ -12,11 +12,12 @@ from typing import Self, TypeVar
 import msgspec
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, JobNotStartedError, StoreUnavailableError
 from kinetic.interfaces import Tensors
-from kinetic.job.access import STORE_NAME, WORKERS_NAME, Access, read_control
+from kinetic.job.access import STORE_NAME, WORKERS_NAME, Access, read_control, update_control
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job, list_import_paths, read_job, require_same_credentials
 from kinetic.job.record_fetch import BlockFetcher
@@ -35,6 +36,14 @@ _CONCURRENT_REQUESTS_MAX = 24
 T = TypeVar("T")
 
 
+class UntrustedStopError(StoreUnavailableError):
+    """`control` is the stored record without its stop and its failure."""
+
+    def __init__(self, message: str, control: Control) -> None:
+        super().__init__(message)
+        self.control = control
+
+
 class Run:
     """`location` is a run directory, or the job file of a cluster. Use one instance from one thread at a time.
 
@@ -48,6 +57,8 @@ class Run:
         elif location.is_file():
             local_config = load_config(location)
             self.access = Access(local_config.cluster)
+        elif (location / WORKERS_NAME).is_dir():
+            raise ConfigError(f"{location} has no {STORE_NAME}/; `kinetic recover {location}` rebuilds it")
         else:
             raise ConfigError(f"{location} is neither a run directory nor a job file")
         store = self.access.open_store()
@@ -59,10 +70,11 @@ class Run:
             raise JobNotStartedError(f"no job has been started for {location}")
         self.store = FencedStore(store, job, is_worker=False, on_job=self._adopt_job)
         self.job, self.plan = job, job.plan
+        self._resumed_at_max = job.resumed_at
         self.config, self.import_paths = job.config, job.import_paths
         if local_config:
-            data = msgspec.structs.replace(job.config.data, path=local_config.data.path)
-            self.config = msgspec.structs.replace(job.config, data=data, monitor=local_config.monitor)
+            data = replace(job.config.data, path=local_config.data.path)
+            self.config = replace(job.config, data=data, monitor=local_config.monitor)
             self.import_paths = list_import_paths(location)
 
     def __enter__(self) -> Self:
@@ -80,6 +92,7 @@ class Run:
     def _adopt_job(self, job: Job) -> None:
         if job.resume_id != self.job.resume_id:
             self.job, self.plan = job, job.plan
+            self._resumed_at_max = max(self._resumed_at_max, job.resumed_at)
 
     def read_commit_revisions(self) -> dict[int, tuple[CommitRecord, int]]:
         """Return each stage's commit record and its revision, which rises with every heartbeat."""
@@ -103,6 +116,31 @@ class Run:
 
     def read_control(self) -> Control:
         return read_control(self.store)[0]
+
+    def read_trusted_control(self) -> Control:
+        """Raise `UntrustedStopError` for a stop or a failure that a restored store may have from before a resume."""
+        control = self.read_control()
+        if self.access.run_directory or not (control.is_stopped or control.failure):
+            self._resumed_at_max = self.job.resumed_at  # The operator may have rolled the job back.
+            return control
+        is_trusted = self.store.check_trust()
+        control = self.read_control()  # The workers may have cleared it before they trusted the store.
+        if not (control.is_stopped or control.failure):
+            return control
+        # A snapshot with memory keeps the trust, but has an earlier resume than this client has seen.
+        is_trusted &= self.job.resumed_at >= self._resumed_at_max
+        if is_trusted or self.store.is_stop_confirmed(self.job.resume_id):
+            return control
+        record = f"a failure at {control.failure}" if control.failure else "a stop"
+        raise UntrustedStopError(
+            "the store has restarted or was restored, so it may lack a later resume; if no worker is running, "
+            f"`kinetic resume` continues the run. It records {record}",
+            replace(control, is_stopped=False, failure=None),
+        )
+
+    def request_stop(self) -> None:
+        update_control(self.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
+        self.store.confirm_stop(self.job.resume_id)
 
     def is_complete(self, commit_records: Mapping[int, CommitRecord]) -> bool:
         return is_plan_complete(self.plan, commit_records)

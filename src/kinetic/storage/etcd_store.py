@@ -19,7 +19,7 @@ from urllib.parse import quote
 import msgspec
 import urllib3
 
-from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.errors import ConfigError, StoreCredentialsError, StoreUnavailableError
 from kinetic.network.addresses import format_address, parse_store_url
 from kinetic.protocol.host import Guard
 from kinetic.storage.etcd_connections import POOL_CLASSES, encode_process_key, parse_process_id
@@ -71,7 +71,7 @@ class _NoGatewayError(_RequestError):
     """The server answers HTTP, but does not serve etcd's JSON gateway."""
 
 
-class _PermissionDeniedError(ConfigError):
+class _PermissionDeniedError(StoreCredentialsError):
     """The user is authenticated, but lacks a role that the request needs."""
 
 
@@ -429,7 +429,7 @@ class EtcdStore:
                 f"write permission for the prefix {self._key_prefix.decode()}."
             )
         if any(text in message for text in _CREDENTIAL_ERRORS):
-            raise ConfigError(f"The store {self._url} rejected the credentials: {message}.")
+            raise StoreCredentialsError(f"The store {self._url} rejected the credentials: {message}.")
         raise _RequestError(message, is_ambiguous=True)
 
 

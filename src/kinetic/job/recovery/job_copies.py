@@ -1,52 +1,82 @@
 """Each data directory keeps a copy of the job record in `job.json`, which a store that has lost it gets back."""
 
 import logging
+import threading
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from kinetic.errors import DataError
+from kinetic.errors import DataError, FencedError
 from kinetic.job.access import update_control
+from kinetic.job.fenced_store import FencedStore, treat_rejection_as_outage
 from kinetic.job.record import Job, decode_job, read_job
 from kinetic.network.addresses import parse_store_url
 from kinetic.protocol.records import JOB_KEY
 from kinetic.storage.files import write_file
-from kinetic.storage.store import Store
+from kinetic.storage.store import GuardedStore, Store
 
 _COPY_NAME = "job.json"
+_RETRY_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
 
 def save_job_copy(store: Store, directory: Path) -> None:
+    """A worker with a full disk can still train, so a thread repeats a failed write for as long as the worker runs."""
     data, path = store.get_records([JOB_KEY])[JOB_KEY].value, directory / _COPY_NAME
+
+    def write_until_saved() -> None:
+        while _write_copy(path, data):
+            time.sleep(_RETRY_SECONDS)
+
+    if error := _write_copy(path, data):
+        logger.warning("cannot keep a copy of the job record yet: %s", error)
+        threading.Thread(target=write_until_saved, name="job copy", daemon=True).start()
+
+
+def _write_copy(path: Path, data: bytes) -> OSError | None:
     try:
         if not path.exists() or path.read_bytes() != data:
             write_file(path, data)
-    except OSError as error:  # A worker with a full disk can still train.
-        logger.warning("cannot keep a copy of the job record: %s", error)
+    except OSError as error:
+        return error
+    return None
 
 
-def restore_job_record(unfenced_store: Store, directories: Iterable[Path], store_url: str | None) -> None:
-    """Write the newest copy in `directories` to a store that has no job, or the same run before its last resume."""
-    copies: dict[bytes, Job] = {}
+@treat_rejection_as_outage()
+def restore_job_record(
+    unfenced_store: GuardedStore, directories: Iterable[Path], store_url: str | None, *, known_record: bytes = b""
+) -> None:
+    """Write the newest copy to a store that has no job, or the same run before its last resume.
+
+    The copies are those in `directories`, and the `known_record` in the caller's memory.
+    """
+    copies = {known_record: decode_job(known_record)} if known_record else {}
     for directory in directories:
         with suppress(OSError, DataError):
             if (data := (directory / _COPY_NAME).read_bytes()) not in copies:
                 copies[data] = decode_job(data)
-    stored, revision = read_job(unfenced_store)
+    while True:  # Another machine may write an older copy meanwhile.
+        stored, revision = read_job(unfenced_store)
+        if not (newer := [data for data, job in copies.items() if _is_replacement(job, stored, store_url)]):
+            return
+        if stored:  # First, or a process could read the resume's job record with the stop that preceded it.
+            with suppress(FencedError):  # The job record has changed, so the swap fails too.
+                store = FencedStore(unfenced_store, stored, is_worker=True)
+                update_control(store, lambda control: replace(control, is_stopped=False, failure=None))
+        if unfenced_store.swap_record(JOB_KEY, revision, max(newer, key=lambda data: copies[data].resumed_at)):
+            logger.warning("The store had lost the job record or its last resume, which a data directory has restored.")
+            return
+
+
+def _is_replacement(job: Job, stored: Job | None, store_url: str | None) -> bool:
     if stored:
-        newer = [
-            data for data, job in copies.items() if job.run_id == stored.run_id and job.resumed_at > stored.resumed_at
-        ]
-    else:  # Another name asks for a new job, which refuses these directories.
-        newer = [data for data, job in copies.items() if _get_name(job.config.cluster.store) == _get_name(store_url)]
-    if newer and unfenced_store.swap_record(JOB_KEY, revision, max(newer, key=lambda data: copies[data].resumed_at)):
-        logger.warning("The store had lost the job record or its last resume, which a data directory has restored.")
-        if stored:
-            update_control(unfenced_store, lambda control: replace(control, is_stopped=False, failure=None))
+        return job.run_id == stored.run_id and job.resumed_at > stored.resumed_at
+    # Another name asks for a new job, which refuses the directories of `job`.
+    return _get_name(job.config.cluster.store) == _get_name(store_url)
 
 
 def _get_name(store_url: str | None) -> str | None:

@@ -92,8 +92,9 @@ def _format_replica_counts(status: RunStatus) -> str:
 
 
 def _summarize_run(status: RunStatus) -> list[Text]:
+    bound = "" if status.is_store_trusted else "at least "
     figures = [
-        f"{status.saved_microbatches:,} of {status.total_microbatches:,} microbatches saved",
+        f"{bound}{status.saved_microbatches:,} of {status.total_microbatches:,} microbatches saved",
         *([f"{status.microbatches_per_second:,.0f}/s"] if status.microbatches_per_second is not None else []),
         *([f"loss {status.loss:.4f}"] if status.loss is not None else []),
         *([f"{format_duration(status.remaining_seconds)} left"] if status.remaining_seconds else []),

@@ -17,7 +17,7 @@ from pyroaring import BitMap
 from kinetic.errors import ConfigError, StoreUnavailableError
 from kinetic.job.record import read_job
 from kinetic.job.recovery.operator import describe_recovery
-from kinetic.job.run import Run
+from kinetic.job.run import Run, UntrustedStopError
 from kinetic.monitor.status.diagnosis import Diagnoser, diagnose_run, discard_replica_figures
 from kinetic.monitor.status.heartbeats import HeartbeatMeter
 from kinetic.monitor.status.lost_time import compute_lost_time
@@ -52,6 +52,7 @@ class Observer:
         self._run, self._job = run, run.job
         self._heartbeats = HeartbeatMeter()
         self._spare_prober, self._holder_prober = SpareProber(), SpareProber(period_seconds=0.5)
+        self._trusted_records: dict[int, tuple[CommitRecord, int]] = {}  # of the last read without a recovery
         self._keeps_result = False  # the job is complete, and a cluster's workers keep its copies
         self._reset_meters()
         self._message_counts: dict[str, int] = {}  # by worker id
@@ -94,11 +95,15 @@ class Observer:
         try:
             # A recovery may end during this call, and leave the records that were read before it unexplained.
             recovery_reason = None if self._run.access.run_directory else describe_recovery(self._run.store)
-            records, control = self._run.read_commit_revisions(), self._run.read_control()
+            records, (control, stop_reason) = self._run.read_commit_revisions(), self._read_control()
             pool_records = self._run.store.get_records([POOL_KEY]) if self._job.plan.is_elastic else {}
         except StoreUnavailableError:
             self._heartbeats.clear_revisions()  # The leaders could not write heartbeats either.
             raise
+        is_store_trusted = not (recovery_reason or stop_reason)
+        if is_store_trusted:
+            self._trusted_records = records
+        records = self._trusted_records or records
         commit_records = {stage: commit_record for stage, (commit_record, _) in records.items()}
         live_commit_records = {
             stage: commit_record
@@ -172,6 +177,8 @@ class Observer:
             reason = f"the disk of {directory} is full ({error}), so no stage can save"  # nor report that in the store
         if has_workers and (recovery_reason or run_state != "running"):
             reason = describe_recovery(self._run.store) or recovery_reason or reason
+        if stop_reason and state != "complete":
+            reason = "; ".join(filter(None, (recovery_reason, stop_reason)))
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.
             self._reset_progress_meters()
         first_reports = commit_records[0].replicas if 0 in commit_records else ()
@@ -218,8 +225,16 @@ class Observer:
             spares=list(map(create_worker_status, spares)),
             moving_worker_count=count_moving_workers(pool, commit_records) if is_live else 0,
             copy_warning=copy_warning,
+            is_store_trusted=is_store_trusted,
             lost_time=compute_lost_time(plan, commit_records, stale_commit_records if is_live else ()),
         )
+
+    def _read_control(self) -> tuple[Control, str | None]:
+        """Return the control record, and the reason if its stop or failure was left out."""
+        try:
+            return self._run.read_trusted_control(), None
+        except UntrustedStopError as error:
+            return error.control, str(error)
 
     def _refresh_workers(self, commit_records: Mapping[int, CommitRecord]) -> None:
         """Read the worker records rarely, since there is one for each replica. A resume may also change the limits."""

@@ -142,6 +142,7 @@ class RunStatus(Struct, kw_only=True):
     spares: list[WorkerStatus]  # running workers without a stage
     moving_worker_count: int = 0  # of the workers that have been given another slot, and do not serve it yet
     copy_warning: str | None = None  # saved versions or step records lack verified copies, or the job has missed some
+    is_store_trusted: bool = True  # if not, the counters are those of the last trusted read, or else of that store
     lost_time: LostTime | None = None  # None until the lag-free rate is measured
 
     @property
