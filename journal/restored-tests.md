@@ -163,3 +163,17 @@ It read the differences from 545ff944, ran nothing, and found seven files weaker
 | `simulation/test_rollbacks.py` | The loss of two of three copies needs the operator, and a cold start four disks for three. |
 | `simulation/test_store_recovery.py` | The planted fault grew from `Spread(3)` to `Spread(5)`, so the smaller one may go undetected. |
 | `known_bugs/test_lasting_lag_loss.py` | The reference has a longer lead, and the default case averages four seeds. |
+
+### What became of those
+
+| File under `tests/` | Now |
+|---|---|
+| `cluster/test_early_replacement.py` | The first test stops and resumes again, but starts all three disks before two die. The second has a twin with five machines and three copies, which needs no operator. The old starts, with one disk of two or three, are unsafe (see below). |
+| `cluster/test_store_recovery.py` | F is 1 s again. The snapshot is a read of the records, so no slow copy lengthens the pause. The sole paused follower of two machines is in `simulation/test_necessary_waits.py`, whose clock keeps each pause at 3 F. |
+| `promises/check.py` | A recovered pin may start with fewer copies, but never loses one again, and every pin has `durable_copies` at the end. |
+| `simulation/recovery.py`, `simulation/test_rollbacks.py` | Not restored, since the old conditions are unsafe. `test_necessary_waits.py` rolls back the store and one holder while the others are late, in each old shape (2 of 2, 2 of 4, 3 of 3 and 3 of 5 copies and machines). The disks that answer look like the survivors of a power failure. A recovery that continues, as the old tests demand, loses saved steps in all four, and one that waits loses none. |
+| `simulation/test_store_recovery.py` | `Spread(3)` is planted again and caught, with the later wait for snapshots turned off, since that masks it. `Spread(5)` stays. |
+| `cluster/test_departure.py` | The comparison of all members is back, in a run without standbys. |
+
+`test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapshot` now rolls back the step records with the version files, as a volume's snapshot does.
+Since the fix of bug 805, the later records had revealed its rollback. Its assertions are the same.

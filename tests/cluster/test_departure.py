@@ -78,7 +78,12 @@ def test_spare_that_restarts_for_a_slot_gets_its_copy_before_the_holders_exit(cr
     assert "restarting for stage" in spare.read_output()
 
 
-def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_back(create_job, cluster_settings):
+@pytest.mark.parametrize("has_standbys", [True, False])
+def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_back(
+    create_job, cluster_settings, request, has_standbys
+):
+    if not has_standbys:
+        request.getfixturevalue("without_standbys")
     job = create_job(cluster_settings | THROTTLED | {"model.stages": 2})
     machines = [job.start_worker(name) for name in "abcd"]
     expected = wait_for_own_members(job)
@@ -94,6 +99,8 @@ def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_b
         job.start_worker(name)
     job.wait_for_progress()
     assert wait_for_own_members(job) == expected
+    if not has_standbys:  # An active standby may be a further member at any time.
+        assert {stage: set(record.get_members()) for stage, record in job.wait_for_replicas().items()} == expected
 
 
 def test_stage_without_a_worker_gets_one_from_another_stage(create_job, cluster_settings):

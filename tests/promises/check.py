@@ -69,6 +69,8 @@ class Checker:
         """Each read is linearizable and starts after the previous one has ended, so nothing may decrease."""
         commit_records: dict[int, events.CommitRecordChange] = {}
         ledgers = {stage: (BitMap(), BitMap(), BitMap()) for stage in self._stages}
+        copy_counts: dict[tuple[int, int, CommitId], int] = {}  # the most so far, by stage, epoch and version
+        pins: dict[int, tuple[Commit, ...]] = {}  # the newest, by stage
         for poll in self._select_events(events.Poll):
             complete = ledgers[0][2]  # of the previous poll, because one poll is not a snapshot
             for commit_record in poll.changes:
@@ -79,6 +81,7 @@ class Checker:
                 )
                 name = f"stage {stage} at {poll.time:.2f}"
                 commit_records[stage] = commit_record
+                pins |= {} if commit_record.pins is None else {stage: commit_record.pins}
                 if commit_record.term < previous.term or (previous.commit and not commit):
                     yield "P1", f"{name}: the commit record regressed from {previous} to {commit_record}"
                 if not commit:
@@ -96,12 +99,20 @@ class Checker:
                     if (known.sha256, known.state) != (saved.sha256, saved.state):  # a pin's locations may change
                         yield "P1", f"{name}: {saved.id} names two different versions"
                     # A recovery saves only the commit again, and lists the disks on which each pin has survived.
-                    is_recovered_pin = saved is not commit and saved.id.term < commit_record.epoch
-                    if len(set(saved.locations)) < (1 if is_recovered_pin else self._plan.durable_copies):
+                    # Its leader repairs such a pin, which never loses a copy again.
+                    key, expected_count = (stage, commit_record.epoch, saved.id), self._plan.durable_copies
+                    if saved is not commit and saved.id.term < commit_record.epoch:
+                        expected_count = min(expected_count, copy_counts.get(key, 1))
+                    copy_counts[key] = max(len(set(saved.locations)), copy_counts.get(key, 1))
+                    if len(set(saved.locations)) < expected_count:
                         yield "P1", f"{name}: {saved.id} was acknowledged with the copies {saved.locations}"
             for stage, (applied, fed_back, _) in ledgers.items():
                 if not complete <= (applied & fed_back if self._plan.has_predictor(stage) else applied):
                     yield "P4", f"stage {stage} at {poll.time:.2f}: a batch is complete but not saved at this stage"
+        for stage, stage_pins in pins.items():
+            for pin in stage_pins:
+                if len(set(pin.locations)) < self._plan.durable_copies:
+                    yield "P1", f"stage {stage}: pin {pin.id} still has only the copies {pin.locations} at the end"
         self.figures["seen_commit_count"] = sum(map(len, self._seen.values()))
         changes = (commit_record for poll in self._select_events(events.Poll) for commit_record in poll.changes)
         self.figures["guest_term_count"] = len(

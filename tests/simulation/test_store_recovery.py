@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.protocol import records
-from kinetic.protocol.recovery import coordinator, selection
+from kinetic.protocol.recovery import coordinator, selection, verification
 from kinetic.protocol.recovery.state import STATUS_KEY, DiskState, decode_status
 from kinetic.protocol.roster import ROSTER_KEY, compute_quorum
 from kinetic.protocol.stage import commit_record_writer, election, leader
@@ -96,8 +96,23 @@ def test_recovery_waits_for_any_time_and_changes_no_disk():
     await_commits(cluster)
 
 
-def test_checkers_notice_a_recovery_that_does_not_wait(monkeypatch):
-    monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(5))
+def ignore_volume_snapshots(monkeypatch):
+    """Plant the rule that a disk whose worker has restarted is up to date."""
+    describe_missing_domains = selection.describe_missing_domains
+
+    def trust_restarted_disks(roster, reports, *arguments, **options):
+        reports = [replace(report, is_current=True) for report in reports]
+        return describe_missing_domains(roster, reports, *arguments, **options)
+
+    for module in (selection, verification):
+        monkeypatch.setattr(module, "describe_missing_domains", trust_restarted_disks)
+
+
+@pytest.mark.parametrize("domain_count", [3, 5])
+def test_checkers_notice_a_recovery_that_does_not_wait(monkeypatch, domain_count):
+    monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(domain_count))
+    if domain_count == 3:  # The wait for possible snapshots would mask a quorum that is too large by one.
+        ignore_volume_snapshots(monkeypatch)
     monkeypatch.setattr(DiskState, "add_saved_steps", lambda state, *_: state)
     with pytest.raises(Violation, match="rolled back saved step"):
         restore_without_the_newest_holders()[0].scheduler.run_for(10)
