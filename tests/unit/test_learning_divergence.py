@@ -1,3 +1,5 @@
+import itertools
+
 import numpy as np
 import pytest
 
@@ -152,3 +154,75 @@ def test_restore_changes_the_state_only_to_clear_a_window(last_loss):
     detector.start_recovery(detector.get_next_recovery_count())
     assert np.array_equal(detector.dump_state(), state) == (last_loss == 0.5)
     assert find_alarm_step(np.full(8000, 2.5), detector) > 480
+
+
+def observe_run(losses, rates, detector=None):
+    """Return the step of the alarm. The detector is restored from its state now and then, as by a new leader."""
+    state = detector.dump_state() if detector else None
+    detector = DivergenceDetector(state, scale_range=select_scale_range(None, has_own_loss=False))
+    for step, (loss, rate) in enumerate(zip(losses, rates, strict=True)):
+        try:
+            detector.observe_loss(float(loss), 64, float(rate))
+        except DivergenceError:
+            return step
+        if step % 100 == 0:
+            detector = DivergenceDetector(detector.dump_state(), scale_range=(2.5, 2.5))
+    return None
+
+
+def create_rate_losses(rates, seed=0):
+    """Return a falling loss plus a noise floor, which follows the rate with a delay of about 50 steps."""
+    floors = itertools.accumulate(rates / rates.max(), lambda floor, rate: floor + (rate - floor) / 50)
+    return add_noise(0.1 + 2 * np.exp(-np.arange(len(rates)) / 100) + 0.6 * np.array(list(floors)), 0.1, seed)
+
+
+def create_cycle(step_count, warmup_steps=1):
+    steps = np.arange(step_count)
+    return 0.01 * np.minimum(1, steps / warmup_steps) * (1 + np.cos(np.pi * steps / step_count)) / 2
+
+
+RATE_SCHEDULES = {
+    "warm restarts": np.concatenate([create_cycle(3000), create_cycle(9000)]),
+    "new warm-up": np.concatenate([create_cycle(3000, 200), create_cycle(9000, 900)]),
+    "triangles": 0.01 * (1.001 - abs(np.arange(16_000) % 8000 - 4000) / 4000) ** 2 + 0.01 * (np.arange(16_000) < 1000),
+    "step": np.repeat([0.01, 0.001, 0.01], 3000),
+}
+
+
+@pytest.mark.parametrize("name", RATE_SCHEDULES)
+def test_loss_may_rise_with_a_returning_rate(name):
+    rates = RATE_SCHEDULES[name]
+    assert observe_run(create_rate_losses(rates), np.ones_like(rates))  # The same losses at one rate have diverged.
+    assert observe_run(create_rate_losses(rates), rates) is None
+
+
+@pytest.mark.parametrize("name", RATE_SCHEDULES)
+@pytest.mark.parametrize("first_step", [3000, 6000, 8000])
+def test_divergence_is_detected_at_any_rate(name, first_step):
+    losses = create_rate_losses(rates := RATE_SCHEDULES[name])
+    losses[first_step:] = 2.3
+    assert first_step < observe_run(losses, rates) < first_step + 700
+
+
+@pytest.mark.parametrize(("high_loss", "has_diverged"), [(0.35, False), (0.9, True)])
+@pytest.mark.parametrize("warmup_steps", [1, 200, 2000])
+def test_loss_may_rise_a_little_at_a_new_highest_rate(warmup_steps, high_loss, has_diverged):
+    fractions = np.clip((STEPS - 1000) / warmup_steps, 0, 1)
+    alarm_step = observe_run(0.1 + (high_loss - 0.1) * fractions, 1e-4 + 0.01 * fractions)
+    assert (alarm_step is not None) == has_diverged
+
+
+def test_state_of_release_0_4_0_allows_the_rate_to_return():
+    rates, detector = RATE_SCHEDULES["warm restarts"], DivergenceDetector()
+    find_alarm_step((losses := create_rate_losses(rates))[:3000], detector)
+    restored = DivergenceDetector(detector.dump_state()[:78])
+    assert restored.get_history() == detector.get_history()
+    assert observe_run(losses[3000:], rates[3000:], restored) is None
+    assert 480 < observe_run(np.full(9000, 2.3), rates[3000:], restored) < 600
+
+
+def test_common_class_may_lose_more_while_the_weighted_mean_falls():
+    has_rare_example = np.random.default_rng(0).random(len(STEPS)) < 0.05
+    losses = np.where(STEPS < 2000, 0.01 + 20 * has_rare_example, 0.3 + 2 * has_rare_example)
+    assert find_alarm_step(losses) is None
+    assert 4000 < find_alarm_step(np.where(STEPS < 4000, losses, 1.4)) < 4700

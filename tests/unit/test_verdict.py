@@ -5,7 +5,7 @@ import pytest
 
 from kinetic.learning.divergence import DivergenceDetector
 from kinetic.training.scores import Score
-from kinetic.training.verdict import judge_run
+from kinetic.training.verdict import Comparison, judge_run
 
 
 def is_failure(training_losses, step_losses):
@@ -54,3 +54,40 @@ def test_collapse_in_a_job_of_three_steps_fails_the_run():
 
 def test_collapse_below_the_highest_losses_of_a_noisy_run_fails_it():
     assert is_failure([2.3] * 8 + [0.2, 0.3, 0.4, 1.9] * 25, [1.0, 1.2, 1.4, 2.8] * 8)
+
+
+def judge_with_held_out_rise(training_losses, rates, trained_loss, sample_losses, step_losses):
+    """The held-out loss has clearly risen from its lowest."""
+    detector = DivergenceDetector(is_fatal=False)
+    for loss, rate in zip(training_losses, rates, strict=True):
+        detector.observe_loss(float(loss), 64, float(rate))
+    trained = Score("final", len(training_losses), 2048, {"loss": trained_loss})
+    comparison = Comparison(trained, Score("", 1000, 8192, {"loss": trained_loss / 2}))
+    options = {"held_out_loss": trained_loss, "measure_step_losses": lambda: step_losses}
+    return judge_run(detector.get_history(), [comparison], trained, None, sample_losses=sample_losses, **options)
+
+
+@pytest.mark.parametrize(
+    ("trained_loss", "sample_losses", "has_collapsed"),
+    [
+        pytest.param(0.5, [0.5] * 8, False, id="usual mean"),
+        pytest.param(1.5, [0.3, 1.2, 0.4, 0.5, 0.2, 0.9, 0.4, 0.6], False, id="one high sample"),
+        pytest.param(3.0, [2.0, 4.0, 0.1, 3.0, 5.0, 1.0, 3.0, 2.0], True, id="rare class forgotten"),
+    ],
+)
+def test_mean_loss_of_a_weighted_rare_class_is_compared_with_means(trained_loss, sample_losses, has_collapsed):
+    losses = np.where(np.arange(3000) % 8, 0.1, 3.3)
+    verdict = judge_with_held_out_rise(losses, np.ones(3000), trained_loss, sample_losses, losses[:32])
+    assert verdict.is_failure == has_collapsed
+
+
+@pytest.mark.parametrize(
+    ("last_rate", "last_loss", "has_collapsed"), [(1, 0.6, False), (0.1, 0.6, True), (1, 2.3, True), (10, 0.6, True)]
+)
+def test_run_that_ends_at_a_high_rate_is_compared_with_that_rate(last_rate, last_loss, has_collapsed):
+    losses, rates = (
+        np.repeat([0.6, 0.2, last_loss], [1000, 1000, 300]),
+        np.repeat([1, 0.1, last_rate], [1000, 1000, 300]),
+    )
+    verdict = judge_with_held_out_rise(losses, rates, last_loss, [last_loss] * 8, [last_loss] * 32)
+    assert verdict.is_failure == has_collapsed

@@ -21,7 +21,7 @@ from kinetic.job.record import HeldOutSample, Job, create_job_model, is_held_out
 from kinetic.job.run import select_parameters
 from kinetic.learning.predictions import PredictionSummary
 
-_TRAINING_SAMPLE_MICROBATCHES = 32
+TRAINING_SAMPLE_MICROBATCHES = 32
 
 
 class Evaluation(NamedTuple):
@@ -98,7 +98,7 @@ class Evaluator:
         thread_count: int = 1,  # the workers may be using every core
         on_batch: Callable[[], None] = lambda: None,
         microbatch_count: int | None = None,  # selects the training microbatches just below this id instead
-        sample_size: int = _TRAINING_SAMPLE_MICROBATCHES,  # the number of those microbatches
+        sample_size: int = TRAINING_SAMPLE_MICROBATCHES,  # the number of those microbatches
         convert_batch: Callable[[Batch], Batch] | None = None,
         predictions: PredictionSummary | None = None,
     ) -> Evaluation:

@@ -1,9 +1,10 @@
 """Detects a diverged run from the last stage's training loss (journal/divergence.md).
 
 The steps are grouped into blocks. The *lowest loss* is the lowest 90th percentile of any block: the lowest median would
-sink below the run's true level with the number of noisy blocks. A block is *high* if its median is far above the lowest
-loss. The run has diverged when a whole window of blocks is high, or half of it is and the high blocks are not falling.
-The loss has an *excess* while each of the last few medians is above the lowest loss by a tenth of the margin.
+sink below the run's true level with the number of noisy blocks. The *reference* is the lowest loss at the present
+learning rate or a higher one. A block is *high* if its median is far above the reference.
+The run has diverged when a whole window of blocks is high, or half of it is and the high blocks are not falling.
+The loss has an *excess* while each of the last few medians is above the reference by a tenth of the margin.
 There is no clock, and the detector never changes an update.
 
 Margins near zero are fractions of the *loss scale*, the first block's mean, so they do not depend on the loss's unit.
@@ -20,14 +21,15 @@ from numpy.typing import NDArray
 
 from kinetic.errors import DivergenceError
 from kinetic.interfaces import Tensors
+from kinetic.learning.rate_references import RateReferences
 
 STATE_NAME = "optimizer/divergence"
 CROSS_ENTROPY_SCALE = 2.5  # the loss scale of a loss in nats, which may start near zero
 BLOCK_STEPS = 32
 WINDOW_BLOCKS = 32
 EARLY_BLOCKS = 8  # a CTC loss falls several times over in its first steps, which is no measure of progress
-RELATIVE_RISE_MIN = 0.5  # of the lowest loss
-PROGRESS_LOST_MIN = 0.25  # of the difference between the lowest loss after `EARLY_BLOCKS` and the lowest loss now
+RELATIVE_RISE_MIN = 0.5  # of the reference
+PROGRESS_LOST_MIN = 0.25  # of the difference between the lowest loss after `EARLY_BLOCKS` and the reference
 SCALED_RISE_MIN = 0.04  # of the loss scale; a loss near zero varies by large factors in a healthy run
 SHORT_WINDOW_STEPS = 8
 AVERAGE_STEPS_MAX = 256
@@ -36,7 +38,7 @@ RECOVERY_FRACTION_MIN = 0.1  # the share of the excess that a recovering run los
 
 
 class LossHistory(NamedTuple):
-    """A summary of a run's training loss."""
+    """A summary of a run's training loss. Its levels include `rate_rise`, so they apply to the last learning rate."""
 
     loss_scale: float
     upper_loss: float  # the lowest level below which nearly all of some consecutive steps stayed; inf before 8 steps
@@ -46,6 +48,8 @@ class LossHistory(NamedTuple):
     upper_progress: float = 1.0  # the fraction of the steps after which `upper_loss` was reached
     step_count: int = 0
     first_losses: tuple[float, ...] = ()  # of each step of a run that is too short for `upper_loss`
+    long_mean_loss: float = -math.inf  # like `lowest_mean_loss`, without the first averages, which are of few steps
+    rate_rise: float = 0.0  # by which the loss was higher when the learning rate was last as high
 
 
 class DivergenceDetector:
@@ -70,15 +74,23 @@ class DivergenceDetector:
         self._scale_range = scale_range
         self._set_scale(saved_scale)
         self._window = deque(values[5:][:WINDOW_BLOCKS], WINDOW_BLOCKS)  # each high block's excess, and 0 for others
-        (self._upper_step_count,) = values[5 + WINDOW_BLOCKS :] or [self._step_count]
+        self._upper_step_count, *values = values[5 + WINDOW_BLOCKS :] or [self._step_count]
+        # A state of release 0.4.0 ends here.
+        values = values or [self._lowest_mean_loss, *RateReferences.create_state(self._early_loss, self._lowest_loss)]
+        self._long_mean_loss, self._references = values[0], RateReferences(values[1:])
 
-    def observe_loss(self, mean_loss: float, row_count: float) -> None:
+    def observe_loss(self, mean_loss: float, row_count: float, learning_rate: float | None = None) -> None:
         """Record one step's mean loss over `row_count` rows. Raise `DivergenceError` if the run has diverged."""
         if row_count <= 0 or not math.isfinite(mean_loss):  # the stage reports non-finite values itself
             return
         self._step_count += 1
         self._block_losses.append(mean_loss)
         self._update_references(mean_loss)
+        self._references.observe_rate(
+            1.0 if learning_rate is None else learning_rate,
+            self._get_fatal_scale(),
+            is_new_block=len(self._block_losses) == 1,
+        )
         if self._step_count % BLOCK_STEPS:
             return
         median_loss, upper_loss = np.percentile(self._block_losses, (50, 90)).tolist()
@@ -89,14 +101,16 @@ class DivergenceDetector:
             self._early_loss = self._lowest_loss
         self._medians = [*self._medians[1:], median_loss]
         self._best_loss = min(self._best_loss, fmean(self._medians))
-        excess = median_loss - self._lowest_loss
+        # If rare steps carry most of the loss, as with a weighted class, the others may rise while the mean falls.
+        self._references.record_loss(max(upper_loss, self._mean_loss))
+        excess = median_loss - (reference := self._references.get_reference())
         self._window.append(excess if excess > self._compute_margin(self._get_fatal_scale()) else 0.0)
         if self._is_fatal and self._has_diverged():
             high_step_count = BLOCK_STEPS * sum(map(bool, self._window))
             self._clear_window()
             raise DivergenceError(
                 f"training diverged: the training loss is {median_loss:.4g}, and has been far above its earlier level "
-                f"of {self._lowest_loss:.4g} for {high_step_count} steps"
+                f"of {reference:.4g} for {high_step_count} steps"
             )
 
     def start_recovery(self, recovery_count: int) -> None:
@@ -110,25 +124,26 @@ class DivergenceDetector:
         return int(self._recovery_count) + any(self._window)
 
     def get_history(self) -> LossHistory:
-        metrics = self.get_metrics()
+        metrics, rate_rise = self.get_metrics(), self._references.compute_expected_rise()
         return LossHistory(
             loss_scale=self._loss_scale,
-            upper_loss=min(self._short_upper_loss, self._lowest_loss),
-            lowest_mean_loss=self._lowest_mean_loss,
-            best_loss=metrics.get("best_loss"),
+            upper_loss=min(self._short_upper_loss, self._lowest_loss) + rate_rise,
+            lowest_mean_loss=self._lowest_mean_loss + rate_rise,
+            best_loss=self._best_loss + rate_rise if metrics else None,
             loss_excess=metrics.get("loss_excess", 0.0),
             upper_progress=self._upper_step_count / max(1, self._step_count),
             step_count=self._step_count,
             first_losses=tuple(self._block_losses) if self._step_count < SHORT_WINDOW_STEPS else (),
+            long_mean_loss=self._long_mean_loss + rate_rise,
+            rate_rise=rate_rise,
         )
 
     def get_metrics(self) -> dict[str, float]:
         """Return `best_loss`, and `loss_excess`, which is 0 unless the loss has stayed clearly above it."""
         if math.isinf(self._best_loss):
             return {}
-        has_excess = min(self._medians) - self._lowest_loss > EXCESS_MARGIN_FRACTION * self._compute_margin(
-            self._loss_scale
-        )
+        excess = min(self._medians) - self._references.get_reference()
+        has_excess = excess > EXCESS_MARGIN_FRACTION * self._compute_margin(self._loss_scale)
         return {"best_loss": self._best_loss, "loss_excess": has_excess * (fmean(self._medians) - self._best_loss)}
 
     def dump_state(self) -> NDArray[np.float64]:
@@ -136,7 +151,8 @@ class DivergenceDetector:
         padding = [0.0] * (BLOCK_STEPS - len(self._block_losses))
         values = [self._step_count, self._early_loss, self._lowest_loss, *self._block_losses, *padding]
         values += [self._best_loss, *self._medians, self._loss_scale, self._short_upper_loss, self._recovery_count]
-        return np.array([*values, self._mean_loss, self._lowest_mean_loss, *self._window, self._upper_step_count])
+        values += [self._mean_loss, self._lowest_mean_loss, *self._window, self._upper_step_count]
+        return np.array([*values, self._long_mean_loss, *self._references.dump_state()])
 
     def _update_references(self, loss: float) -> None:
         """Update the values of `LossHistory` that a job of a few steps needs too."""
@@ -150,6 +166,8 @@ class DivergenceDetector:
         self._mean_loss = previous_mean + max(3 / (step_count + 2), 1 / AVERAGE_STEPS_MAX) * (loss - previous_mean)
         if step_count >= SHORT_WINDOW_STEPS:
             self._lowest_mean_loss = min(self._lowest_mean_loss, self._mean_loss)
+        is_long = step_count > AVERAGE_STEPS_MAX
+        self._long_mean_loss = min(self._long_mean_loss, self._mean_loss) if is_long else self._mean_loss
 
     def _set_scale(self, scale: float) -> None:
         self._loss_scale = min(max(scale, self._scale_range[0]), self._scale_range[1])
@@ -166,9 +184,10 @@ class DivergenceDetector:
         return self._scale_range[1] if math.isfinite(self._scale_range[1]) else self._loss_scale
 
     def _compute_margin(self, loss_scale: float) -> float:
+        reference = self._references.get_reference()
         return max(
-            RELATIVE_RISE_MIN * abs(self._lowest_loss),
-            PROGRESS_LOST_MIN * (self._early_loss - self._lowest_loss),
+            RELATIVE_RISE_MIN * abs(reference),
+            PROGRESS_LOST_MIN * (self._early_loss - reference),
             SCALED_RISE_MIN * loss_scale,
         )
 

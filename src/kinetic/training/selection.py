@@ -16,7 +16,7 @@ from kinetic.errors import ConfigError, DataError, KineticError
 from kinetic.interfaces import Tensors
 from kinetic.job.checkpoints import export_checkpoint
 from kinetic.job.code_allowlist import list_functions, resolve_import_paths
-from kinetic.job.evaluation import Evaluation, Evaluator
+from kinetic.job.evaluation import TRAINING_SAMPLE_MICROBATCHES, Evaluation, Evaluator
 from kinetic.job.initial_weights import describe_missing_file
 from kinetic.job.run import Run
 from kinetic.job.start_sample import measure_sample
@@ -231,6 +231,15 @@ class CheckpointSelector:
         microbatch_count, parameters = _read_parameters(self.directory / name)
         result, predictions = self._summarize_predictions(parameters, microbatch_count)
         return Score(name, microbatch_count, result.example_count, result.metrics), predictions
+
+    def iterate_sample_losses(self, name: str) -> Iterator[float]:
+        """Yield the losses of the samples before that of `score_training_sample`, backwards to the run's start."""
+        microbatch_count, parameters = _read_parameters(self.directory / name)
+        size = TRAINING_SAMPLE_MICROBATCHES
+        for count in range(microbatch_count - size, self._run.plan.first_microbatch + size - 1, -size):
+            with suppress(DataError):  # The sample has no labels.
+                result, _ = self.evaluator.evaluate_parameters(parameters, lambda: None, None, microbatch_count=count)
+                yield result.metrics["loss"]
 
     def summarize_start(self, microbatch_count: int) -> PredictionSummary:
         """Return the initial weights' predictions on the training sample before `microbatch_count`."""

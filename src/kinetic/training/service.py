@@ -179,6 +179,7 @@ class MonitorService:
             *(history, comparisons, trained, self.selector.table.evaluated_training_loss),
             held_out_loss=score.loss,
             measure_step_losses=lambda: call_evaluator(measure_step_losses, self.selector.job, checkpoint),
+            sample_losses=self.selector.iterate_sample_losses(FINAL_NAME),
         ):
             self._report_verdict(verdict, "the run ended worse than it had been", FINAL_NAME)
         self._check_predictions(predictions, trained, history.step_count, start)

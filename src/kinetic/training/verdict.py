@@ -5,9 +5,9 @@ So one rise is a warning. The run fails if the training loss has risen and the h
 an evaluation from the time of the low training loss can refute it.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
-from itertools import pairwise
+from itertools import islice, pairwise
 from statistics import fmean
 from typing import NamedTuple
 
@@ -21,6 +21,7 @@ from kinetic.training.scores import Score
 
 _CONFIRMING_RISE_MIN = 0.02  # both scores are of the same examples, and the training loss is the primary evidence
 _HIGH_STEP_FRACTION = 0.75
+_SAMPLE_COUNT, _LOW_SAMPLE_COUNT_MAX = 8, 1  # A sample may lack the rare examples on which the model has collapsed.
 _PLATEAU_STEPS = 256  # in its first steps, a healthy model may be at chance or emit only CTC blanks
 _FALL_MIN = 0.02  # of the loss of a model that learns
 _CHANCE_RATIO_MAX = 1.1  # a loss above this multiple of a constant prediction's may still be falling towards it
@@ -61,12 +62,14 @@ def judge_run(
     *,
     held_out_loss: float,
     measure_step_losses: Callable[[], Sequence[float]],
+    sample_losses: Iterable[float] = (),
 ) -> Verdict | None:
     """Return None for a plain success.
 
     `trained` is the final model's score on the last training microbatches, which shows a collapse that is too recent
     for `history.loss_excess`. `evaluated_training_loss` is the lowest training loss at the time of an evaluation.
     `measure_step_losses` returns the training losses that the final weights have in the steps of `history.upper_loss`.
+    `sample_losses` are like the loss of `trained`, on ever earlier microbatches. They are read only if that is high.
     """
     loss_scale, upper_loss, best_loss = history.loss_scale, history.upper_loss, history.best_loss
     rises = [comparison for comparison in comparisons if comparison.has_risen]
@@ -80,7 +83,9 @@ def judge_run(
     measure_step_losses = cache(measure_step_losses)
     if history.loss_excess:
         excess, text = history.loss_excess, f"{describe_loss(history)}"
-    elif (is_high and clear_rises) or _has_collapsed(history, trained.loss, held_out_loss, measure_step_losses):
+    elif (is_high and clear_rises and _has_high_mean(history, best_loss, trained.loss, sample_losses)) or (
+        _has_collapsed(history, trained.loss, held_out_loss, measure_step_losses)
+    ):
         best_loss = min(best_loss, upper_loss)
         excess, text = trained.loss - best_loss, _describe_final_loss(trained.loss, best_loss)
     elif (level := find_collapse(history, trained.loss, held_out_loss, measure_step_losses)) is not None:
@@ -88,6 +93,8 @@ def judge_run(
     elif is_high:
         text = _describe_final_loss(trained.loss, best_loss)
         return Verdict(False, f"{text} Noise, evaluation mode or averaged weights may explain that.")
+    elif clear_rises and history.rate_rise > _CONFIRMING_RISE_MIN * abs(best_loss):
+        return Verdict(False, f"{clear_rises[0].describe_rise()} The run has ended at a higher learning rate.")
     elif clear_rises:
         return Verdict(
             False, f"{clear_rises[0].describe_rise()} The training loss has not, so the model may be overfitting."
@@ -138,6 +145,19 @@ def judge_progress(baselines: Baselines, step_count: int, start: Comparison | No
         "prediction, although a linear fit of the features predicts the labels. Check training.learning_rate, and "
         "that gradients reach the parameters.",
     )
+
+
+def _has_high_mean(history: LossHistory, best_loss: float, trained_loss: float, sample_losses: Iterable[float]) -> bool:
+    """Return whether the final model's mean loss is far above the run's lowest mean, in nearly every sample.
+
+    `best_loss` is of medians. Rare examples with a large loss put a mean far above that, and make one sample noisy.
+    """
+    level = max(best_loss, history.long_mean_loss) if history.best_loss is not None else best_loss
+    threshold = level + _compute_margin(level, history.loss_scale)
+    if trained_loss <= threshold:
+        return False
+    low_losses = (loss for loss in islice(sample_losses, _SAMPLE_COUNT) if loss <= threshold)
+    return len(list(islice(low_losses, _LOW_SAMPLE_COUNT_MAX + 1))) <= _LOW_SAMPLE_COUNT_MAX
 
 
 def _find_short_run_collapse(

@@ -1,0 +1,70 @@
+"""The lowest training loss that a run has had at each learning rate (journal/divergence.md).
+
+A loss rises with the rate, so a loss at a high rate is compared only with those at the same or a higher rate. The rates
+form *levels* on a logarithmic scale. An *index* counts levels down from the highest rate, and the last one includes all
+lower rates.
+"""
+
+import math
+from collections.abc import Sequence
+
+LEVEL_COUNT = 32
+_LEVELS_PER_OCTAVE = 4
+_INDEX_DECAY = 0.75  # in each block; the loss takes some hundred steps to follow a rising rate
+_UNMEASURED_RISE_MAX = 0.1  # of the distance from the lowest loss to the loss scale, at a rate that is the highest yet
+
+
+class RateReferences:
+    def __init__(self, state: Sequence[float]) -> None:
+        """`state` is a result of `dump_state` or `create_state`."""
+        self._top_level, self._lowest_loss_top_level, *indices = state[:4]
+        self._compared_index, self._recorded_index = map(int, indices)  # of the block's highest and recent lowest rate
+        self._losses = list(state[4:])
+
+    @staticmethod
+    def create_state(early_loss: float, lowest_loss: float) -> list[float]:
+        """Without recorded rates, assume that `early_loss` was at the highest and `lowest_loss` at the lowest."""
+        last_index = LEVEL_COUNT - 1
+        recorded_index = last_index if lowest_loss < math.inf else 0
+        return [-math.inf, math.inf, last_index, recorded_index, *[early_loss] * last_index, lowest_loss]
+
+    def dump_state(self) -> list[float]:
+        return [self._top_level, self._lowest_loss_top_level, self._compared_index, self._recorded_index, *self._losses]
+
+    def observe_rate(self, rate: float, loss_scale: float, *, is_new_block: bool) -> None:
+        index = LEVEL_COUNT - 1
+        if 0 < rate < math.inf:
+            if (level := math.floor(_LEVELS_PER_OCTAVE * math.log2(rate))) > self._top_level:
+                self._raise_top_level(level, loss_scale)
+            index = min(index, int(self._top_level - level))
+        elif math.isinf(self._top_level):  # a warm-up from 0
+            index = 0
+        self._compared_index = index if is_new_block else min(index, self._compared_index)
+        self._recorded_index = max(index, self._recorded_index)
+
+    def record_loss(self, loss: float) -> None:
+        """Record the loss of a block that has ended."""
+        if loss < self._losses[-1]:
+            self._lowest_loss_top_level = self._top_level
+        first_index = 0 if math.isinf(self._losses[0]) else self._recorded_index
+        self._losses[first_index:] = [min(loss, lowest) for lowest in self._losses[first_index:]]
+        self._recorded_index = int(_INDEX_DECAY * self._recorded_index)
+
+    def get_reference(self) -> float:
+        """Return the lowest loss at the highest rate of the current block, or at a higher one."""
+        return self._losses[self._compared_index]
+
+    def compute_expected_rise(self) -> float:
+        """Return the rise above the lowest loss that the return to a rate from before that loss explains."""
+        has_returned = self._top_level - self._compared_index <= self._lowest_loss_top_level
+        return self.get_reference() - self._losses[-1] if has_returned and self._losses[-1] < math.inf else 0.0
+
+    def _raise_top_level(self, level: int, loss_scale: float) -> None:
+        """Noise raises a loss at most in proportion to the rate. That bound alone would hide a divergence."""
+        top_loss, lowest = self._losses[0], self._losses[-1]
+        if math.isfinite(self._top_level) and math.isfinite(top_loss):
+            count = min(LEVEL_COUNT - 1, int(level - self._top_level))
+            limit = max(top_loss, lowest + _UNMEASURED_RISE_MAX * (loss_scale - lowest))
+            rises = [abs(top_loss) * (2 ** (index / _LEVELS_PER_OCTAVE) - 1) for index in range(count, 0, -1)]
+            self._losses[:-1] = [*(min(limit, top_loss + rise) for rise in rises), *self._losses][: LEVEL_COUNT - 1]
+        self._top_level = level
