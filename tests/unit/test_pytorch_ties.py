@@ -7,10 +7,14 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
+from kinetic.backends.pytorch.passes.boundary import decode_gradients
+from kinetic.backends.pytorch.passes.seeding import CPU
+from kinetic.backends.signature import describe_profile_changes
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, Chain, convert_to_tensors, select_parameters
 from tests.unit.test_pytorch_losses import create_sgd
+from tests.unit.test_pytorch_recipes import reopen_model
 
 
 class Block(nn.Module):
@@ -74,3 +78,47 @@ def test_loss_cannot_use_an_earlier_stage_s_parameter():
 
     with pytest.raises(ConfigError, match="uses a parameter of shape"):
         Chain(build_pipeline)
+
+
+def create_edited_chain(options, **training):
+    """Return a chain whose factory reads `options`: `is_frozen` and `is_tied` describe the weight of several stages."""
+
+    def build_edited_model():
+        model = build_model()
+        if not options.get("is_tied", True):
+            model[3].linear.weight = nn.Parameter(torch.eye(6), requires_grad=False)
+        model[0].linear.weight.requires_grad_(not options["is_frozen"])
+        return list(model)
+
+    return Chain(build_edited_model, **training)
+
+
+@pytest.mark.parametrize("rule", ["backprop", "synthetic"])
+@pytest.mark.parametrize("starts_frozen", [False, True])
+def test_tied_weight_may_be_frozen_and_unfrozen(rule, starts_frozen):
+    options = {"is_frozen": starts_frozen}
+    chain = create_edited_chain(options, rule=rule).train_steps(range(3))
+    for step in (3, 6):
+        options["is_frozen"] = not options["is_frozen"]
+        saved, states, before = chain.model.profile, chain.dump_states(), chain.get_parameters()
+        expected_loss = decode_gradients(chain.run_forward(step, accumulate=False)[0], CPU)[0]
+        profile = reopen_model(chain.model, saved).profile
+        assert not describe_profile_changes(saved, profile, allows_freezing=True)
+        chain.model = reopen_model(chain.model, profile, is_validated=True)
+        chain.stages = [chain.model.create_stage(index) for index in range(4)]
+        chain.leaders = [chain.model.create_optimizer(index, state) for index, state in enumerate(states)]
+        chain.publish_weights()
+        np.testing.assert_equal(chain.get_parameters(), before)
+        if rule == "backprop":  # The default rule publishes extrapolated weights, and an edit resets those.
+            assert decode_gradients(chain.run_forward(step, accumulate=False)[0], CPU)[0] == expected_loss
+        after = chain.train_steps(range(step, step + 3)).get_parameters()
+        assert np.array_equal(after["0.linear.weight"], before["0.linear.weight"]) == options["is_frozen"]
+        np.testing.assert_equal(after["3.linear.weight"], after["0.linear.weight"])
+
+
+def test_frozen_weight_may_not_be_tied_when_it_is_unfrozen():
+    options = {"is_frozen": True, "is_tied": False}
+    model = create_edited_chain(options).model
+    options.update(is_frozen=False, is_tied=True)
+    changes = describe_profile_changes(model.profile, reopen_model(model, model.profile).profile, allows_freezing=True)
+    assert "no longer has the tensor '3.linear.weight'" in changes

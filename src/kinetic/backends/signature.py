@@ -35,10 +35,33 @@ def decode_signatures(data: bytes | None) -> list[StageSignature]:
 
 def describe_profile_changes(saved: ModelProfile, current: ModelProfile, *, allows_freezing: bool) -> str:
     old, new = decode_signatures(saved.signatures), decode_signatures(current.signatures)
+    if allows_freezing and old and new:
+        old_ties, new_ties = ((profile.chain or {}).get("tied_names") for profile in (saved, current))
+        tied_names = set(new_ties or ()).intersection((new_ties or ()) if old_ties is None else old_ties)
+        old, new = _omit_freezing_of_ties(old, new, tied_names)
     if old and new and len(old) != len(new):
         differences = _iterate_differences(_join_signatures(old), _join_signatures(new), allows_freezing)
         return _join_differences([f"the model {text}" for text in differences])
     return describe_model_changes(old, dict(enumerate(new)), allows_freezing=allows_freezing)
+
+
+def _omit_freezing_of_ties(
+    old: list[StageSignature], new: list[StageSignature], tied_names: set[str]
+) -> list[list[StageSignature]]:
+    """Leave out the tied tensors whose only change is `requires_grad`, which decides the stages that save them."""
+    before, after = (_join_signatures(signatures).tensors for signatures in (old, new))
+    names = {
+        name
+        for name in tied_names & before.keys() & after.keys()
+        if before[name].is_trainable != after[name].is_trainable and before[name].shape == after[name].shape
+    }
+    return [
+        [
+            replace(stage, tensors={name: item for name, item in stage.tensors.items() if name not in names})
+            for stage in signatures
+        ]
+        for signatures in (old, new)
+    ]
 
 
 def _join_signatures(signatures: Sequence[StageSignature]) -> StageSignature:

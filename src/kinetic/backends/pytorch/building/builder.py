@@ -31,6 +31,7 @@ from kinetic.backends.pytorch.building.ties import connect_tied_stages, count_ti
 from kinetic.backends.pytorch.heads.batch import BatchHead
 from kinetic.backends.pytorch.heads.encoder import EncoderHead, EncoderHeadLoss, is_encoder_stage
 from kinetic.backends.pytorch.heads.frame import FrameHead, compute_parameter_budget
+from kinetic.backends.pytorch.heads.optional import MissingHead, OptionalHead
 from kinetic.backends.pytorch.heads.selection import Head, load_fixed_tensors
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.losses.sums import FrameHeadLoss, Loss
@@ -89,7 +90,7 @@ class PipelineBuilder:
         for module in (get_unsplit_model(pipeline), pipeline.loss):
             if isinstance(module, nn.Module):
                 register_extra_states(module)
-        pipeline = connect_tied_stages(attach_loss(pipeline))
+        pipeline = connect_tied_stages(attach_loss(pipeline), [item.tensors for item in self.signatures])
         name_stage_tensors(get_unsplit_model(pipeline), pipeline.stages)
         move_idle_layers_to_host(get_unsplit_model(pipeline))
         if self.saved_parameters is not None:
@@ -111,7 +112,9 @@ class PipelineBuilder:
         chain, seed = self.chain, self.training.seed
         pipeline = dataclasses.replace(pipeline, loss=pipeline.head_loss or pipeline.loss)
         order, tied_count = self._get_tensor_order(stage), count_tied_outputs(pipeline.stages[stage])
-        create_head = partial(Head, device=device, order=order, tied_count=tied_count)
+        create_head = partial(
+            Head if pipeline.create_head else OptionalHead, device=device, order=order, tied_count=tied_count
+        )
         options: dict[str, Any] = {
             "hidden_width": self.predictor.hidden_width,
             "parameter_budget": chain.head_budgets[stage]
@@ -127,7 +130,11 @@ class PipelineBuilder:
             if is_encoder_stage(chain, stage):
                 return create_head(EncoderHead(chain.head_inputs[stage], **options), EncoderHeadLoss(pipeline, chain))
             if takes_batch(pipeline.loss):
-                return create_head(BatchHead(chain, stage, **options), Loss(pipeline, chain))
+                try:
+                    module = BatchHead(chain, stage, **options)
+                except ConfigError as error:
+                    module = MissingHead(str(error))
+                return create_head(module, Loss(pipeline, chain))
             module = FrameHead(chain.head_inputs[stage], chain.output_shape, **options)
             return create_head(module, FrameHeadLoss(pipeline, chain))
 

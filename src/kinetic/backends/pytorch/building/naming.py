@@ -25,7 +25,10 @@ def select_tensors(module: nn.Module, names: Mapping[str, list[str]]) -> dict[st
 def sort_names(names: Mapping[str, list[str]], order: Iterable[str]) -> dict[str, list[str]]:
     """Return `names` in `order`, because a module's own order may differ between processes, as that of a set does."""
     indices = defaultdict(int, {name: index for index, name in enumerate(order)})
-    pairs = [(local_name, sorted(aliases, key=indices.__getitem__)) for local_name, aliases in names.items()]
+    pairs = [
+        (local_name, sorted(aliases, key=lambda name: indices.get(name, len(indices))))
+        for local_name, aliases in names.items()
+    ]
     return dict(sorted(pairs, key=lambda pair: indices[pair[1][0]]))
 
 

@@ -4,7 +4,7 @@ The first of those stages owns, steps and saves the parameter, and returns it af
 get the weight version of the batch's own forward pass, and their gradient returns as part of its true gradient.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -18,8 +18,11 @@ from kinetic.backends.pytorch.torch_internals import copy_layer, get_children, r
 class TiedStage(nn.Module):
     """A stage whose last inputs are the values of the parameters `received`, and whose last outputs those of `sent`."""
 
-    def __init__(self, stage: nn.Module, received: Sequence[nn.Parameter], sent: Sequence[nn.Parameter]) -> None:
+    def __init__(
+        self, stage: nn.Module, received: Sequence[nn.Parameter], sent: Sequence[nn.Parameter], received_names: set[str]
+    ) -> None:
         super().__init__()
+        self.received_names = received_names
         indices = {id(parameter): index for index, parameter in enumerate(received)}
         self.received_count, self.sent_count = len(received), len(sent)
         self._sources = [indices.get(id(parameter), parameter) for parameter in sent]
@@ -55,19 +58,45 @@ class TiedStage(nn.Module):
         return layer
 
 
-def connect_tied_stages(pipeline: Pipeline) -> Pipeline:
+def connect_tied_stages(pipeline: Pipeline, saved_names: Sequence[Container[str]] = ()) -> Pipeline:
+    """`saved_names` are each stage's in the job so far. The later users of a frozen parameter have their own copies,
+    unless the job has trained it: then only its owner has the values."""
     users: dict[nn.Parameter, list[int]] = {}
     for index, stage in enumerate(pipeline.stages):
         for parameter in stage.parameters():
             users.setdefault(parameter, []).append(index)
-    ranges = {item: range(indices[0], indices[-1]) for item, indices in users.items() if item.requires_grad}
-    names = {item: name for name, item in sorted(get_unsplit_model(pipeline).named_parameters(remove_duplicate=False))}
-    tied = sorted((item for item in ranges if ranges[item] and item in names), key=names.__getitem__)
+    ranges, names = {item: range(indices[0], indices[-1]) for item, indices in users.items()}, _list_aliases(pipeline)
+
+    def is_sent(parameter: nn.Parameter) -> bool:
+        if parameter.requires_grad or len(saved_names) != len(pipeline.stages):
+            return parameter.requires_grad
+        return not any(name in saved_names[users[parameter][-1]] for name in names[parameter])
+
+    tied = sorted(
+        (item for item in ranges if ranges[item] and item in names and is_sent(item)), key=lambda item: max(names[item])
+    )
     stages = list(pipeline.stages)
     for index, stage in enumerate(stages):
         received, sent = ([item for item in tied if boundary in ranges[item]] for boundary in (index - 1, index))
-        stages[index] = TiedStage(stage, received, sent) if received or sent else stage
+        if received or sent:
+            stages[index] = TiedStage(stage, received, sent, {name for item in received for name in names[item]})
     return replace(pipeline, stages=stages)
+
+
+def _list_aliases(pipeline: Pipeline) -> dict[nn.Parameter, list[str]]:
+    aliases: dict[nn.Parameter, list[str]] = {}
+    for name, parameter in get_unsplit_model(pipeline).named_parameters(remove_duplicate=False):
+        aliases.setdefault(parameter, []).append(name)
+    return aliases
+
+
+def list_tied_names(pipeline: Pipeline) -> list[str]:
+    """Return the names of the parameters that have several."""
+    return sorted(name for names in _list_aliases(pipeline).values() if len(names) > 1 for name in names)
+
+
+def list_received_names(stage: nn.Module) -> set[str]:
+    return stage.received_names if isinstance(stage, TiedStage) else set()
 
 
 def count_tied_outputs(stage: nn.Module) -> int:

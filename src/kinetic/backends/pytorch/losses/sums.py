@@ -27,6 +27,7 @@ from kinetic.backends.pytorch.passes.frames import (
     find_exact_lengths,
     pool_frames,
     resample_frames,
+    restore_clip_axis,
 )
 from kinetic.backends.pytorch.passes.named_inputs import (
     copy_named_inputs,
@@ -178,6 +179,7 @@ class Loss:
         """Return the arguments of the loss or the metric that has `signature`."""
         if "batch" in signature.parameters:
             return self._create_batch_arguments(tensors, targets)
+        tensors = restore_clip_axis(tensors, targets)
         outputs, labels = _widen_floats(tensors[0]), targets.labels.to(tensors[0].device)
         labels = labels if labels.is_floating_point() else labels.long()
         named = copy_named_inputs(self.list_input_names(signature, targets), targets, outputs.device)

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from kinetic.backends.pytorch.building.definition import StageDefinition
+from kinetic.backends.pytorch.building.ties import list_received_names
 from kinetic.errors import DataError
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
@@ -32,8 +33,10 @@ def decode_layouts(state: Tensors) -> list[Layout]:
 
 def require_known_tensors(state: Tensors, definition: StageDefinition) -> None:
     """Refuse a state with weights that the stage would discard."""
+    # It has saved its own copy of a tied parameter while that was frozen.
+    known_names = {*definition.signature.tensors, *list_received_names(definition.module)}
     for name in state:
-        if name.startswith("model/") and name.removeprefix("model/") not in definition.signature.tensors:
+        if name.startswith("model/") and name.removeprefix("model/") not in known_names:
             raise DataError(
                 f"the saved state has the tensor {name.removeprefix('model/')!r}, but stage {definition.index} of "
                 "model.factory no longer has it"

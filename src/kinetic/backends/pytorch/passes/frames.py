@@ -15,7 +15,8 @@ Sample = tuple[Sequence[Tensor], Targets]  # a stage's outputs for one batch
 
 def find_frame_axes(samples: Sequence[Sample]) -> FrameAxes:
     """Return the axes of a stage's first output. Time is the axis that varies, or else the one that fits a length."""
-    rank = samples[0][0][0].ndim
+    rank = max(tensors[0].ndim for tensors, _ in samples)
+    samples = [sample for sample in samples if sample[0][0].ndim == rank]  # `squeeze()` may have removed an axis
     if samples[0][1].lengths is None or rank < 2:
         return None
     is_time_major = any(len(tensors[0]) != len(targets.labels) for tensors, targets in samples)
@@ -35,10 +36,21 @@ def _list_times(tensors: Sequence[Tensor], targets: Targets) -> list[int]:
     return [targets.input_time, *targets.labels.shape[1:2], *([] if lengths is None else [int(lengths.max())])]
 
 
+def restore_clip_axis(tensors: Sequence[Tensor], targets: Targets) -> list[Tensor]:
+    """Give the first output of a batch of one example the axis of examples, if `squeeze()` has removed it."""
+    first, *others = tensors
+    return [first[None] if len(targets.labels) == 1 and 1 not in first.shape else first, *others]
+
+
 def arrange_frames(values: Tensor, axes: FrameAxes, targets: Targets) -> Tensor:
     """Return a view of shape (clips, time, ...), in which a pooled clip has one frame. Frame data stays as it is."""
     if targets.lengths is None:
         return values
+    if axes is not None and values.ndim <= max(axes):
+        raise ConfigError(
+            f"an output for {len(targets.labels)} clips has the shape {tuple(values.shape)}, without the axes of clips "
+            "and time that it has for other batches; call squeeze with a dimension"
+        )
     return values.reshape(-1, 1, *values.shape[1:]) if axes is None else values.movedim(axes, (0, 1))
 
 

@@ -25,7 +25,7 @@ from kinetic.backends.pytorch.passes.boundary import (
     get_input_time,
     move_outputs,
 )
-from kinetic.backends.pytorch.passes.frames import arrange_frames, find_frame_axes
+from kinetic.backends.pytorch.passes.frames import arrange_frames, find_frame_axes, restore_clip_axis
 from kinetic.backends.pytorch.passes.named_inputs import (
     call_with_accepted_inputs,
     convert_first_inputs,
@@ -179,6 +179,10 @@ def _list_detached_outputs(run: DryRun, pipeline: Pipeline) -> list[list[int]]:
 def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[ChainProfile, list[DryRun]]:
     """Return the profile for a built-in loss, and `runs` with targets that fit it."""
     names, targets = runs[0].input_names, runs[0].targets
+    if not takes_batch(pipeline.loss):
+        runs = [
+            run._replace(outputs=[*run.outputs[:-1], restore_clip_axis(run.outputs[-1], run.targets)]) for run in runs
+        ]
     ranks = (2,) if callable(pipeline.loss) else (2, 3)  # the user's loss may pool the frames itself
     has_time = "lengths" in names[0] or len({run.targets.input_time for run in runs}) > 1
     if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim in ranks:

@@ -19,7 +19,7 @@ from kinetic.backends.pytorch.building.factory import attach_loss, report_user_e
 from kinetic.backends.pytorch.building.naming import select_trainable
 from kinetic.backends.pytorch.building.parameters import create_layout
 from kinetic.backends.pytorch.building.splitting import split_by_time
-from kinetic.backends.pytorch.building.ties import connect_tied_stages, count_tied_outputs
+from kinetic.backends.pytorch.building.ties import connect_tied_stages, count_tied_outputs, list_tied_names
 from kinetic.backends.pytorch.evaluation.metrics import MetricTotals
 from kinetic.backends.pytorch.evaluation.model_metrics import ModelMetrics
 from kinetic.backends.pytorch.heads.frame import compute_parameter_budget, find_head_inputs
@@ -209,6 +209,7 @@ class ModelValidator:
             budgets = list(map(compute_parameter_budget, pipeline.stages))
         chain = replace(chain, head_inputs=list(map(find_head_inputs, stage_samples)), head_budgets=budgets)
         chain = replace(chain, masks_label_padding=getattr(self._dataset, "masks_label_padding", False))
+        chain = replace(chain, tied_names=list_tied_names(pipeline))
         self._builder.profile = replace(self._builder.profile, chain=msgspec.to_builtins(chain))
         loss = Loss(pipeline, chain)
         runs = [run._replace(targets=loss.prepare_targets(run.targets, device)) for run in runs]
