@@ -157,7 +157,7 @@ intended, and wider: its restarted leader may be a snapshot, and its running fol
 | The same quorum after an outage as after a pause | Built first. With etcd stopped for 9 s, one dead machine of 3, or three of 9, then needed `--accept-loss` (one real run each). That is an ordinary event, so a cut-off majority is part of bug 720. |
 | Count the time in which a pass holds the interpreter lock | Built first. Heartbeats waited for verifications, and two simulated jobs repeated passes or opened their window. Its processor time is now discounted. A sleep with the lock looks like SIGSTOP, so recurring gaps are tolerated too. |
 | Count a build as a gap | Every start of a large model would inspect all disks a second time. |
-| A random branch id in each version | It would let late disks report the remaining cases too (bug 720). It changes the saved state, and was not tried. |
+| A random branch id in each version | It would let late disks report the remaining cases too (bug 720). It changes the saved state, and was [built later](branches.md). |
 
 `tests/simulation/rollbacks.py` draws the shape, the snapshots, and which machines are stopped, paused, cut off, late or running. Its first failures, 2 of 40 seeds, were terms that had saved
 nothing and were used again after all disks had confirmed the store. No file or tag names such a term, so that scenario allows it. Seeds 1,000 to 1,299 then passed at 5b273141, and 2,000 to 2,149 at 693894ca.

@@ -83,6 +83,24 @@ def test_former_holder_deletes_its_version_files(create_job):
     job.wait_for_progress()
 
 
+def test_original_keeps_its_versions_if_an_old_copy_has_its_identity_during_a_recovery(create_job, tmp_path):
+    """Bug 803. The store names no version, and the recovery waits for the second machine."""
+    api.create_credentials(tmp_path / "credentials")
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        settings = {"cluster.store": etcd.build_url(), "cluster.credentials": tmp_path / "credentials"}
+        job = create_job(settings | {"model.stages": 1, "cluster.durable_copies": 2}, microbatch_count=8)
+        machines = [job.start_worker(name) for name in ("original", "late")]
+        job.wait_for_commit_records(job.run.is_complete)
+        for machine in machines:
+            machine.kill_group()
+        shutil.copytree(job.directory / "original", job.directory / "copy", ignore=shutil.ignore_patterns("0000"))
+        etcd.replace_data(None)
+        copy = job.start_worker("copy")
+        wait_until(lambda: "the recovery waits" in copy.read_output(), job.describe_state)
+        original = job.start_worker("original")
+        assert original.wait_for_exit() == 1 and "stop the other and start this one again" in original.read_output()
+
+
 def test_original_gives_its_versions_to_an_old_copy_that_has_taken_its_identity(create_job, tmp_path):
     api.create_credentials(tmp_path / "credentials")
     with EtcdCluster(tmp_path / "etcd") as etcd:

@@ -2,6 +2,8 @@
 
 import pytest
 
+from kinetic.protocol.lineage import extend_lineage, get_commit_lineage, select_forked_files
+from kinetic.protocol.records import CommitId, StageState
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
 from tests.simulation.departures import remove_machines
@@ -10,17 +12,43 @@ from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
 from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import create_cluster
-from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_stage
-from tests.simulation.test_store_recovery import read_risks
+from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_machines, start_stage
+from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a short pause is no gap")
-def test_late_holders_keep_their_steps_after_a_memory_snapshot_that_is_restored_within_a_short_pause():
+def test_job_continues_from_every_saved_step_after_a_memory_snapshot_that_is_restored_within_a_short_pause():
     try:
         resume_on_a_memory_snapshot(seconds=3.5)
     except Violation as violation:
         check_promise(not str(violation).startswith("P1"), str(violation))
         raise
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 501: two rolled-back disks hide a late holder")
+def test_job_continues_from_every_saved_step_after_snapshots_of_the_store_and_two_holders():
+    cluster = start_stage(5, durable_copies=3)
+    *restored, late = holders = list_holders(cluster, 0)
+    records, snapshots = dict(cluster.store.records), [(dict(item.disk.files), item.disk.state) for item in restored]
+    stop_machines(cluster, [machine for machine in cluster.machines if machine not in holders])
+    run_for(cluster, 2)
+    stop_machines(cluster, holders)
+    for machine, snapshot in zip(restored, snapshots, strict=True):
+        machine.disk.files, machine.disk.state = snapshot
+    cluster.store.replace_server(records)
+    start_machines(cluster, [machine for machine in cluster.machines if machine is not late])
+    try:
+        cluster.scheduler.run_for(20)
+    except Violation as violation:
+        check_promise(not str(violation).startswith("P1"), str(violation))
+        raise
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: one lost commit looks like one in flight")
+def test_late_disk_keeps_a_single_lost_commit():
+    saved = extend_lineage(get_commit_lineage(None), CommitId(1, 1), "first")
+    lost, other = (extend_lineage(saved, CommitId(term, 1), f"term {term}") for term in (2, 3))
+    check_promise(select_forked_files({lost.id: StageState(lineage=lost)}, other), "the disk may delete the version")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 500: a roster without a quorum admits no disk")

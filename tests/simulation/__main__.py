@@ -6,14 +6,16 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
 
+from tests.simulation.forks import run_with_fork
 from tests.simulation.model import Violation
 from tests.simulation.runs import run_seed
 
 
-def try_seed(seed):
+def try_seed(run_job, seed):
     try:
-        return seed, run_seed(seed), None
+        return seed, run_job(seed), None
     except Violation as error:
         return seed, Counter(), str(error).splitlines()[0]
     except Exception:
@@ -26,14 +28,16 @@ def main():
     parser.add_argument("stop", type=int, nargs="?", help="one more than the last seed; omit to run one seed")
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--trace", action="store_true", help="print every message and fault of one seed")
+    parser.add_argument("--forks", action="store_true", help="run the range with rollbacks that the job cannot notice")
     arguments = parser.parse_args()
     if arguments.stop is None:
         print(dict(run_seed(arguments.start, is_tracing=arguments.trace)))
         return 0
     started_at, totals, failure_count = time.monotonic(), Counter(), 0
     seeds = range(arguments.start, arguments.stop)
+    run_job = run_with_fork if arguments.forks else run_seed
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
-        for seed, statistics, failure in pool.imap_unordered(try_seed, seeds, chunksize=4):
+        for seed, statistics, failure in pool.imap_unordered(partial(try_seed, run_job), seeds, chunksize=4):
             totals.update(statistics)
             if failure:
                 failure_count += 1

@@ -64,6 +64,13 @@ class DurabilityChecker:
             if any(pin.id == commit_id and disk.worker_id in pin.locations for pin in commit_record.pins):
                 raise Violation("P5", f"{disk.worker_id} deleted {commit_id} of stage {stage}, which is pinned")
 
+    def record_fork(self, disk, file_ids):
+        raise Violation("P1", f"{disk.worker_id} refuses a commit whose history lacks {file_ids}")
+
+    def record_missed_files(self, disk, keys):
+        if keys:
+            raise Violation("P1", f"{disk.worker_id} reports that the job has continued without {keys}")
+
     def has_damaged_file(self, disk):
         return any(data != self._writes[key][0] for key, data in disk.files.items())
 

@@ -2,14 +2,23 @@
 
 import heapq
 import itertools
+from functools import lru_cache
 
 import msgspec
 
+from kinetic.protocol.lineage import select_lost_files
 from kinetic.protocol.records import Roster
 from kinetic.protocol.recovery.state import STATE_KEY, DiskState, RecoveryState, decode_state
-from kinetic.protocol.version_format import find_logged_ids, select_abandoned_files, select_obsolete_files
+from kinetic.protocol.version_format import (
+    find_logged_ids,
+    select_abandoned_files,
+    select_obsolete_files,
+    verify_version,
+)
 
 STORE_TIMEOUT_SECONDS = 0.5
+
+_verify_version = lru_cache(1024)(verify_version)
 
 
 class Scheduler:
@@ -162,6 +171,14 @@ class Disk:
         """Return to a snapshot, which has no later step records than those of its `files`."""
         self._files = files
         self.logged_ids = find_logged_ids(self._blocks[key] for key in files.keys() & self._blocks.keys())
+
+    def read_states(self, stage):
+        """Return the states of the stage's valid files, by commit id."""
+        versions = {key[1]: _verify_version(data) for key, data in self.files.items() if key[0] == stage}
+        return {commit_id: version[0] for commit_id, version in versions.items() if version}
+
+    def list_lost_files(self, stage, record):
+        return [(stage, item) for item in select_lost_files(self.read_states(stage), record and record.commit)]
 
     def write_version(self, request, data):
         """Store the version, and return the keys of the files that this deletes."""

@@ -21,7 +21,7 @@ from kinetic.protocol.version_format import verify_version
 from kinetic.worker.watchdog import PASS_QUEUE, STEP_QUEUE
 from tests.simulation.host import NodeHost
 from tests.simulation.model import Violation
-from tests.simulation.recovery import RecoveryHost, read_roster
+from tests.simulation.recovery import RecoveryHost, decode_commit_record, read_roster
 from tests.simulation.slots import SlotCheck, claim_slot
 from tests.simulation.transfers import FileService
 
@@ -161,9 +161,13 @@ class Process:
         if self.disk.state.epoch > epoch:  # It has reached a store that was replaced.
             self.scheduler.call_later(0.2, self.queue_event, self.restart)
             return
-        roster = read_roster(self._cluster.store.get_server(self.address)).active
-        if missed := select_missed_files(roster, self.disk.files, lambda *key: verify_version(self.disk.files[key])):
-            raise Violation("P1", f"{self.address} reports that a recovery has missed {missed}")
+        server, disk = self._cluster.store.get_server(self.address), self.disk
+        missed = select_missed_files(
+            read_roster(server).active, disk.files, lambda *key: verify_version(disk.files[key])
+        )
+        for stage in dict(sorted(disk.files)):
+            missed += disk.list_lost_files(stage, decode_commit_record(server.records, stage))
+        self._cluster.checkers.durability.record_missed_files(disk, sorted(set(missed)))
         self.epoch = epoch
         self.continuity.start_tracking(self._cluster.plan, self.now, lambda: self.pass_clock)
         self._serve_slot()
@@ -296,7 +300,7 @@ class Process:
                 try:
                     function(*arguments)
                 except StoreRollbackError:
-                    self._force_recovery()
+                    self.force_recovery()
             function = arguments = None
             if self._group and self.is_alive:
                 self._group.advance(can_start_pass=self._can_start_pass)
@@ -311,7 +315,7 @@ class Process:
             self._measured_at, self._stall_seconds = now, self._stall_seconds + stall_seconds
             self.detector.record_stall(self.now, clock_rate * seconds, stall_seconds)
 
-    def _force_recovery(self):
+    def force_recovery(self):
         store, value = self._cluster.store, msgspec.json.encode(RecoveryState(self.epoch, "a witness"))
         if (server := store.get_server(self.address)).serves_epoch(self.epoch):
             store.write_record(STATE_KEY, value, server)

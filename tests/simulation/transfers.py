@@ -5,6 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinetic.protocol.host import CheckResult, CopyResult
+from kinetic.protocol.lineage import select_forked_files
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.version_format import compute_checksum, verify_version
 from tests.simulation.model import Blob
@@ -145,6 +146,10 @@ class FileService:
             return
         if disk.state.is_fenced(request):
             on_result(CopyResult(error="a recovery has ended this term"))
+            return
+        if request.lineage and (file_ids := select_forked_files(disk.read_states(request.stage), request.lineage)):
+            self._cluster.checkers.durability.record_fork(disk, file_ids)
+            on_result(CopyResult(error="this disk has saved steps that the history of this commit lacks"))
             return
         self._cluster.checkers.durability.record_write(disk, request, data, disk.write_version(request, data))
         on_result(CopyResult(disk.worker_id, disk.host))

@@ -46,6 +46,7 @@ class RunDirectory:
     def __init__(self, path):
         settings = ["model.stages=2", "cluster.replicas=2", "cluster.durable_copies=2"]
         self.path, self.job, self._parent_ids = path, create_job(load_config(None, settings), []), {}
+        self.version_data = {}  # by SHA-256
         self.store = FencedStore(open_embedded_store(path / "store"), self.job, is_worker=True)
         self.store.unfenced.swap_record(JOB_KEY, 0, encode_job(self.job))
         for worker_id in NAMES:
@@ -70,6 +71,7 @@ class RunDirectory:
         if not has_checksum:
             data = b"".join(encode_tensors(tensors | {"state": np.frombuffer(msgspec.msgpack.encode(state), np.uint8)}))
         commit = Commit(CommitId(*commit_id), compute_checksum(data), tuple(worker_ids), state)
+        self.version_data[commit.sha256] = data
         parent_id, self._parent_ids[stage] = self._parent_ids.get(stage), commit.id
         block = encode_block(RecordBlock(stage, commit.id, parent_id, state, [], 1, 1))
         for worker_id in worker_ids:

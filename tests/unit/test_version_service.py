@@ -8,6 +8,7 @@ import os
 import threading
 import time
 import tracemalloc
+from io import FileIO
 
 import ml_dtypes
 import numpy as np
@@ -19,7 +20,7 @@ from kinetic.job.record_fetch import BlockFetcher
 from kinetic.protocol.host import CopyRequest, CopyResult
 from kinetic.protocol.records import Commit, CommitId, StageState
 from kinetic.protocol.version_format import compute_checksum, decode_version, encode_version
-from kinetic.storage import files, versions
+from kinetic.storage import disk_state, files, versions
 from kinetic.storage.disk import Disk, split_segment
 from kinetic.storage.transfer import CHUNK_BYTES
 from kinetic.storage.versions import VersionService
@@ -264,6 +265,25 @@ def test_hung_disk_fails_its_copies_until_it_recovers(cluster, monkeypatch, byte
     cluster.loopback.wait_until(lambda: not service._overdue)
     cluster.assert_copy_succeeds(index, request)
     cluster.wait_for_cleanup()
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_survey_times_out_only_if_its_disk_stops_reading(cluster, monkeypatch, is_hung):
+    """Bug 901. The survey lasts at least two timeouts."""
+
+    class SlowFile(FileIO):
+        def read(self, _byte_count):
+            recovered.wait(None if is_hung else 0.1)
+            return super().read(SMALL_BYTES // 40)
+
+    cluster.assert_copy_succeeds(1, request := cluster.publish_version(SMALL_BYTES))
+    recovered, cluster.services[1]._timeout_seconds = threading.Event(), 2
+    monkeypatch.setattr(disk_state, "FileIO", SlowFile)
+    try:
+        report = cluster.loopback.run(cluster.leader.survey_disk(cluster.addresses[1], 0, False))
+    finally:
+        recovered.set()
+    assert report is None if is_hung else [version.sha256 for version in report.versions] == [request.sha256]
 
 
 def test_snapshot_whose_write_back_failed_does_not_become_the_local_copy(cluster, monkeypatch):

@@ -12,7 +12,7 @@ from kinetic.interfaces import Tensors
 from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, ProcessLoad, Roster, StageState
+from kinetic.protocol.records import Commit, CommitId, Lineage, ProcessLoad, Roster, StageState
 
 if TYPE_CHECKING:
     from kinetic.protocol.recovery.state import DiskReport
@@ -59,6 +59,7 @@ class CopyRequest(Struct, frozen=True, array_like=True):
     confirmed: CommitId | None  # with `pins`, the files that the disk must keep; see `select_obsolete_files`
     pins: tuple[CommitId, ...]
     source_id: CommitId | None = None  # the file's id at `sources`, if a recovery saves it under a new one
+    lineage: Lineage | None = None  # of `confirmed`; a disk that has saved steps of another branch refuses
 
 
 class CopyResult(Struct, frozen=True, array_like=True):

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.lineage import get_commit_lineage
 from kinetic.protocol.records import Commit, CommitRecord
 
 
@@ -10,7 +11,8 @@ def create_copy_request(stage: int, record: CommitRecord, version: Commit, sourc
     """Return the request for a further copy of `version`, which the acknowledged `record` names."""
     pins = tuple(pin.id for pin in record.pins)
     confirmed_id = record.commit.id if record.commit else None
-    return CopyRequest(stage, version.id, version.sha256, sources, b"", confirmed_id, pins)
+    lineage = get_commit_lineage(record.commit)
+    return CopyRequest(stage, version.id, version.sha256, sources, b"", confirmed_id, pins, lineage=lineage)
 
 
 def merge_locations(record: CommitRecord, base: Commit, changed: Commit) -> CommitRecord:

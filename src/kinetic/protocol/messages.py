@@ -151,6 +151,7 @@ class Transfer(Struct, array_like=True, gc=False):
     allocator: AllocatorState | None
     repair_seconds: float  # until the next check of the copies; 0 if some are missing
     overload_count: int = 0  # see `HandoverCoordinator`
+    is_branch_due: bool = False  # see `Committer`
 
 
 class Handover(_Message):

@@ -91,6 +91,19 @@ class CommitId(NamedTuple):
 NO_COMMIT_ID = CommitId(0, 0)
 
 
+class Branch(NamedTuple):
+    id: int  # pseudorandom
+    parent_id: CommitId  # of its first commit
+
+
+class Lineage(Struct, frozen=True, array_like=True):
+    """See `lineage`. The ids are those under which leaders wrote the versions, so a recovery does not change them."""
+
+    id: CommitId
+    parent_id: CommitId
+    branches: tuple[Branch, ...]  # oldest first; the last is this version's
+
+
 class StageState(Struct, frozen=True, omit_defaults=True):
     """The protocol's part of a version, saved atomically with the weights."""
 
@@ -104,6 +117,7 @@ class StageState(Struct, frozen=True, omit_defaults=True):
     pinned_cut: int = 0  # the newest checkpoint cut that this stage has pinned
     initial_cut: int = 0  # under `backprop`, the batches of the checkpoint from which the run started
     upstream_id: CommitId = NO_COMMIT_ID  # an acknowledged commit of the previous stage, which shows a partial rollback
+    lineage: Lineage | None = None  # absent before format version 6
     # The allocator's state, at the first stage only.
     complete: bytes = EMPTY_IDS
     checkpoint_request: int = 0  # the newest request that has a pin

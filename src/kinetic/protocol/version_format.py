@@ -3,8 +3,9 @@
 import hashlib
 import struct
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import reduce
 from itertools import islice
 
 import msgspec
@@ -15,11 +16,12 @@ from msgspec.structs import asdict, replace
 from kinetic.interfaces import Tensors
 from kinetic.protocol.records import FORMAT_VERSION, NO_COMMIT_ID, TAG, CommitId, CommitRecord, RecordBlock, StageState
 from kinetic.protocol.tag_format import PackedTags, pack_tags, parse_tags, serialize_tags, unpack_tags
-from kinetic.protocol.tensor_format import decode_tensors, encode_tensors
+from kinetic.protocol.tensor_format import decode_tensors, encode_tensors, read_tensors
 
 _STATE_TENSOR = "state"
 _CHECKSUM_TENSOR = "~crc32"  # of all bytes before it; this name and its type put it at the end of the file
 _CHECKSUM_BYTES = 4
+_CHECKSUM_RESIDUE = zlib.crc32(bytes(_CHECKSUM_BYTES))  # the CRC-32 of any data followed by its little-endian CRC-32
 
 
 def iterate_version_parts(state: StageState, tensors: Tensors) -> Iterator[memoryview]:
@@ -45,17 +47,34 @@ def decode_version(data: bytes | memoryview) -> tuple[StageState, Tensors]:
     return msgspec.msgpack.decode(tensors.pop(_STATE_TENSOR).tobytes(), type=StageState), tensors
 
 
+def decode_version_state(read_range: Callable[[int, int], memoryview]) -> tuple[StageState, bool] | None:
+    """Like `verify_version`, but it reads no other tensor, so it notices only some damage."""
+    return _decode_state(read_range, (_STATE_TENSOR, _CHECKSUM_TENSOR).__contains__)
+
+
 def verify_version(data: bytes | memoryview) -> tuple[StageState, bool] | None:
     """Return a file's state and whether it has a checksum, as from format version 5, or None if it is damaged."""
     view = memoryview(data)
+    if not (result := _decode_state(lambda start, end: view[start:end], lambda _: True)):
+        return None
+    if has_valid_checksum([view]):
+        return result[0], True
+    return None if result[1] else result
+
+
+def has_valid_checksum(chunks: Iterable[bytes | memoryview]) -> bool:
+    """Return whether the file that consists of `chunks` ends with the CRC-32 of its other bytes."""
+    return reduce(lambda checksum, chunk: zlib.crc32(chunk, checksum), chunks, 0) == _CHECKSUM_RESIDUE
+
+
+def _decode_state(
+    read_range: Callable[[int, int], memoryview], is_selected: Callable[[str], bool]
+) -> tuple[StageState, bool] | None:
     try:
-        tensors = decode_tensors(view)
-        state = msgspec.msgpack.decode(tensors[_STATE_TENSOR].tobytes(), type=StageState)
+        tensors = read_tensors(read_range, is_selected)
+        return msgspec.msgpack.decode(tensors[_STATE_TENSOR].tobytes(), type=StageState), _CHECKSUM_TENSOR in tensors
     except (struct.error, ValueError, KeyError, TypeError, OverflowError, msgspec.DecodeError):
         return None
-    if zlib.crc32(view[:-_CHECKSUM_BYTES]) == int.from_bytes(view[-_CHECKSUM_BYTES:], "little"):
-        return state, True
-    return None if _CHECKSUM_TENSOR in tensors else (state, False)
 
 
 def compute_checksum(data: bytes | memoryview) -> str:

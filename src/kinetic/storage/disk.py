@@ -19,7 +19,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -30,13 +30,16 @@ from msgspec import Struct
 
 from kinetic.errors import ConfigError, DeviceError
 from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.lineage import get_commit_lineage, select_forked_files, select_lost_files
 from kinetic.protocol.records import (
     FORMAT_VERSION,
     NO_COMMIT_ID,
     READABLE_FORMAT_VERSIONS,
     CommitId,
     CommitRecord,
+    Lineage,
     Roster,
+    StageState,
 )
 from kinetic.protocol.recovery.late_disks import has_lost_admission, select_missed_files
 from kinetic.protocol.recovery.state import DiskReport
@@ -47,7 +50,14 @@ from kinetic.protocol.version_format import (
     select_obsolete_files,
     select_unlisted_files,
 )
-from kinetic.storage.disk_state import DiskStateFile, read_newest_versions, read_pins, read_version_file
+from kinetic.storage.disk_state import (
+    DiskStateFile,
+    hash_file,
+    read_newest_versions,
+    read_pins,
+    read_version_file,
+    read_version_state,
+)
 from kinetic.storage.files import (
     PARTIAL_SUFFIX,
     FileWriter,
@@ -176,6 +186,10 @@ class DiskReader:
                     if (byte_count := byte_count - len(block)) <= 0:
                         return
 
+    def list_missed_stages(self) -> list[int]:
+        paths = (self._directory / MISSED_NAME).glob(f"[0-9][0-9][0-9][0-9]-*{_VERSION_SUFFIX}")
+        return sorted({int(path.name[:4]) for path in paths})
+
     def list_segments(self) -> list[Path]:
         return sorted(path for path in self._record_directory.glob("*.log") if path.stem.isdecimal())
 
@@ -196,6 +210,8 @@ class Disk(DiskReader):
         self._epoch_lock = threading.Lock()  # so that no deletion of a fenced term follows the fence's report
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
+        self._states: dict[int, dict[CommitId, StageState]] = {}  # by stage, of the files that have been read
+        self.missed_file_count = 0  # of those that this process has moved
         self.state_file = DiskStateFile(directory, start_id)  # before any change of a stage's directory
         self.state_file.is_current |= not any((directory / name).exists() for name in (IDENTITY_NAME, "versions"))
         for pattern in ("*", "records/*", "versions/*", "versions/*/*"):
@@ -250,27 +266,39 @@ class Disk(DiskReader):
         self.state_file.write_roster(roster)
         return self.worker_id
 
-    def keep_missed_versions(self, roster: Roster) -> None:
-        """Move the versions that the job has missed out of reach of the deletions, which must not have begun."""
+    def list_missed_files(
+        self, roster: Roster | None, records: Mapping[int, CommitRecord]
+    ) -> list[tuple[int, CommitId]]:
+        """Return the stage and id of the files that may have been saved, and that the job has continued without."""
 
         def is_valid(stage: int, commit_id: CommitId) -> bool:
-            return (version := read_version_file(self.get_version_path(stage, commit_id))) is not None and version[2]
+            return read_version_file(self.get_version_path(stage, commit_id)) is not None
 
-        file_ids = self.list_version_ids()
-        if not has_lost_admission(self.worker_id, self.state_file.state.roster, roster):
+        file_ids = self.list_version_ids() if roster else []
+        if roster and not has_lost_admission(self.worker_id, self.state_file.state.roster, roster):
             file_ids = select_missed_files(roster, file_ids, is_valid)
-        for stage, commit_id in file_ids:  # The newest is last, since it may be the proof for the others.
+        for stage, record in records.items():
+            states = self._read_forked_states(stage, get_commit_lineage(record.commit))
+            file_ids += [(stage, commit_id) for commit_id in select_lost_files(states, record.commit)]
+        return sorted(set(file_ids))
+
+    def keep_missed_versions(self, roster: Roster | None, records: Mapping[int, CommitRecord]) -> None:
+        """Move the versions that the job has missed out of reach of the deletions.
+
+        `roster` shows them only until this disk takes part in the job again.
+        """
+        for stage, commit_id in self.list_missed_files(roster, records):  # The newest may be the proof, so it is last.
             path = self.get_version_path(stage, commit_id)
             create_directory(self._directory / MISSED_NAME)
-            link_file(path, self._directory / MISSED_NAME / f"{stage:04d}-{path.name}")
+            missed_path = self._directory / MISSED_NAME / f"{stage:04d}-{path.name}"
+            if missed_path.exists() and not missed_path.samefile(path):  # Two branches may have used one id.
+                missed_path = missed_path.with_stem(f"{missed_path.stem}-{hash_file(path)[:8]}")
+            link_file(path, missed_path)
             path.unlink()
             with self._files_lock:
                 self._files[stage].discard(commit_id)
                 self._acknowledged_ids[stage] = find_acknowledged_id(self._files[stage])
-
-    def list_missed_stages(self) -> list[int]:
-        paths = (self._directory / MISSED_NAME).glob(f"[0-9][0-9][0-9][0-9]-*{_VERSION_SUFFIX}")
-        return sorted({int(path.name[:4]) for path in paths})
+            self.missed_file_count += 1
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
         """Return an unused path in an existing directory. A file that is left there is deleted at the next start."""
@@ -288,12 +316,14 @@ class Disk(DiskReader):
         if self._identity and not (self._directory / _IDENTITY_COPY_PATH).exists():
             write_identity(self._directory, self._identity)
         self._require_current_epoch(request)
+        if request.lineage and self._read_forked_states(request.stage, request.lineage):
+            raise OSError(f"this disk has saved steps of stage {request.stage} that the history of this commit lacks")
         path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
         if not request.sources:
             if request.id != self.get_acknowledged_id(request.stage):  # else it is a late copy of that commit
                 self.require_newest_commit(request.stage, confirmed_id)
-            with suppress(FileNotFoundError), path.open("rb") as file:
-                if hashlib.file_digest(file, "sha256").hexdigest() != request.sha256:
+            with suppress(FileNotFoundError):
+                if hash_file(path) != request.sha256:
                     raise FileExistsError(errno.EEXIST, "Another version has this commit id", str(path))
         with self._files_lock:
             self._acknowledged_ids[request.stage] = max(confirmed_id, self.get_acknowledged_id(request.stage))
@@ -313,6 +343,7 @@ class Disk(DiskReader):
         link_path()
         with self._files_lock:
             self._files[request.stage].add(request.id)
+            self._states.get(request.stage, {}).pop(request.id, None)
             self._written_at[request.stage] = time.monotonic()
         self._require_current_epoch(request)
 
@@ -346,11 +377,27 @@ class Disk(DiskReader):
         return [stage for stage in stages if self._written_at.get(stage, -math.inf) <= limit]
 
     def delete_unlisted_files(self, stage: int, commit_record: CommitRecord) -> None:
+        if self._read_forked_states(stage, get_commit_lineage(commit_record.commit)):
+            return
         with self._files_lock:
             commit_ids = select_unlisted_files(self._files[stage], commit_record, self.worker_id)
         if commit_record.commit and self.worker_id in commit_record.commit.locations:
             commit_ids = self._exclude_recent_small_files(stage, commit_ids)
         self._delete_files(stage, commit_ids, commit_record.term)
+
+    def _read_forked_states(self, stage: int, saved: Lineage) -> dict[CommitId, StageState]:
+        """Return the files that have forked from `saved`. While there are any, `saved` justifies no deletion."""
+        with self._files_lock:
+            commit_ids, known = set(self._files.get(stage, ())), self._states.get(stage, {}).copy()
+        get_path = partial(self.get_version_path, stage)
+        states = {
+            item: state for item in commit_ids if (state := known.get(item) or read_version_state(get_path(item)))
+        }
+        self._states[stage] = states
+        if select_forked_files(states, saved):  # A damaged file proves nothing.
+            states = {item: version[1] for item in commit_ids if (version := read_version_file(get_path(item)))}
+            return {item: states[item] for item in select_forked_files(states, saved)}
+        return {}
 
     def _require_current_epoch(self, request: CopyRequest) -> None:
         if self.state_file.state.is_fenced(request):

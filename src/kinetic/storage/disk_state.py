@@ -1,21 +1,28 @@
 """A data directory's part in a recovery: its epoch and roster, in the file `roster`, and the check of its files."""
 
+import errno
+import hashlib
 import os
 import threading
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import lru_cache
+from contextvars import ContextVar
+from functools import lru_cache, reduce
+from io import FileIO
+from operator import iadd
 from pathlib import Path
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from kinetic.protocol.records import CommitId, Roster, StageState
 from kinetic.protocol.recovery.state import DiskState, VersionFile
-from kinetic.protocol.version_format import compute_checksum, verify_version
+from kinetic.protocol.version_format import decode_version_state, has_valid_checksum, verify_version
 from kinetic.storage.files import write_file
+
+READ_CHUNK_COUNT = ContextVar("READ_CHUNK_COUNT", default=0)  # shows a long disk operation's progress
+_CHUNK_BYTES = 4 << 20
 
 
 class DiskStateFile:
@@ -120,13 +127,58 @@ def read_pins(
 
 def read_version_file(path: Path) -> tuple[str, StageState, bool] | None:
     """Return the file's SHA-256, its state and whether it has a checksum, or None if it is missing or damaged."""
-    with suppress(OSError, ValueError):  # An empty file cannot be mapped.
+    with suppress(OSError):
         status = path.stat()
         return _read_version_file(path, (status.st_ino, status.st_size, status.st_ctime_ns))
     return None
 
 
+def read_version_state(path: Path) -> StageState | None:
+    """Return the file's state without verifying it, or None if the file is missing or visibly damaged."""
+    try:
+        return result[0] if (result := _read_state(path)) else None
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+            return None
+        raise
+
+
+def hash_file(path: Path) -> str:
+    """Return the file's SHA-256."""
+    digest = hashlib.sha256()
+    for chunk in read_chunks(path):
+        digest.update(chunk)
+    return digest.hexdigest()
+
+
+def read_chunks(path: Path) -> Iterator[bytes]:
+    """A version file is never mapped, since an unreadable sector would then raise SIGBUS instead of `OSError`."""
+    with FileIO(path) as file:
+        while chunk := file.read(_CHUNK_BYTES):
+            yield chunk
+            READ_CHUNK_COUNT.set(READ_CHUNK_COUNT.get() + 1)
+
+
 @lru_cache(1024)  # A recovery that waits asks again and again.
 def _read_version_file(path: Path, _signature: tuple[int, int, int]) -> tuple[str, StageState, bool] | None:
-    data = np.memmap(path, mode="r").data
-    return (compute_checksum(data), *result) if (result := verify_version(data)) else None
+    def hash_chunks() -> Iterator[bytes]:
+        for chunk in read_chunks(path):
+            digest.update(chunk)
+            yield chunk
+
+    digest, result = hashlib.sha256(), _read_state(path)
+    if result and result[1]:
+        result = result if has_valid_checksum(hash_chunks()) else None
+    elif result:  # Without a checksum, only its structure can show damage.
+        result = verify_version(memoryview(reduce(iadd, hash_chunks(), bytearray())))
+    return (digest.hexdigest(), *result) if result else None
+
+
+def _read_state(path: Path) -> tuple[StageState, bool] | None:
+    def read_range(start: int, end: int) -> memoryview:
+        start, end = (min(max(offset, 0), byte_count) for offset in (start, end))  # The header may be damaged.
+        return memoryview(os.pread(file.fileno(), max(end - start, 0), start))
+
+    with FileIO(path) as file:
+        byte_count = os.fstat(file.fileno()).st_size
+        return decode_version_state(read_range)

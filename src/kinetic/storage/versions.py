@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, aclosing, contextmanager, suppress
+from contextvars import Context
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -23,6 +24,7 @@ from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import compute_checksum, encode_version, iterate_version_parts
 from kinetic.storage import transfer
 from kinetic.storage.disk import Disk
+from kinetic.storage.disk_state import READ_CHUNK_COUNT
 from kinetic.storage.files import WRITE_BACK_BYTES, FileWriter, link_file, resolve_error_paths, write_back_range
 from kinetic.storage.forwarding import FORWARDED_BYTES_MIN, CopyChain, IncomingFile, pull_version_chunks
 from kinetic.storage.snapshot import Snapshot, SourceFile
@@ -406,14 +408,18 @@ class VersionService:
         return await self._call_thread(function, *arguments)
 
     async def _call_thread(self, function: Callable[..., T], *arguments: Any) -> T:
-        future = self._threads.submit(function, *arguments)
+        """The timeout restarts whenever `function` has read a further chunk, since a survey reads whole versions."""
+        context, chunk_count, idle_count = Context(), 0, 0
+        future = self._threads.submit(context.run, function, *arguments)
         result = asyncio.wrap_future(future)
         try:
-            for _ in range(_TIMEOUT_SLICE_COUNT):
+            while idle_count < _TIMEOUT_SLICE_COUNT:
                 await asyncio.wait([result], timeout=self._timeout_seconds / _TIMEOUT_SLICE_COUNT)
                 if result.done():
                     with resolve_error_paths():
                         return result.result()
+                previous_count, chunk_count = chunk_count, context.get(READ_CHUNK_COUNT, 0)
+                idle_count = 0 if chunk_count > previous_count else idle_count + 1
             raise self._mark_overdue(future)
         finally:
             result.cancel()

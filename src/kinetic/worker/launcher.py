@@ -226,7 +226,7 @@ class Machine:
     def _evacuate_disks(self) -> int:
         """Return the exit code of workers that only leave. They run no user code, so the job needs no check."""
         disks = map(DiskReader, self._list_directories())
-        if not any(disk.list_version_ids() or disk.list_segments() for disk in disks):
+        if not any(disk.list_version_ids() or disk.list_segments() or disk.list_missed_stages() for disk in disks):
             return ExitCode.EVACUATED
         access = Access(self.config.cluster)
         with closing(access.open_store()) as store:

@@ -40,7 +40,12 @@ from kinetic.job.record import Job, create_job_reducer, open_job_dataset, verify
 from kinetic.job.recovery.cluster import await_epoch, share_trust_periodically
 from kinetic.job.recovery.job_copies import restore_job_record, save_job_copy
 from kinetic.job.recovery.operator import describe_recovery
-from kinetic.job.recovery.rollback import check_late_disk
+from kinetic.job.recovery.rollback import (
+    check_late_disk,
+    describe_missed_versions,
+    has_unsuperseded_versions,
+    read_commit_records,
+)
 from kinetic.job.registration import require_finished_job
 from kinetic.network.addresses import parse_address
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
@@ -132,11 +137,12 @@ class Worker:
         self._slot, self._has_verified_data = spec.slot, False
         self._group: NodeGroup | None = None
         self._warning: str | None = None  # see `WorkerRecord`
+        self._missed_file_count = 0  # which `_warning` covers
         self._slot_finder = SlotFinder(self._store, job.plan, self._identity.worker_id, spec.stage)
 
     async def run(self) -> ExitCode:
         record_bytes = parse_size("limits.record_bytes", self._job.config.limits.record_bytes)
-        disk = Disk(
+        self._disk = disk = Disk(
             self._opened_directory, self._identity.worker_id, self._spec.host, record_bytes, self._spec.start_id
         )
         driver = Driver(self._access, self._job, self._store, disk, self._activity)
@@ -214,8 +220,9 @@ class Worker:
         """Give the saved versions to `other`, which may be an old copy, and return the error that ends this worker."""
         driver.group = None
         remedy = "this one has saved versions that the other may lack, so stop the other and start this one again"
-        with suppress(StoreUnavailableError):
-            if await transfer_versions(self._store, driver.versions, driver.network.address, other.member):
+        with suppress(StoreUnavailableError, OSError):
+            is_transferred = await transfer_versions(self._store, driver.versions, driver.network.address, other.member)
+            if is_transferred and not await asyncio.to_thread(has_unsuperseded_versions, self._disk, self._store):
                 remedy = "start this worker with an empty data directory"
         return ConfigError(
             f"{self._directory} has the same worker id as {other.data_dir} at {other.member.address}, so one is a copy "
@@ -239,13 +246,16 @@ class Worker:
         epoch = await await_epoch(
             self._job, self._store, driver.versions, driver.network.address, register_for_recovery, **flags
         )
-        self._warning = await self._call_store(partial(check_late_disk, disk, self._store, epoch, self._directory))
-        if self._warning:
-            logger.error("%s", self._warning)
+        self._set_warning(await self._call_store(partial(check_late_disk, disk, self._store, epoch, self._directory)))
         if not flags["is_verified"]:
             driver.continuity.start_tracking(self._plan, driver.now, driver.read_work_clock)
         self._set_epoch(driver, epoch)
         return epoch
+
+    def _set_warning(self, warning: str | None) -> None:
+        self._warning = warning
+        if warning:
+            logger.error("%s", warning)
 
     def _set_epoch(self, driver: Driver, epoch: int | None) -> None:
         self._has_epoch = epoch is not None
@@ -413,6 +423,7 @@ class Worker:
             # A spare can have taken the slot only if it has asked to join, the leader was silent or the term changed.
             was_absent = time.monotonic() - seen_at > 2 * self._plan.failure_timeout_seconds
             was_absent |= term != node.replica.term or node.is_slot_contested
+            was_absent |= self._missed_file_count != self._disk.missed_file_count
             node.is_slot_contested = False
             if was_absent or checked_at - verified_at > _IDENTITY_CHECK_TIMEOUTS * self._plan.failure_timeout_seconds:
                 verified_at = checked_at
@@ -430,12 +441,17 @@ class Worker:
                 return ExitCode.EVICTED
 
     async def _verify_records(self, driver: Driver) -> None:
-        """Rewrite this worker's record if it was pruned. Raise if a copy of this worker has registered."""
+        """Rewrite this worker's record if it was pruned or lacks a warning. Raise if a copy of it has registered."""
         record, revision = await self._call_store(self._read_worker_record)
         if revision < self._registered_revision:
             await self._register_worker(driver)
         elif record and record.member.address != driver.network.address:  # it could not reach this worker
             raise await self._yield_identity(driver, record)
+        elif self._missed_file_count != self._disk.missed_file_count:
+            self._missed_file_count = self._disk.missed_file_count
+            if (warning := describe_missed_versions(self._disk, self._directory)) != self._warning:
+                self._set_warning(warning)
+                await self._register_worker(driver)
 
     async def _report_node_failure(self, driver: Driver) -> ExitCode:
         nodes = self._group.list_working_nodes() if self._group else []
@@ -526,13 +542,15 @@ class Worker:
                     if not departure:
                         await self._rejoin_in_exit(driver, disk)
                     await (departure or start_departure()).wait_for_copies(driver.record_repair)
+                    records = await asyncio.to_thread(read_commit_records, self._store, list(disk.get_newest_ids()))
+                    await asyncio.to_thread(disk.keep_missed_versions, None, records)
                     break
                 departure = None
             if stages := disk.list_missed_stages():
                 raise KineticError(
                     f"{self._directory / MISSED_NAME} has versions of stages {stages} that the job lacks"
                 )
-        except (JobEndedError, KineticError, TimeoutError) as error:
+        except (JobEndedError, KineticError, OSError) as error:
             reason = ("" if isinstance(error, JobEndedError) else str(error)) or "the store has not been rebuilt"
             logger.warning("the saved versions could not be moved (%s); keep this data directory", reason)
             return ExitCode.NOT_EVACUATED

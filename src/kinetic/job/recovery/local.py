@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-import numpy as np
 
 from kinetic.config import parse_size
 from kinetic.errors import KineticError
@@ -21,7 +20,8 @@ from kinetic.protocol.records import WORKER_PREFIX, Member, Roster, WorkerRecord
 from kinetic.protocol.recovery.coordinator import NO_ADDRESS, Coordinator
 from kinetic.protocol.recovery.state import STATE_KEY, DiskReport, RecoveryStatus, decode_state
 from kinetic.storage.disk import Disk, DiskReader, load_identity, read_identity
-from kinetic.storage.files import lock_directory
+from kinetic.storage.disk_state import read_chunks
+from kinetic.storage.files import FileWriter, lock_directory
 from kinetic.worker.slots import Slot
 
 T = TypeVar("T")
@@ -96,7 +96,10 @@ class _DirectoryHost(ThreadedHost):
         def write_copy() -> CopyResult:
             if not (disk := self._disks[address]).link_version(request):
                 path = self._disks[request.sources[0]].get_version_path(request.stage, request.source_id or request.id)
-                disk.write_version(request, np.memmap(path, mode="r").data)
+                with FileWriter(disk.prepare_version(request)) as writer:
+                    for chunk in read_chunks(path):
+                        writer.write(chunk)
+                    disk.publish_version(request, writer.commit)
             return CopyResult(disk.worker_id, disk.host)
 
         self._call_disk(write_copy, lambda result: on_result(result or CopyResult(error=str(self.disk_error))))

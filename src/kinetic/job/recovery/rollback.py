@@ -40,14 +40,30 @@ def read_roster(store: FencedStore) -> Roster | None:
 
 
 def check_late_disk(disk: Disk, store: FencedStore, epoch: int, directory: Path) -> str | None:
-    """Keep the versions that a recovery has missed, and return a warning while `directory` has any."""
-    if disk.get_newest_ids() and disk.epoch <= epoch and (roster := read_roster(store)):
-        disk.keep_missed_versions(roster)
+    """Keep the versions that the job has continued without, and return a warning while `directory` has any."""
+    if (stages := list(disk.get_newest_ids())) and disk.epoch <= epoch:
+        disk.keep_missed_versions(read_roster(store), read_commit_records(store, stages))
+    return describe_missed_versions(disk, directory)
+
+
+def has_unsuperseded_versions(disk: Disk, store: FencedStore) -> bool:
+    """Return whether `disk` may have saved steps that no version in the store's commit records contains."""
+    newest_ids = disk.get_newest_ids()
+    records = read_commit_records(store, list(newest_ids))
+    if any(stage not in records or commit_id > records[stage].commit_id for stage, commit_id in newest_ids.items()):
+        return True
+    is_recovering = decode_state(store.get_records([STATE_KEY]))[0].coordinator or not store.check_trust()
+    if is_recovering and any(commit_id < records[stage].commit_id for stage, commit_id in newest_ids.items()):
+        return True  # The recovery may find no copy of that later version.
+    return bool(disk.list_missed_stages() or disk.list_missed_files(read_roster(store), records))
+
+
+def describe_missed_versions(disk: Disk, directory: Path) -> str | None:
     if not (stages := disk.list_missed_stages()):
         return None
     return (
         f"saved steps of stage {', '.join(map(str, stages))} may be lost: the job has continued without the later "
-        f"versions in {directory / MISSED_NAME} on {disk.host}, whose disk was missing at a restart. Delete that "
+        f"versions in {directory / MISSED_NAME} on {disk.host}, whose disk was absent at the time. Delete that "
         "directory and restart its worker to end this warning"
     )
 
@@ -61,8 +77,10 @@ def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
     is_behind = disk.state_file.is_restored or not disk.state_file.is_current
     is_behind |= not disk.state_file.state.roster and bool(disk.get_newest_ids())  # for `has_lost_admission`
     records = read_commit_records(store, list(range(plan.stage_count) if is_behind else expected))
+    disk.keep_missed_versions(None, records)
     for stage, commit_id in expected.items():
-        if commit_id > (records[stage].commit_id if stage in records else NO_COMMIT_ID):
+        stored_id = records[stage].commit_id if stage in records else NO_COMMIT_ID
+        if min(commit_id, disk.get_acknowledged_id(stage)) > stored_id:  # The proof may just have moved to `missed/`.
             raise StoreRollbackError(f"the store lacks commit {commit_id.term}-{commit_id.number} of stage {stage}")
     for stage in expected.keys() & records.keys():
         disk.delete_unlisted_files(stage, records[stage])

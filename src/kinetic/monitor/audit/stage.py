@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.job.record import EarlierLimit
@@ -227,7 +228,8 @@ class _StageAuditor:
         if not is_contiguous:
             self._interim.remove_batches(decode_ids(state.fed_back))
         self._interim.check_saved(state.interim, state.step, is_exact=is_contiguous)
-        if commit_id in self._unchecked_pins and self._unchecked_pins.pop(commit_id) != {state}:
+        pins = self._unchecked_pins.pop(commit_id, ()) if commit_id else ()
+        if any(replace(pin, lineage=state.lineage) != state for pin in pins):  # A block omits the lineage.
             message = f"a checkpoint's state differs from the saved state of step {state.step}"
             self._findings.add_violation("P5", self._stage, message)
         saved = state.weights_term, state.step, state.sequence

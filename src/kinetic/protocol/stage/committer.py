@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import CopyRequest, CopyResult
+from kinetic.protocol.lineage import extend_lineage, get_commit_lineage
 from kinetic.protocol.records import (
     Commit,
     CommitId,
@@ -65,6 +66,8 @@ class Committer:
         self._replication: _Replication | None = None
         self._queue: deque[_Replication] = deque()  # those that follow it
         self._newest_id = writer.confirmed.commit.id if writer.confirmed.commit else None
+        self._lineage = get_commit_lineage(writer.confirmed.commit)  # of that commit
+        self.is_branch_due = True  # the next commit starts a branch; see `lineage`
         self._commit_number = 0
         self._started_at = float("-inf")
         self._durations: deque[float] = deque(maxlen=2)  # of the previous commits; an outage lengthens only one
@@ -182,9 +185,13 @@ class Committer:
         state: StageState,
         records: list[StepRecord],
         dump_state: Callable[[], Tensors],
-    ) -> None:
+    ) -> StageState:
+        """Return `state` as it is saved."""
         self._commit_number += 1
         commit_id = CommitId(self._writer.confirmed.term, self._commit_number)
+        seed = f"{self._context.member} {commit_id} {self._host.now}" if self.is_branch_due else None
+        self._lineage, self.is_branch_due = extend_lineage(self._lineage, commit_id, seed), False
+        before, state = replace(before, lineage=None), replace(state, lineage=self._lineage)
         limits = self._plan.max_staleness_steps, self._plan.buffer_bytes, self._plan.max_unsaved_steps
         block = RecordBlock(self._context.stage, commit_id, self._newest_id, before, records, *limits)
         if state.step > before.step and records and state.weights_term != commit_id.term:
@@ -202,6 +209,7 @@ class Committer:
                 self._host.release_snapshot(snapshot)
 
         self._host.create_snapshot(self._context.stage, commit_id, state, dump_state, handle_snapshot)
+        return state
 
     def request_copies(self) -> None:
         """Keep enough copies in flight. One that is late is not cancelled, but another disk is asked as well."""
@@ -262,10 +270,13 @@ class Committer:
             return
         self._replication = item = self._queue.popleft()
         parent = commit.id if (commit := self._writer.confirmed.commit) else None
+        lineage = get_commit_lineage(commit)
         self._started_at = self._started_at if item.is_timed else self._host.now
 
         def handle_checksum(sha256: str) -> None:
-            item.request = CopyRequest(self._context.stage, item.id, sha256, (), item.block, parent, ())
+            item.request = CopyRequest(
+                self._context.stage, item.id, sha256, (), item.block, parent, (), lineage=lineage
+            )
             self.request_copies()
 
         self._host.serve_snapshot(item.snapshot, handle_checksum)
@@ -299,6 +310,8 @@ class Committer:
         replication.pending.remove(disk)
         self.has_lost_snapshot |= result.is_snapshot_lost
         if result.error:
+            commit = self._writer.confirmed.commit
+            self.is_branch_due |= commit is not None and disk.worker_id in commit.locations
             self._failed_at[disk], self._disk_error = now, f"{disk.address}: {result.error}"
             self.request_copies()
             return

@@ -135,6 +135,7 @@ class Leader:
         self._recomputed_cut = -1  # from which it has done so
         self._router.deposed_address = deposed.address if deposed else None
         if self._transfer:
+            self._committer.is_branch_due = self._transfer.is_branch_due
             self.standbys.load_state(self._transfer.followers)
             self._awaited_ids.clear()
             handover.overload_count, handover.is_elected = self._transfer.overload_count, False
@@ -389,6 +390,7 @@ class Leader:
             self._allocator.dump_state(self._host.now) if self._allocator else None,
             self._repairer.get_due_seconds(),
             self._handover.count_overloaded_leaders(),
+            self._committer.is_branch_due,
         )
         save_state = partial(self._start_commit, stepper, state, records)
         self._handover.transfer_term(transfer, state, stepper.optimizer.dump_state, save_state)
@@ -494,6 +496,7 @@ class Leader:
     def _remove_follower(self, follower: Follower) -> None:
         if not follower.report.member.is_standby:
             self._host.log_event(f"replica {follower.report.member.address} has left the stage", "warning")
+            self._committer.is_branch_due = True
         (self.standbys.idle if follower in self.standbys.idle else self.followers.members).remove(follower)
         if self._allocator:
             self._allocator.take_back_batches(follower)
@@ -571,8 +574,8 @@ class Leader:
         self._start_commit(stepper, *self._take_snapshot(stepper, cuts))
 
     def _start_commit(self, stepper: Stepper, state: StageState, records: list[StepRecord]) -> None:
-        self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
-        self._snapshot, self._tested_disk_ids = state, self._failed_disk_ids
+        self._snapshot = self._committer.start_commit(self._snapshot, state, records, stepper.optimizer.dump_state)
+        self._tested_disk_ids = self._failed_disk_ids
         self._unsaved_records += records
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:

@@ -1,0 +1,49 @@
+"""Bug 720: machines that return after an unnoticed rollback of the store keep and report their saved steps."""
+
+import msgspec
+import pytest
+
+from kinetic import api
+from kinetic.protocol.records import CommitRecord, get_commit_record_key
+from kinetic.protocol.version_format import compute_checksum
+from tests.cluster.support import THROTTLED, stop_processes, wait_until
+from tests.cluster.test_store_recovery import kill_machines, resume_two_followers, start_machines, wait_for_roster
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_late_machines_keep_the_steps_of_a_record_that_was_restored_within_a_short_pause(
+    create_job, cluster_settings, has_election
+):
+    settings = {"model.stages": 1, "cluster.replicas": 4, "cluster.durable_copies": 2}
+    job = create_job(cluster_settings | THROTTLED | settings | {"cluster.failure_timeout_seconds": 3})
+    machines = start_machines(job, "abcd")
+    wait_for_roster(job, machines)
+    workers, store, key = job.run.read_workers(), job.run.store, get_commit_record_key(0)
+    with stop_processes([worker.pid for worker in workers.values()]):
+        old_value = store.get_records([key])[key].value
+        old_record = msgspec.msgpack.decode(old_value, type=CommitRecord)
+        late_names = resume_two_followers(workers, old_record)
+        job.wait_for_commit_records(lambda records: records[0].commit.id > (old_record.term + 1, 2))
+        kill_machines(machines, late_names)
+        lost_commit = job.run.read_commit_records()[0].commit
+        wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
+
+    def has_passed_lost_steps():
+        """On a loaded machine the pause is a gap, and the job waits for the operator."""
+        if job.run.read_commit_records()[0].commit.state.step > lost_commit.state.step:
+            return True
+        api.recover_run(job.job_file, accept_loss=True)
+        return False
+
+    wait_until(has_passed_lost_steps, job.describe_state)
+    if has_election:  # The job then uses the lost term again.
+        record = job.run.read_commit_records()[0]
+        kill_machines(machines, [record.leader.host])
+        start_machines(job, [record.leader.host])
+        job.wait_for_commit_records(lambda records: records[0].commit.id > max(lost_commit.id, (record.term + 1, 0)))
+    start_machines(job, late_names)
+    for name in late_names:
+        wait_until(lambda name=name: f"missed on {name}," in (api.get_status(job.job_file).copy_warning or ""))
+        paths = (job.directory / name).glob("0/missed/*.safetensors")
+        assert lost_commit.sha256 in [compute_checksum(path.read_bytes()) for path in paths]
+    job.wait_for_progress()

@@ -1,0 +1,128 @@
+"""A data directory deletes no saved version that the job's history lacks, and tells one from a damaged file."""
+
+import errno
+import os
+import shutil
+from io import FileIO
+
+import pytest
+
+from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions
+from kinetic.protocol.host import CopyRequest
+from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
+from kinetic.protocol.records import CommitId
+from kinetic.protocol.recovery.witness import StoreRollbackError
+from kinetic.storage import disk_state
+from tests.cluster.support import corrupt_file
+from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
+
+
+@pytest.fixture
+def run(tmp_path):
+    return RunDirectory(tmp_path)
+
+
+def write_branch(run, parent, term, steps, worker_ids, *, is_new=True):
+    """Return the descendants of `parent` that one leader writes. Their requests name no parent, so none is deleted."""
+    commits, first_number = [parent], parent.id.number + 1 if parent and parent.id.term == term else 1
+    for number, step in enumerate(steps, first_number):
+        seed = worker_ids if is_new and number == first_number else None
+        lineage = extend_lineage(get_commit_lineage(commits[-1]), CommitId(term, number), seed)
+        commits.append(commit := run.write_version(0, lineage.id, step, "", lineage=lineage))
+        for worker_id in worker_ids:
+            request = CopyRequest(0, commit.id, commit.sha256, ("source",), b"", None, ())
+            run.open_disk(worker_id).write_version(request, run.version_data[commit.sha256])
+    return commits[1:]
+
+
+def fork_history(run, lost_term, lost_steps, term, steps):
+    """Return the commits that only disk "c" has, and the job's newest."""
+    (root,) = write_branch(run, None, 1, [10], "abc")
+    lost = write_branch(run, root, lost_term, lost_steps, "c", is_new=lost_term > 1)
+    run.write_record(0, saved := write_branch(run, root, term, steps, "ab")[-1])
+    return lost, saved
+
+
+@pytest.mark.parametrize(("lost_term", "term"), [(1, 1), (1, 2), (2, 1), (2, 2), (2, 3)])
+def test_disk_keeps_and_reports_a_branch_that_the_job_has_left(run, lost_term, term):
+    lost, _ = fork_history(run, lost_term, [20, 30], term, [21, 31, 41, 51])
+    assert has_unsuperseded_versions(run.open_disk("c"), run.store)
+    warning, checksums = check_returned_disk(run, "c")
+    assert checksums == [commit.sha256 for commit in lost] and "saved steps of stage 0 may be lost" in warning
+    assert has_unsuperseded_versions(run.open_disk("c"), run.store)
+    assert check_returned_disk(run, "a") == (None, []) and not has_unsuperseded_versions(run.open_disk("a"), run.store)
+
+
+def test_running_disk_refuses_commits_until_it_has_kept_the_other_branch(run):
+    lost, saved = fork_history(run, 2, [20, 30], 3, [21, 31])
+    disk = run.open_disk("c")
+    request = CopyRequest(0, CommitId(3, 3), "", (), b"", saved.id, (), lineage=saved.state.lineage)
+    with pytest.raises(OSError, match="saved steps of stage 0 that the history of this commit lacks"):
+        disk.write_version(request, b"data")
+    disk.delete_unlisted_files(0, run.read_record(0))
+    check_disk(disk, run.store, run.job.plan)
+    disk.write_version(request, b"data")
+    assert disk.missed_file_count == len(lost)
+
+
+def test_branch_with_more_steps_and_higher_ids_is_recovered_and_the_other_is_kept(run):
+    lost, saved = fork_history(run, 2, [20, 30, 40], 1, [21, 31])
+    with pytest.raises(StoreRollbackError):
+        check_returned_disk(run, "c")
+    assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == lost[-1].sha256
+    assert saved.sha256 in check_returned_disk(run, "a")[1] and check_returned_disk(run, "c") == (None, [])
+
+
+@pytest.mark.parametrize("lost_term", [1, 2])
+def test_commit_in_flight_is_not_reported(run, lost_term):
+    fork_history(run, lost_term, [20], 3, [21, 31])
+    assert check_returned_disk(run, "c") == (None, [])
+
+
+def test_damaged_file_proves_no_loss(run):
+    lost, _ = fork_history(run, 2, [20, 30], 3, [21, 31])
+    corrupt_file(run.get_version_path("c", 0, lost[-1]))
+    assert check_returned_disk(run, "c") == (None, [])
+
+
+@pytest.mark.parametrize("has_lineage", [False, True])
+@pytest.mark.parametrize("branch_count", [1, BRANCH_COUNT, BRANCH_COUNT + 1])
+def test_ancestors_are_not_reported_after_any_number_of_branches(run, branch_count, has_lineage):
+    if has_lineage:
+        commit = write_branch(run, None, 1, [10, 20], "abc")[-1]
+    else:
+        commit = [run.write_version(0, (1, number), 10 * number, "abc", has_checksum=False) for number in (1, 2)][-1]
+    for term in range(2, 2 + branch_count):
+        (commit,) = write_branch(run, commit, term, [20 + term], "a")
+    run.write_record(0, commit)
+    assert check_returned_disk(run, "c") == (None, [])
+
+
+@pytest.mark.parametrize("commit_count", [1, 2])
+def test_late_disk_keeps_missed_versions_that_have_no_checksum(run, commit_count):
+    run.write_version(0, (1, 1), 10, "abcd", has_checksum=False)
+    lost = [run.write_version(0, (1, 2 + i), 20 + i, "cd", has_checksum=False) for i in range(commit_count)]
+    for worker_id in "cd":
+        run.get_directory(worker_id).rename(run.path / worker_id)
+    assert run.recover(accepts_loss=True).risks
+    shutil.rmtree(run.get_directory("c"))
+    (run.path / "c").rename(run.get_directory("c"))
+    assert has_unsuperseded_versions(run.open_disk("c"), run.store)
+    warning, checksums = check_returned_disk(run, "c")
+    assert warning and checksums == [commit.sha256 for commit in lost]
+
+
+def test_recovery_replaces_a_copy_with_an_unreadable_sector(run, monkeypatch):
+    """Bug 855. Only `read` can report the error; a mapping would raise SIGBUS, and here would miss it."""
+
+    class DamagedFile(FileIO):
+        def read(self, byte_count):
+            if os.fstat(self.fileno()).st_ino == damaged_inode:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return super().read(byte_count)
+
+    commit = run.write_version(0, (1, 1), 10, "ab")
+    damaged_inode = run.get_version_path("a", 0, commit).stat().st_ino
+    monkeypatch.setattr(disk_state, "FileIO", DamagedFile)
+    assert not run.open_disk("a").create_report(0).versions
+    run.assert_recovers(0, commit)
