@@ -32,7 +32,7 @@ from kinetic.learning.predictions import PredictionSummary
 _SPACE_TOKEN = re.compile(r"[<\[](space|spc|sp)[>\]]", re.IGNORECASE)
 _SPECIAL_TOKEN = re.compile(r"<.+>|\[.+\]")
 _SYMBOL = re.compile(r"[\W_]")
-_WORD_SEPARATORS = (" ", "▁", "Ġ", "</w>", "|")  # of plain text, SentencePiece, byte-level BPE, BPE and wav2vec 2.0
+_WORD_SEPARATORS = (" ", "Ġ", "</w>", "|")  # of plain text and SentencePiece, byte-level BPE, BPE and wav2vec 2.0
 Totals = dict[str, tuple[float, float]]  # the sum and the count of each metric
 
 
@@ -174,7 +174,7 @@ def _create_decoder(dataset: Dataset, blank_id: int) -> TokenDecoder | None:
     tokens, token_unit, encode_text = (getattr(dataset, name, None) for name in ("tokens", "token_unit", "encode_text"))
     if not tokens:
         return None
-    texts = [" " if _SPACE_TOKEN.fullmatch(text) else text for text in tokens]
+    texts = [" " if _SPACE_TOKEN.fullmatch(text) else text.replace("▁", " ") for text in tokens]
     ordinary = list(_list_ordinary_tokens(texts, blank_id).values())
     has_characters = all(len(text) == 1 for text in ordinary)
     is_digits = token_unit is None and "".join(ordinary).isdecimal()

@@ -34,6 +34,7 @@ class UserMetric:
         self._total = self._count = 0.0
         self._kept: list[_KeptBatch] | None = []  # None once the metric is known to be a mean
         self._row_count = self._row_bytes = 0
+        self.batch_error: Exception | None = None  # of a batch for which the metric is undefined, as with one class
         self._is_mean_of_rows = False  # and not of labels
 
     def create_arguments(self, outputs: Sequence[Tensor], targets: Targets) -> Arguments:
@@ -47,8 +48,15 @@ class UserMetric:
 
     def add_batch(self, outputs: Sequence[Tensor], targets: Targets, label_count: float) -> None:
         arguments = self.create_arguments(outputs, targets)
-        result = self.evaluate_alone(arguments.copy_to(self._device), self._is_flat)
+        try:
+            result = self.evaluate_alone(arguments.copy_to(self._device), self._is_flat)
+        except Exception as error:
+            if self.takes_batch or self._kept is None or self._count:
+                raise
+            self.batch_error, result = error, math.nan
         if self.takes_batch or isinstance(result, tuple):
+            if self.batch_error:
+                raise self.batch_error
             total, count = split_result(result)
             self._total, self._count = self._total + float(total), self._count + count
         elif self._kept is None:
@@ -84,8 +92,9 @@ class UserMetric:
         if len(parts) == 1 or any(part.named.keys() != parts[0].named.keys() for part in parts):
             return None
         joined, sizes = join_arguments(parts, self._label_padding), [len(part.labels) for part in parts]
-        shortest = min(range(len(parts)), key=lambda index: parts[index].outputs.numel() // sizes[index])
-        for index in {0, shortest}:
+        defined = [index for index, batch in enumerate(batches) if not (self.batch_error and math.isnan(batch.value))]
+        by_length = sorted(defined, key=lambda index: parts[index].outputs.numel() // sizes[index])
+        for index in {*defined[:1], *by_length[:1]}:
             rows = joined.select_rows(sum(sizes[:index]) + torch.arange(sizes[index])).copy_to(self._device)
             with suppress(Exception):  # a metric may require that the longest clip fills the padded tensors
                 if _is_close(float(self.evaluate_alone(rows, self._is_flat)), batches[index].value):
@@ -94,6 +103,8 @@ class UserMetric:
         return float(self.evaluate_alone(joined.copy_to(self._device), self._is_flat))
 
     def _switch_to_mean(self, batches: list["_KeptBatch"], joined_value: float | None) -> None:
+        if self.batch_error:
+            raise self.batch_error
         self._kept = None
         for self._is_mean_of_rows in (False, True):
             self._total = self._count = 0.0
@@ -165,6 +176,8 @@ def create_user_metrics(pipeline: Pipeline, loss: Loss, label_padding: int = 0) 
 
 def check_result(metric: UserMetric) -> None:
     """Refuse a result that is no number. A metric may be undefined for the dry run's one batch."""
+    if metric.batch_error:
+        raise metric.batch_error
     with warnings.catch_warnings(action="ignore"):
         try:
             metric.compute_values()
