@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import os
 import shutil
 from contextlib import ExitStack, closing, suppress
 from urllib.parse import parse_qs, urlsplit
@@ -267,6 +268,18 @@ def test_new_monitor_moves_best_only_to_a_better_checkpoint(create_bucket, creat
         assert bucket.read_links() == (count, best_count)
     assert bucket.list_periodic_counts() == [23, 24]
     assert not list(second.selector.directory.glob("microbatch-*"))
+
+
+def test_checkpoint_with_the_name_and_inode_of_a_deleted_one_is_uploaded(create_bucket, create_monitor):
+    monitor = create_monitor(bucket := create_bucket())
+    path = monitor.add_checkpoint(10, 1)
+    monitor.upload_changes()
+    status, source = (path / MANIFEST_NAME).stat(), monitor.add_checkpoint(20, 2, "source", is_scored=False)
+    for name in (MODEL_NAME, MANIFEST_NAME):
+        (path / name).write_bytes((source / name).read_bytes())
+    os.utime(path / MANIFEST_NAME, ns=(status.st_atime_ns, status.st_mtime_ns))
+    monitor.upload_changes()
+    assert bucket.read_links() == (20, 10)
 
 
 def test_retention_continues_after_restarts(create_bucket, create_monitor):

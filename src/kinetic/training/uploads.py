@@ -86,7 +86,7 @@ class Uploader:
     def __init__(self, prefix: UploadPrefix, selector: CheckpointSelector) -> None:
         self._prefix, self._selector, self._directory = prefix, selector, selector.directory
         self._lock = threading.Lock()
-        self._summaries: dict[Path, tuple[int, ManifestSummary | None]] = {}  # with the manifest's mtime; None: damaged
+        self._summaries: dict[Path, tuple[int, ManifestSummary | None]] = {}  # with the manifest's hash; None: damaged
         self._ranks: dict[str, float] = {}  # by digest, also of checkpoints that retention has deleted since
         self._damaged_digests: set[str] = set()  # of uploads
         self._unranked_names: list[str] | None = None  # uploads of earlier monitors that may be better than `best`
@@ -134,9 +134,9 @@ class Uploader:
         summaries: dict[Path, tuple[int, ManifestSummary | None]] = {}
         for path in [*list_checkpoints(self._directory, self._selector.job.run_id), self._directory / FINAL_NAME]:
             with suppress(FileNotFoundError):
-                modified_at = (path / MANIFEST_NAME).stat().st_mtime_ns
+                key = hash((path / MANIFEST_NAME).read_bytes())  # The name and inode of a deleted one are reused.
                 entry = self._summaries.get(path)
-                summaries[path] = entry if entry and entry[0] == modified_at else (modified_at, _read_summary(path))
+                summaries[path] = entry if entry and entry[0] == key else (key, _read_summary(path))
         self._summaries = summaries
         local = {path: summary for path, (_, summary) in summaries.items() if summary}
         for path, summary in local.items():
