@@ -49,7 +49,10 @@ class Departure:
         self.read_records([], lambda records: on_result(None if records is None else self._list_members()))
 
     def _list_members(self):
-        return [Member(item.disk.worker_id, item.address, item.disk.host, item.slot) for item in self._cluster.machines]
+        return [
+            Member(item.disk.worker_id, item.address, item.disk.host, item.slot, stores_copies=item.stage is not None)
+            for item in self._cluster.machines
+        ]
 
     def _poll_exit(self, *, has_left_roster=False):
         if not self._process.is_alive:

@@ -13,6 +13,7 @@ from tests.simulation.runs import check_audit, finish_job, start_training
 from tests.simulation.scenario import create_cluster
 from tests.simulation.test_copies import count_all_copies, create_finished_cluster
 from tests.simulation.test_scripted import take_checkpoint
+from tests.simulation.test_standbys import start_chain
 
 
 def create_running_cluster(seed=0):
@@ -134,6 +135,22 @@ def test_replacements_join_without_the_operator(stage_count, replica_count, leav
     start_replacements(cluster, machines)
     finish_job(cluster)
     await_copies(cluster)
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_copies_bypass_a_spare_that_serves_a_stage_as_a_standby(has_copy):
+    """Bug 970. The spare is not in the roster, so no commit record can list it."""
+    cluster = start_chain(3, spare_count=1, durable_copies=3, microbatch_count=400)
+    *machines, spare = cluster.machines
+    run_until(cluster, cluster.is_finished)
+    spare.disk.files |= machines[0].disk.files if has_copy else {}
+    Departure(cluster, machines[0], partial(destroy_disks, cluster, machines[:1]))
+    run_until(cluster, lambda: any(item.leader.address == spare.address for item in cluster.commit_records.values()))
+    cluster.scheduler.run_for(2 * cluster.plan.failure_timeout_seconds)
+    start_replacements(cluster, machines[:1])
+    cluster.scheduler.run_for(10 * cluster.plan.failure_timeout_seconds)
+    assert not machines[0].process and set(count_all_copies(cluster).values()) == {3}
+    assert has_copy or not spare.disk.files
 
 
 def test_disk_whose_last_copy_is_superseded_and_deleted_is_no_longer_needed():

@@ -46,7 +46,10 @@ class EvacuationHost(StoreHost, Protocol):
         """Return the newest version file of each stage that has one on this disk."""
 
     def list_disks(self, on_result: Callable[[Sequence[Member] | None], None]) -> None:
-        """The result has the workers, including spares, that are not known to be leaving. It may have dead ones."""
+        """The result has the workers, including spares, that are not known to be leaving. It may have dead ones.
+
+        `stores_copies` is false for a spare.
+        """
 
 
 class Evacuation:
@@ -113,7 +116,8 @@ class Evacuation:
             for stage in range(self._plan.stage_count)
             if (record := records.get(get_commit_record_key(stage)))
         }
-        member_ids = {member.worker_id for record in commit_records.values() for member in record.get_members()}
+        members = (member for record in commit_records.values() for member in record.get_members())
+        member_ids = {member.worker_id for member in members if member.stores_copies}
         for stage, newest_id in newest_ids.items():
             if stage not in self._stages:
                 self._stages[stage] = _StageEvacuation(self._plan, self._member, self._host, stage, self._poll_store)
@@ -201,7 +205,7 @@ class _StageEvacuation:
         disks = [disk for disk in disks if disk.worker_id not in self._excluded_ids and disk not in self._late_disks]
         disks.sort(
             key=lambda disk: (
-                disk.worker_id not in self._member_ids,
+                not self._can_take_copy(disk),
                 disk.worker_id not in listed_ids,
                 zlib.crc32((self._member.worker_id + disk.worker_id).encode()),  # Each leaving disk has its own order.
             )
@@ -233,8 +237,12 @@ class _StageEvacuation:
         self._excluded_ids.add(disk.worker_id)
 
     def _list_holders(self, version: Commit) -> list[Member]:
-        """Return one staying disk with a valid file in each failure domain, the listed ones first."""
+        """Return one staying disk with a valid file in each failure domain, the listed ones first.
+
+        A spare is not in the roster, so no swap could add it to the locations.
+        """
         disks = [disk for disk, ids in self._answers.items() if version.id in ids and disk is not self._member]
+        disks = [disk for disk in disks if disk.stores_copies or disk.worker_id in version.locations]
         disks.sort(key=lambda disk: (disk.worker_id not in version.locations, disk.worker_id))
         by_host: dict[str, Member] = {}
         for disk in disks:
@@ -251,12 +259,15 @@ class _StageEvacuation:
         """Return whether `disk` would add a failure domain or a zone that the staying copies of `version` lack."""
         return self._plan.copy_spread.is_useful(disk.host, [holder.host for holder in self._list_holders(version)])
 
+    def _can_take_copy(self, disk: Member) -> bool:
+        return disk.stores_copies and disk.worker_id in self._member_ids
+
     def _start_copy(self) -> None:
         # Another worker that has seen this disk's file may be about to list it.
         own_id, own_files = self._member.worker_id, self._answers.get(self._member, set())
         self._versions = [item for item in self._versions if item.id in own_files or own_id in item.locations]
         for version in sorted(self._versions, key=lambda version: len(self._list_holders(version))):
-            if targets := [disk for disk in self._list_targets(version) if disk.worker_id in self._member_ids]:
+            if targets := [disk for disk in self._list_targets(version) if self._can_take_copy(disk)]:
                 target = min(targets, key=lambda disk: zlib.crc32((self._member.worker_id + disk.worker_id).encode()))
                 sources = tuple(disk.address for disk, ids in self._answers.items() if version.id in ids)
                 request = create_copy_request(self._stage, self._record, version, sources)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.job.fenced_store import FencedStore
@@ -70,7 +71,11 @@ class Departure(ServiceHost):
         records = self._store.list_records(WORKER_PREFIX).values()
         holder_ids = {holder.worker_id for holder in read_holders(self._store).values() if not holder.is_released}
         workers = (msgspec.msgpack.decode(record.value, type=WorkerRecord) for record in records)
-        return [worker.member for worker in workers if worker.stage is None or worker.member.worker_id in holder_ids]
+        return [
+            replace(worker.member, stores_copies=worker.stage is not None)
+            for worker in workers
+            if worker.stage is None or worker.member.worker_id in holder_ids
+        ]
 
     async def _leave_roster(self) -> None:
         procedure = Procedure(RosterEditor(self._plan, self).leave_roster(self._disk.worker_id))
