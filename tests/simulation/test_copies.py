@@ -34,8 +34,8 @@ def count_all_copies(cluster):
 
 
 def list_states(cluster):
-    """`upstream_id` is left out, since it names the previous stage's newest commit."""
-    return [replace(record.commit.state, upstream_id=None) for record in cluster.commit_records.values()]
+    """`upstream_id` and `lineage` are left out, since they name commits."""
+    return [replace(record.commit.state, upstream_id=None, lineage=None) for record in cluster.commit_records.values()]
 
 
 def list_reported_counts(cluster):
