@@ -323,3 +323,16 @@ def test_replaced_coordinator_joins_the_job_without_waiting_for_its_copies():
     run_until(cluster, lambda: cluster.statistics["recoveries"])
     cluster.scheduler.run_for(3 * cluster.plan.failure_timeout_seconds)
     assert first_coordinator.node
+
+
+@pytest.mark.parametrize("stage", range(4))
+def test_standby_continues_a_stage_without_a_machine_after_a_recovery(stage):
+    """Bug 952."""
+    settings = {"stage_count": 4, "replica_count": 1, "has_standbys": True, "microbatch_count": 10**5}
+    run_for(cluster := start_training(create_cluster(stage, **settings)), 3)
+    stop_machines(cluster, cluster.get_machines(stage))
+    run_until(cluster, lambda: len(read_roster(cluster.store.server).active.hosts) == 3)
+    cluster.store.replace_server({})
+    cluster.scheduler.run_for(20 * cluster.plan.failure_timeout_seconds)
+    assert cluster.statistics["recoveries"] == 1 and not cluster.commit_records[stage].is_vacant
+    await_commits(cluster)

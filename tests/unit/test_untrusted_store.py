@@ -17,6 +17,8 @@ from kinetic.job.fenced_store import FencedStore, get_trust_prefix
 from kinetic.job.record import create_job, encode_job, read_job
 from kinetic.job.recovery import job_copies
 from kinetic.job.recovery.job_copies import restore_job_record, save_job_copy
+from kinetic.job.recovery.operator import describe_recovery
+from kinetic.job.recovery.rollback import force_recovery
 from kinetic.job.registration import resume_job
 from kinetic.job.run import Run
 from kinetic.monitor.status.observer import Observer
@@ -47,7 +49,8 @@ def run(etcd, tmp_path):
     """A client of a job without workers, in a trusted store."""
     api.create_credentials(tmp_path / "credentials")
     (path := tmp_path / "job.toml").write_text(
-        f'model.stages = 1\ncluster.durable_copies = 1\ncluster.store = "{etcd.build_url()}"\n'
+        f"model.stages = 1\ncluster.durable_copies = 1\ncluster.failure_timeout_seconds = 0.5\n"
+        f'cluster.store = "{etcd.build_url()}"\n'
         'cluster.credentials = "credentials"\n'
     )
     job = create_job(load_config(path), [])
@@ -113,6 +116,26 @@ def test_counters_of_an_observer_do_not_fall_with_a_restored_store(run, etcd, tm
     etcd.replace_data(snapshot)
     status = wait_until(lambda: read_status(observer))
     assert status.saved_microbatches == expected > 0 and not status.is_store_trusted
+
+
+def test_trust_of_a_recovery_that_has_just_begun_is_not_that_of_its_end(run, monkeypatch):
+    """Bug 950."""
+
+    def start_recovery_during_check():
+        force_recovery(run.store, "a worker")
+        return True
+
+    monkeypatch.setattr(run.store, "check_trust", start_recovery_during_check)
+    assert describe_recovery(run.store)
+
+
+def test_recover_confirms_no_store_that_no_worker_has_compared_with_the_disks(run):
+    """Bug 950. Workers that start may yet begin a recovery."""
+    save_batches(run, 1)
+    report = api.recover_run(run.location, accept_loss=True)
+    assert not report.is_recovered and "has not been compared with the disks" in report.describe_state()
+    run.request_stop()
+    assert api.recover_run(run.location).is_recovered
 
 
 @pytest.fixture

@@ -23,6 +23,7 @@ from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
     STATE_KEY,
     STATUS_KEY,
+    RecoveryState,
     RecoveryStatus,
     decode_state,
     decode_status,
@@ -34,6 +35,7 @@ from kinetic.storage.files import lock_directory
 _SILENCE_TIMEOUTS = 6  # after this long without a change of the status, no worker is coordinating
 _STABLE_TIMEOUTS = 4  # the reasons must stay the same for this long, so that workers that are restarting can report
 _NO_WORKER = "no worker is coordinating it; start the workers on their data directories"
+_NO_LEADER = "no stage has a leader; start the workers on their data directories, and repeat this command"
 
 
 class RecoveryReport(Struct, frozen=True):
@@ -45,6 +47,8 @@ class RecoveryReport(Struct, frozen=True):
     saved_steps: tuple[int | None, ...] = ()  # by stage, the newest on the disks that have reported
 
     def describe_state(self) -> str:
+        if self.obstacles == (_NO_LEADER,):
+            return f"The store has not been compared with the disks, since {_NO_LEADER}."
         lines = ["The store is up to date." if self.is_recovered else "The store must be rebuilt from the disks."]
         lines += [f"It waits, since {obstacle}." for obstacle in self.obstacles]
         if any(obstacle.startswith(NO_VERSION_OBSTACLE) for obstacle in self.obstacles):
@@ -102,26 +106,55 @@ def recover_run(location: Path, *, accepts_loss: bool, is_forced: bool) -> Recov
         return _follow_recovery(run, accepts_loss)
 
 
+def _is_store_in_use(store: FencedStore, state: RecoveryState) -> bool:
+    """`state` was just read. It is read again, since the trust may be that of a recovery which has begun since."""
+    return not state.coordinator and store.check_trust() and decode_state(store.get_records([STATE_KEY]))[0] == state
+
+
 def describe_recovery(store: FencedStore) -> str | None:
     """Return None unless the store is being rebuilt, or must be."""
     records = store.get_records([STATE_KEY, STATUS_KEY])
-    if not (state := decode_state(records)[0]).coordinator and store.check_trust():
+    if _is_store_in_use(store, state := decode_state(records)[0]):
         return None
     status = decode_status(records, STATUS_KEY, state)
     reasons = "; ".join((*status.obstacles, *status.risks)[:3])
     return f"the store must be rebuilt from the disks (see `kinetic recover`){reasons and f': {reasons}'}"
 
 
+def _await_verification(run: Run, state: RecoveryState) -> bool:
+    """Return whether the job has ended or has a leader. Workers that start may yet find that the store is behind."""
+
+    def read_revisions() -> dict[int, int]:
+        return {stage: revision for stage, (_, revision) in run.read_commit_revisions().items()}
+
+    revisions, deadline = read_revisions(), time.monotonic() + _SILENCE_TIMEOUTS * run.plan.failure_timeout_seconds
+    while time.monotonic() < deadline:
+        control = run.read_control()
+        is_verified = control.is_stopped or bool(control.failure) or read_revisions() != revisions
+        if not _is_store_in_use(run.store, state):
+            return False
+        if is_verified:
+            return True
+        time.sleep(run.plan.heartbeat_seconds)
+    return False
+
+
 def _follow_recovery(run: Run, accepts_loss: bool) -> RecoveryReport:
     """Return once the recovery has ended, or waits for the same reasons for a while."""
     timeout_seconds, accepted = run.plan.failure_timeout_seconds, RecoveryStatus()
-    previous_status, previous_revision = None, None
+    previous_status, previous_revision, has_seen_recovery = None, None, False
     changed_at = written_at = time.monotonic()
     while True:
         records, now = run.store.get_records([STATE_KEY, STATUS_KEY, ACCEPTANCE_KEY]), time.monotonic()
         state = decode_state(records)[0]
-        if not state.coordinator and run.store.check_trust():
-            return RecoveryReport(True, accepted.risks, (), accepted.saved_steps)
+        if _is_store_in_use(run.store, state):
+            if has_seen_recovery or _await_verification(run, state):
+                return RecoveryReport(True, accepted.risks, (), accepted.saved_steps)
+            if _is_store_in_use(run.store, state):
+                return RecoveryReport(False, obstacles=(_NO_LEADER,))
+            written_at = time.monotonic()
+            continue
+        has_seen_recovery |= bool(state.coordinator)
         status, revision = decode_status(records, STATUS_KEY, state), records.get(STATUS_KEY, (b"", 0))[1]
         changed_at = changed_at if status == previous_status else now
         written_at = written_at if revision == previous_revision else now

@@ -1,0 +1,8 @@
+# 502: an empty machine reaches an emptied etcd first
+
+**Open.** `tests/known_bugs/test_replaced_store.py` has the `xfail` test. No saved step is lost. Two fixes were considered, and neither was built.
+
+- Wait for 6 failure timeouts after the start of etcd's process before creating a run. That delays every new job on a new etcd by up to 9 s, and misses deleted keys and workers that are paused for longer.
+- Let the running workers replace a run that has no commit. Enough new machines can commit first, and a forgotten worker would end a job that was started anew on purpose.
+
+An empty machine and an empty store hold nothing that tells this case from a new job. A complete fix needs an explicit step that creates the job.
