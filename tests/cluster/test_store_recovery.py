@@ -169,6 +169,27 @@ def test_restored_store_gets_the_settings_of_a_later_resume(create_cluster_job, 
     assert job.run.plan.max_staleness_steps == 100
 
 
+def test_running_job_restores_a_job_record_that_no_disk_has(create_cluster_job, etcd):
+    """Bug 859: the disks were too full for their copies."""
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, start_machines(job, "ab"))
+    saved_records = job.wait_for_progress()
+    for name in "ab":
+        (job.directory / name / "0" / "job.json").unlink()
+    etcd.replace_data(None)
+    assert_job_continues(job, saved_records)
+
+
+def test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does(create_cluster_job, etcd, tmp_path):
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, machines := start_machines(job, "ab"))
+    stop_job(job, machines)
+    etcd.replace_data(etcd.save_data(tmp_path / "snapshot"))
+    assert api.get_status(job.job_file).state != "stopped"
+    assert job.start_worker("a").wait_for_exit() == 0
+    assert api.get_status(job.job_file).state == "stopped"
+
+
 def resume_two_followers(workers, record):
     """Return their machines' names. Of four stopped `workers`, they and the other two then each have one copy."""
     leader_id, holder_ids = record.leader.worker_id, record.commit.locations

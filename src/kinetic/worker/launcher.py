@@ -37,6 +37,7 @@ from kinetic.job.run import Run
 from kinetic.job.user_process import get_user_process
 from kinetic.network.addresses import find_advertised_host, find_failure_domain
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
+from kinetic.protocol.records import JOB_KEY
 from kinetic.protocol.zones import add_zone
 from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.disk import DiskReader, read_identity
@@ -185,6 +186,7 @@ class Machine:
             if stage is not None and not 0 <= stage < job.plan.stage_count:
                 raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
             if _retry_store(lambda: read_control(store))[0].is_stopped:
+                self._confirm_stop(store, job)
                 _raise_failure(store)
                 logger.warning(
                     "The job is stopped, so no worker was started. To continue it, run `kinetic resume` first."
@@ -193,7 +195,9 @@ class Machine:
             if not all(map(read_identity, directories)):  # Each new directory adds a record.
                 with suppress(StoreUnavailableError):
                     prune_worker_records(store, job.plan)
-            with start_supervisor(supervisor, access, job, self._create_specs(can_train=can_train)):
+            job_record = _retry_store(lambda: store.get_records([JOB_KEY]))[JOB_KEY].value
+            specs = [replace(spec, job_record=job_record) for spec in self._create_specs(can_train=can_train)]
+            with start_supervisor(supervisor, access, job, specs):
                 self._supervisor = supervisor
                 if user_process := get_user_process():
                     user_process.close()  # The workers need its memory.
@@ -201,8 +205,16 @@ class Machine:
                     time.sleep(job.plan.heartbeat_seconds)
                 startup.close()  # From now on, each worker renews its own slot.
                 if (exit_code := supervisor.wait()) not in (ExitCode.STOPPED, ExitCode.EVACUATED):
+                    self._confirm_stop(store, job)
                     _raise_failure(store)
                     raise KineticError(f"the workers exited with code {exit_code}")
+
+    def _confirm_stop(self, store: FencedStore, job: Job) -> None:
+        """Tell the clients of a restarted etcd that this machine's data directories know of no later resume."""
+        with suppress(KineticError):
+            control = read_control(store)[0]
+            if (control.is_stopped or control.failure) and any(map(read_identity, self._list_directories())):
+                store.confirm_stop(job.resume_id)
 
     @contextmanager
     def evacuate_on_interrupt(self) -> Iterator[None]:

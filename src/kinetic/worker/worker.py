@@ -101,6 +101,7 @@ class WorkerSpec(Struct, frozen=True):
     standby_bytes: int = 0  # the memory for its standbys
     can_train: bool = True  # if not, it claims no slot, has no standby, and only serves its disk
     is_leaving: bool = False  # its machine has had SIGTERM, so it only moves its copies
+    job_record: bytes = b""  # as stored, for a lost store if the disk was too full for its copy
     started_at: float = 0.0  # the monotonic time at which the supervisor started or restarted this worker
     start_id: str = field(default_factory=lambda: secrets.token_hex(8))  # a supervisor's restarts keep it
 
@@ -189,7 +190,7 @@ class Worker:
             if self._access.cluster.store and not self._has_epoch:
                 with suppress(StoreUnavailableError):
                     arguments = self._store.unfenced, [self._opened_directory], self._access.cluster.store
-                    await asyncio.to_thread(restore_job_record, *arguments)
+                    await asyncio.to_thread(restore_job_record, *arguments, known_record=self._spec.job_record)
 
     def _read_worker_record(self) -> tuple[WorkerRecord | None, int]:
         """Return the record of this worker's id, and its revision."""
