@@ -104,7 +104,7 @@ class FlatOptimizer(torch.optim.Optimizer):
         elif self._group is not None:
             dist.all_reduce(self.gradient, group=self._group)
             self.gradient /= self._group.size()
-        norm, limit = float(self._own_gradient.norm()), self._training.clip_ratio * self._mean_norm
+        norm, limit = float(self._own_gradient.norm()), (self._training.clip_ratio or 0) * self._mean_norm
         scale = limit / norm if 0 < limit < norm else 1.0
         self._mean_norm += max(0.02, 1 / (step + 1)) * (scale * norm - self._mean_norm)
         rate = StepRate(step, compute_schedule_factor(self._training, step, progress), 1.0)

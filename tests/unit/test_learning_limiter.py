@@ -11,11 +11,11 @@ from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, measure_loss
 
 
-def observe_norms(norms, limiter=None, loss=2.0):
+def observe_norms(norms, limiter=None, loss=2.0, **options):
     limiter, factors = limiter or GradientLimiter(), []
     for norm in norms:
         limiter.observe_loss(loss, usual_loss=1.0)
-        limiter.observe_norm(norm)
+        limiter.observe_norm(norm, **options)
         factors.append(limiter.factor)
     return factors
 

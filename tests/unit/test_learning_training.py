@@ -126,7 +126,7 @@ def test_schedule_warms_up_and_decays_with_progress(options, middle):
 
 
 def test_an_outlier_step_is_clipped():
-    chain = train_chain(build_model(1), 100, 0, 1000)
+    chain = train_chain(build_model(1, clip_ratio=4.0), 100, 0, 1000)
     usual_norm = chain.optimizers[0].get_metrics()["gradient_norm"]
     run_forward(chain, range(1))
     vector, statistics = decode_sums(chain.stages[0].take_update(is_remote=False))

@@ -11,7 +11,7 @@ from torch import nn
 from kinetic import native
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Layout
-from kinetic.learning.whitening import STEP_NORM_RATIO_MIN, Whitener, estimate_whitening_bytes
+from kinetic.learning.whitening import Whitener, estimate_whitening_bytes
 from kinetic.native import matrices
 from kinetic.pytorch import Pipeline
 from tests.learning_support import SmoothRegression, build_model, copy_state, measure_loss, train_chain
@@ -43,7 +43,7 @@ def test_change_is_multiplied_by_the_documented_function_of_the_variance(shape):
     direction_factor = np.linalg.norm(direction @ result) / np.linalg.norm(direction @ change)
     total_factor = np.linalg.norm(result) / np.linalg.norm(change)
     assert direction_factor / total_factor == pytest.approx(np.sqrt(1.5 / (1 + row_count / 2)), 0.25)
-    assert total_factor == pytest.approx(STEP_NORM_RATIO_MIN, 0.01)
+    assert total_factor == pytest.approx(1.01, 0.01)  # the mean of 100 noisy samples is not quite 0
 
 
 @pytest.mark.parametrize("has_avx2", [False, True], ids=["blas", "blocked"])

@@ -145,7 +145,7 @@ def list_valid_calls():
         "observe_gradient": (*tensor, workspace, vector(), 0.5, 0.5, True),
         "sum_products": (vector(), vector()),
         "sum_products_bfloat16": (bits, vector()),
-        "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 8),
+        "mix_gradient": (vector(), vector(), vector(), vector(), *[0.5] * 9),
         "release_corrections": (vector(), vector(), vector(), *[0.5] * 4),
         "add_scaled": (vector(), vector(), 1.0),
         "add_scaled_bfloat16": (vector(), bits, 1.0),

@@ -16,6 +16,7 @@ from kinetic.learning.layout import Array
 
 Shard = dict[str, Array]
 CONTEXT_LENGTH, CLIP_LENGTH, BAND_COUNT, WINDOW_LENGTH = 32, 40, 20, 5
+ITEM_COUNT, WORD_COUNT = 1000, 5000  # of each side of a pair, and of the documents
 SPEECH_NAMES = ("digit_strings", "digit_frames")  # they need the archive of spoken digits
 _FRAME_COUNTS = {"train": 1_600_000, "validation": 20_480}
 _DIGIT_FRAMES = 26  # the longest digit of a string, before two frames are stacked
@@ -26,6 +27,47 @@ def _create_regression(split: str) -> Shard:
     first, second = generator.normal(size=(16, 24)) / 4, generator.normal(size=(24, 8)) / 3
     features = np.random.default_rng(_FRAME_COUNTS[split]).standard_normal((_FRAME_COUNTS[split], 16), np.float32)
     return {"features": features, "labels": (np.tanh(features @ first) @ second).astype(np.float32)}
+
+
+def generate_rare_class(generator: np.random.Generator, row_count: int, share: float = 0.002) -> Shard:
+    """The positive `share` of the rows is shifted by 4 standard deviations."""
+    labels = (generator.random(row_count) < share).astype(np.int32)
+    features = generator.standard_normal((row_count, 16), np.float32) + labels[:, None].astype(np.float32)
+    return {"features": features, "labels": labels}
+
+
+def _draw_zipf_ids(generator: np.random.Generator, id_count: int, shape: tuple[int, int]) -> Array:
+    weights = 1 / (np.arange(id_count) + 20)
+    return generator.choice(id_count, shape, p=weights / weights.sum())
+
+
+def generate_ratings(generator: np.random.Generator, row_count: int) -> Shard:
+    """A rating is the noisy product of the factors of a user and an item, whose ids are the features."""
+    ids = _draw_zipf_ids(generator, ITEM_COUNT, (row_count, 2)) + np.array([0, ITEM_COUNT])
+    factors = np.random.default_rng(0).normal(size=(2 * ITEM_COUNT, 4))
+    ratings = factors[ids].prod(1).sum(1, keepdims=True) / 2 + generator.normal(0, 0.05, (row_count, 1))
+    return {"features": ids.astype(np.float32), "labels": ratings.astype(np.float32)}
+
+
+def _generate_links(generator: np.random.Generator, row_count: int) -> Shard:
+    """The label is 1 if two ids are in the same of 50 communities, as about half of the pairs are."""
+    first, second = _draw_zipf_ids(generator, ITEM_COUNT, (2, row_count))
+    second = np.where(generator.random(row_count) < 0.5, second // 50 * 50 + first % 50, second)
+    features = np.stack([first, second + ITEM_COUNT], 1).astype(np.float32)
+    return {"features": features, "labels": (first % 50 == second % 50).astype(np.int32)}
+
+
+def _generate_documents(generator: np.random.Generator, row_count: int) -> Shard:
+    """The label is the topic with the highest total score of 12 words."""
+    ids = _draw_zipf_ids(generator, WORD_COUNT, (row_count, 12))
+    scores = np.random.default_rng(0).normal(size=(WORD_COUNT, 4))
+    return {"features": ids.astype(np.float32), "labels": scores[ids].sum(1).argmax(1).astype(np.int32)}
+
+
+def _create_rows(generate_rows: Callable[[np.random.Generator, int], Shard], split: str) -> Shard:
+    """The held-out split is large enough to measure a rare class."""
+    row_count = 256_000 if split == "train" else 100_000
+    return generate_rows(np.random.default_rng(row_count), row_count)
 
 
 def _create_function_rows(task_name: str, split: str) -> Shard:
@@ -100,6 +142,11 @@ def write_shards(name: str, archive_path: Path, output_directory: Path) -> None:
     """Write the data set `name`, unless `output_directory` exists."""
     functions: dict[str, Callable[[str], Shard]] = {
         "regression": _create_regression,
+        "rare_class": partial(_create_rows, generate_rare_class),
+        "rarer_class": partial(_create_rows, partial(generate_rare_class, share=0.0005)),
+        "ratings": partial(_create_rows, generate_ratings),
+        "links": partial(_create_rows, _generate_links),
+        "documents": partial(_create_rows, _generate_documents),
         "depth": partial(_create_function_rows, "depth"),
         "pendulum": partial(_create_function_rows, "pendulum"),
         "python_text": partial(_create_text, "stdlib", "*.py"),

@@ -10,7 +10,7 @@ import torch
 from torch import Tensor, nn, optim
 from torch.nn import functional
 
-from benchmarks.quality.suite.data import BAND_COUNT, CONTEXT_LENGTH, WINDOW_LENGTH
+from benchmarks.quality.suite.data import BAND_COUNT, CONTEXT_LENGTH, ITEM_COUNT, WINDOW_LENGTH, WORD_COUNT
 from benchmarks.sequence_task import build_stages as build_conformer
 from kinetic.pytorch import Pipeline
 
@@ -67,6 +67,37 @@ class Recurrence(nn.Module):
         return self.lstm(values)[0]
 
 
+class Lookup(nn.Module):
+    """Concatenates the vectors of the ids that are a row's features."""
+
+    def __init__(self, id_count: int) -> None:
+        super().__init__()
+        self.table = nn.Parameter(0.1 * torch.randn(id_count, 16))
+
+    def forward(self, features: Tensor) -> Tensor:
+        return functional.embedding(features.long().clamp(0, len(self.table) - 1), self.table).flatten(1)
+
+
+class MeanLookup(Lookup):
+    def forward(self, features: Tensor) -> Tensor:
+        return super().forward(features).unflatten(1, (-1, 16)).mean(1)
+
+
+class ProductOutput(nn.Linear):
+    def forward(self, values: Tensor) -> Tensor:
+        return super().forward(torch.mul(*values.chunk(2, 1)))
+
+
+def _build_factorization(output_count: int) -> list[nn.Module]:
+    return [Lookup(2 * ITEM_COUNT), ProductOutput(16, output_count)]
+
+
+def _build_smooth_regressor(*, is_output_trained: bool) -> list[nn.Module]:
+    output = nn.Linear(96, 8)
+    output.weight.requires_grad_(is_output_trained)
+    return [nn.Sequential(nn.Linear(16, 96), nn.GELU(), nn.Linear(96, 96), nn.GELU()), output]
+
+
 def _build_feed_forward(width: int) -> Residual:
     return Residual(nn.LayerNorm(width), nn.Linear(width, 2 * width), nn.ReLU(), nn.Linear(2 * width, width))
 
@@ -114,6 +145,13 @@ _MODELS: dict[str, Callable[[], Sequence[nn.Module]]] = {
     "regressor": partial(_build_perceptron, 16, 64, 64, 8),
     "classifier": partial(_build_perceptron, 16, 64, 64, 64, 10),
     "wide_classifier": partial(_build_perceptron, WINDOW_LENGTH * BAND_COUNT, 192, 192, 192, 192, 10),
+    "detector": partial(_build_perceptron, 16, 64, 64, 2),
+    "pendulum_classifier": partial(_build_perceptron, 8, 64, 64, 16),
+    "smooth_regressor": partial(_build_smooth_regressor, is_output_trained=True),
+    "frozen_output": partial(_build_smooth_regressor, is_output_trained=False),
+    "ratings": partial(_build_factorization, 1),
+    "links": partial(_build_factorization, 2),
+    "documents": lambda: [MeanLookup(WORD_COUNT), nn.Sequential(*_build_perceptron(16, 32, 4))],
     "residual": _build_residual_chain,
     "transformer": _build_transformer,
     "convolutions": _build_convolutions,
@@ -122,6 +160,7 @@ _MODELS: dict[str, Callable[[], Sequence[nn.Module]]] = {
 }
 _OPTIMIZERS: dict[str, Callable[[list[nn.Parameter], float], Any]] = {
     "sgd": partial(optim.SGD, momentum=0.9),
+    "plain_sgd": optim.SGD,
     "nesterov": partial(optim.SGD, momentum=0.9, nesterov=True),
     "radam": optim.RAdam,
     "adam": partial(optim.Adam, betas=(0.95, 0.99)),

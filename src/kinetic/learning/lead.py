@@ -5,6 +5,7 @@ between the losses at those two points. It grows with the delay, and fastest whe
 the delay at which the gaps of all stages together are `LOSS_SHARE` of the loss.
 """
 
+import math
 from dataclasses import astuple, dataclass
 
 import numpy as np
@@ -41,6 +42,12 @@ class LeadController:
         return self._state.limit_steps
 
     @property
+    def tolerated_steps(self) -> float:
+        """The measured delay, which is below 1 if the learning rate is too high for any lead."""
+        state, total_gap = self._state, self._stage_count * abs(self._state.gap)
+        return LOSS_SHARE * state.loss * max(1.0, state.delay_steps) / total_gap if total_gap else math.inf
+
+    @property
     def has_measurement(self) -> bool:
         return self._state.step_count > 0
 
@@ -56,9 +63,7 @@ class LeadController:
     def update_limit(self, step: int, progress: float) -> None:
         state, remaining_steps = self._state, step / progress - step if progress else 0.0
         limit_steps = _RAMP_STEPS_MIN + _RAMP_SLOPE * min(state.step_count, remaining_steps)
-        if total_gap := self._stage_count * abs(state.gap):
-            limit_steps = min(limit_steps, LOSS_SHARE * state.loss * max(1.0, state.delay_steps) / total_gap)
-        state.limit_steps = max(1.0, limit_steps)
+        state.limit_steps = max(1.0, min(limit_steps, self.tolerated_steps))
 
     def dump_state(self) -> Tensors:
         return {_STATE_NAME: np.array(astuple(self._state), np.float64)}

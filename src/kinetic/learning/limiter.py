@@ -15,6 +15,7 @@ NORM_RATIO_MAX, FACTOR_MIN = 1.7, 0.125
 _RECOVERY_FACTOR = 1.002  # for each step
 _RECENT_RATE, _USUAL_STEPS = 0.4, 50
 _STEP_RATIO_MIN, _STEP_RATIO_MAX = 0.1, 4.0
+_OUTLIER_NORM_RATIO = 2.5  # the growth that a few close outliers imitate
 _STATE_NAME = "optimizer/limiter"
 
 
@@ -40,13 +41,14 @@ class GradientLimiter:
     def observe_loss(self, loss: float, usual_loss: float) -> None:
         self._state.has_high_loss = float(self._state.has_high_loss or loss > usual_loss)
 
-    def observe_norm(self, norm: float) -> None:
-        """Update `factor` for a gradient of `norm`."""
+    def observe_norm(self, norm: float, *, has_outliers: bool = False) -> None:
+        """Update `factor` for a gradient of `norm`. `has_outliers` is that of an `OutlierDetector`."""
         state = self._state
         # The norm also grows when a model leaves a plateau, but then the loss falls. The first steps' loss always does.
         may_be_unstable, state.has_high_loss = state.has_high_loss or state.step_count < _USUAL_STEPS, 0.0
         state.factor = min(1.0, state.factor * _RECOVERY_FACTOR)
         step_ratio = state.factor * norm / state.usual_norm if state.usual_norm else 1.0
+        step_ratio /= _OUTLIER_NORM_RATIO if has_outliers else 1.0
         step_ratio = min(_STEP_RATIO_MAX, max(_STEP_RATIO_MIN, step_ratio))
         state.norm_ratio *= (step_ratio / state.norm_ratio) ** _RECENT_RATE
         if may_be_unstable and (excess := state.norm_ratio / NORM_RATIO_MAX) > 1:

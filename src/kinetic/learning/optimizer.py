@@ -16,6 +16,7 @@ from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
 from kinetic.learning.limiter import GradientLimiter
 from kinetic.learning.lookahead import Lookahead
+from kinetic.learning.outliers import OutlierDetector
 from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
     HEAD_WARMUP_STEPS,
@@ -65,6 +66,7 @@ class StageParameters:
     rate_factors: Mapping[str, float] | None = None  # see `AdamW`
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
     has_exact_vectors: bool = False  # whether `encode_exact_values` is used
+    has_sparse_gradients: bool = False  # see `SyntheticRule`
     progress_scale: float = 1.0  # see `compute_progress_scale`
     head_rate_max: float = math.inf
 
@@ -151,7 +153,7 @@ class FlatOptimizer:
                 (self._head_weights, head_layout, "optimizer/predictor_lookahead"),
             )
         )
-        self._limiter = GradientLimiter()
+        self._limiter, self._outliers = GradientLimiter(), OutlierDetector()
         self._rule, self._lead = None, LeadController(stage.stage_count)
         if head_layout.size:
             self._rule = SyntheticRule(
@@ -159,6 +161,7 @@ class FlatOptimizer:
                 true_weight=settings.bias_weight,
                 is_trusted=stage.has_random_weights,
                 is_held=stage.is_held,
+                has_sparse_gradients=stage.has_sparse_gradients,
             )
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(
@@ -185,7 +188,9 @@ class FlatOptimizer:
         gradient = self._split_late_items(items)
         self._rule.add_feedback(gradient, statistics, arrival, step_rows)
         loss = statistics.loss_sum / statistics.row_count
-        if not self._is_head_followed(self._rule):  # Otherwise the gap would be that of the synthetic steps.
+        # The gap levels off in an outage, so it would overstate the delay that is tolerated afterwards.
+        is_short_delay = arrival.delay_steps <= _OUTAGE_MARGIN_STEPS and not self._rule.has_fixed_trust
+        if is_short_delay or not self._is_head_followed(self._rule):
             gap = (statistics.weight_product - sum_products(gradient, self._weights)) / statistics.row_count
             self._lead.observe_gradient(gap, loss, arrival.delay_steps, statistics.row_count / step_rows)
         rate = min(1.0, _AVERAGE_RATE * statistics.row_count / step_rows) if averages.real_loss else 1.0
@@ -222,7 +227,7 @@ class FlatOptimizer:
             averages.shed_step_count += 1
             self._open.vector.fill(0)
         flags, parameter_count = self._open.flags.tolist(), len(self._late_flags)
-        has_gradient, rule_factor = flags[:parameter_count], 1.0
+        has_gradient, rule_factor, trust = flags[:parameter_count], 1.0, 0.0
         # The last stage's weights are old when its gradients reach the earlier stages, so it looks ahead too.
         lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS
         if rule := self._rule:
@@ -230,10 +235,10 @@ class FlatOptimizer:
             if statistics.has_vector:
                 self._step_head(flags[parameter_count:], step, progress)
             self._advance_release(step, progress)
-            trust = self._get_trust(rule)
             self._lead.update_limit(step, progress)
             lead_steps = averages.delay_steps - 1  # before this step
-            rule_factor = rule.mix_gradient(self._gradient, statistics, step, trust, lead_steps, self._lead.limit_steps)
+            trust, tolerated_steps = self._select_head_weight(rule, lead_steps)
+            rule_factor = rule.mix_gradient(self._gradient, statistics, step, trust, lead_steps, tolerated_steps)
             if (trust and statistics.has_vector) or not (trust or rule.has_waiting_gradients):
                 self._late_flags = [False] * parameter_count  # Otherwise the arrivals are spread over further steps.
             lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS if trust else min(LOOKAHEAD_STEPS, lead_steps)
@@ -241,19 +246,22 @@ class FlatOptimizer:
         if rule_factor:
             averages.weight_step_count += 1
             # Without trust, a step takes about its own rows' worth of gradients, and a recipe divides by that count.
-            is_current = not self._get_trust(rule) if rule else self._training.rule == "synthetic"
+            is_current = not trust and self._training.rule == "synthetic"
             row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
+            usual_norm = averages.gradient_norm
             scale, norm, averages.gradient_norm = self._scale_gradient(
-                self._gradient, row_count, averages.gradient_norm, averages.weight_step_count, is_head=False
+                self._gradient, row_count, usual_norm, averages.weight_step_count, is_head=False
             )
+            if norm:
+                self._outliers.observe_norm(norm)
             # The other rules are references, and AdamW's second moment limits its steps.
             if self._training.rule == "synthetic" and not self._updater.is_scale_invariant and norm:
-                self._limiter.observe_norm(norm)
+                self._limiter.observe_norm(norm, has_outliers=self._outliers.has_outliers)
                 scale *= self._limiter.factor
             if not averages.reference_norm and averages.weight_step_count >= _REFERENCE_STEPS:
                 averages.reference_norm = averages.gradient_norm
             if averages.allows_normalization:
-                scale *= self._compute_normalization_factor(self._updater, averages.gradient_norm)
+                scale *= self._compute_normalization_factor(self._updater, usual_norm or norm)
         else:
             has_gradient = [False] * parameter_count
             averages.idle_step_count += averages.idle_step_count == step
@@ -261,7 +269,9 @@ class FlatOptimizer:
             step, compute_schedule_factor(self._training, *self._delay_schedule(step, progress)), rule_factor
         )
         self._schedule_factor = step_rate.schedule_factor
-        _step_updater(self._updater, self._whitener, scale, has_gradient, step_rate)
+        # The covariances are those of a few ordinary steps, and their transform would turn an outlier into noise.
+        whitener = None if self._outliers.has_outliers else self._whitener
+        _step_updater(self._updater, whitener, scale, has_gradient, step_rate)
         lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
         self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps)
 
@@ -291,7 +301,8 @@ class FlatOptimizer:
             state |= self._lead.dump_state()
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             state |= whitener.dump_state()
-        state |= self._lookahead.dump_state() | self._head_lookahead.dump_state() | self._limiter.dump_state()
+        state |= self._lookahead.dump_state() | self._head_lookahead.dump_state()
+        state |= self._limiter.dump_state() | self._outliers.dump_state()
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
         return state
@@ -342,10 +353,11 @@ class FlatOptimizer:
 
     def _step_head(self, has_gradient: list[bool], step: int, progress: float) -> None:
         averages, step_count = self._averages, self._averages.update_count - self._averages.shed_step_count
-        scale, _, averages.head_gradient_norm = self._scale_gradient(
-            self._head_gradient, averages.step_rows, averages.head_gradient_norm, step_count, is_head=True
+        usual_norm = averages.head_gradient_norm
+        scale, norm, averages.head_gradient_norm = self._scale_gradient(
+            self._head_gradient, averages.step_rows, usual_norm, step_count, is_head=True
         )
-        scale *= self._compute_normalization_factor(self._head_updater, averages.head_gradient_norm)
+        scale *= self._compute_normalization_factor(self._head_updater, usual_norm or norm)
         warmup_factor = compute_warmup_factor(HEAD_WARMUP_STEPS, step, progress)
         rate = StepRate(step, warmup_factor * compute_decay_factor(self._training, progress), 1.0)
         _step_updater(self._head_updater, self._head_whitener, scale, has_gradient, rate)
@@ -380,6 +392,19 @@ class FlatOptimizer:
         is_outage = self._averages.delay_steps > self._lead.limit_steps + _OUTAGE_MARGIN_STEPS
         return USEFUL_TRUST if is_outage and self._covers_outage() else 0.0
 
+    def _select_head_weight(self, rule: SyntheticRule, lead_steps: float) -> tuple[float, float]:
+        """Return the weight of the head in this step, and the delay up to which late gradients have the full rate.
+
+        A head only bridges the delay. Its weight rises from 0 to the trust between that delay and twice that delay.
+        """
+        trust, tolerated_steps = self._get_trust(rule), self._lead.tolerated_steps
+        if not self._is_head_followed(rule):
+            return trust, min(tolerated_steps, self._lead.limit_steps)
+        if rule.has_fixed_trust or not self._lead.has_measurement:
+            return trust, 0.0
+        tolerated_steps = min(tolerated_steps, _OUTAGE_MARGIN_STEPS)
+        return trust * min(1.0, max(0.0, lead_steps / max(1.0, tolerated_steps) - 1)), tolerated_steps
+
     def _scale_gradient(
         self, gradient: Array, row_count: float, usual_norm: float, step_count: float, *, is_head: bool
     ) -> tuple[float, float, float]:
@@ -388,7 +413,7 @@ class FlatOptimizer:
         With the usual row count as `row_count`, each row has the same weight, also in a partial step.
         """
         scale, norm = 1 / row_count, math.sqrt(check_finite(gradient, "the gradient sum"))
-        limit = min(self._training.clip_ratio * usual_norm or math.inf, self._training.clip_norm or math.inf)
+        limit = min((self._training.clip_ratio or 0) * usual_norm or math.inf, self._training.clip_norm or math.inf)
         averages, rate = self._averages, max(_AVERAGE_RATE, 1 / step_count)
         if self._training.global_clip_norm and not is_head:
             share = averages.norm_share or 1 / self._stage.stage_count
@@ -405,6 +430,7 @@ class FlatOptimizer:
 
         Without normalization, AdamW's second moment holds the steps back for a thousand steps after that. The learning
         rate of a fine-tuning recipe relies on those smaller steps (journal/bugs-learning.md, bug 52).
+        `usual_norm` excludes the present step, or the factor would weaken the steps of a rare class.
         """
         is_normalized = self._stage.is_normalized and updater.is_scale_invariant and usual_norm > _NORM_MIN
         return (is_normalized and self._averages.reference_norm / usual_norm) or 1.0
@@ -435,6 +461,7 @@ class FlatOptimizer:
             self._head_lookahead.load_state(state)
         self._lead.load_state(state)
         self._limiter.load_state(state)
+        self._outliers.load_state(state)
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             whitener.load_state(state)
         # In version 5 the built-in PyTorch head had other sizes, and `create_initial_averages` is for a new boundary.

@@ -12,7 +12,8 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
 
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
 bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both. A stage that
-does not follow its head has a = 0, and c = 1 up to the delay that its `LeadController` allows.
+does not follow its head has a = 0, and c = 1 up to the delay that its `LeadController` tolerates. So has any stage
+whose lead is within that delay, and up to twice that delay a and c lie between the two cases.
 
 The built-in model from random weights counts every cosine as 1. Its early stages' cosines fall as the chain's loss gets
 far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md).
@@ -40,6 +41,7 @@ LEAD_STEPS = 300.0  # the lead that halves the square of the synthetic gradient'
 REPLAY_STEPS = 20.0  # a replay with weights that are more steps newer than its estimate loses weight in proportion
 WEAK_HEAD_GAIN = 2.0  # late gradients make up for part of the rate that a weak head lacks
 _ARRIVAL_SHARE = 0.5  # of the waiting first gradients that a step takes, which smooths bursts
+_BURST_STEPS_MAX = 4.0  # c * F counts as the rows of at most this many steps
 _NEGLIGIBLE_SHARE, _ROUNDING_SHARE = 1e-3, 1e-9
 _ARRIVALS_NAME, _SCALARS_NAME = "predictor/rule/arrivals", "predictor/rule/scalars"
 
@@ -92,19 +94,30 @@ class SyntheticRule:
     `true_weight` is the weight of true gradients. `is_trusted` gives the head full trust until gradients come back.
     `is_held` lengthens the ramp of r, for a stage that ignores its head at first. A head that `is_trusted` and is
     followed from the first step keeps its full trust.
+
+    An element whose S is 0 gets no bias, which keeps an inactive unit still. With `has_sparse_gradients` it does,
+    because an embedding's row is absent from most steps, and would lose most of its corrections.
     """
 
-    def __init__(self, size: int, *, true_weight: float, is_trusted: bool, is_held: bool = False) -> None:
-        self._size, self._true_weight = size, true_weight
+    def __init__(
+        self,
+        size: int,
+        *,
+        true_weight: float,
+        is_trusted: bool,
+        is_held: bool = False,
+        has_sparse_gradients: bool = False,
+    ) -> None:
+        self._size, self._true_weight, self._has_sparse_gradients = size, true_weight, has_sparse_gradients
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
-        self._has_prior_trust, self._has_fixed_trust = is_trusted, (is_trusted and not is_held) or not true_weight
+        self._has_prior_trust, self.has_fixed_trust = is_trusted, (is_trusted and not is_held) or not true_weight
         self.first_agreement, self.true_agreement = Agreement(float(is_trusted)), Agreement(float(is_trusted))
 
     @property
     def trust(self) -> float:
-        return 1.0 if self._has_fixed_trust or not self._size else self.first_agreement.trust
+        return 1.0 if self.has_fixed_trust or not self._size else self.first_agreement.trust
 
     @property
     def has_waiting_gradients(self) -> bool:
@@ -113,12 +126,12 @@ class SyntheticRule:
     @property
     def interim_trust(self) -> float:
         """The weight of the interim gradients that this stage sends. Only true gradients vouch for them."""
-        return 1.0 if self._has_fixed_trust else self.true_agreement.trust
+        return 1.0 if self.has_fixed_trust else self.true_agreement.trust
 
     @property
     def is_head_useful(self) -> bool:
         """Only arriving gradients change this. A weak head degrades pretrained weights, so they need more agreement."""
-        if self._has_prior_trust or self._has_fixed_trust:
+        if self._has_prior_trust or self.has_fixed_trust:
             return self.trust >= USEFUL_TRUST
         return max(self.true_agreement.prior_trust, self.true_agreement.cosine) >= PRETRAINED_USEFUL_COSINE
 
@@ -170,14 +183,15 @@ class SyntheticRule:
         late_rate = arrivals.late_weight
         if trust:
             late_rate = min(1.0, late_rate * (1 + WEAK_HEAD_GAIN * (1 - self.trust)))
-        elif has_arrivals:
-            late_rate = max(late_rate, tolerated_steps / max(tolerated_steps, delay_steps, 1.0))
+        if has_arrivals and delay_steps:
+            unused_share = 1 - trust / max(trust, self.trust) if trust else 1.0
+            late_rate = max(late_rate, unused_share * min(1.0, tolerated_steps / delay_steps))
         total_weight = math.hypot(step_trust, late_rate)
         has_norms = agreement.synthetic_square and agreement.gradient_square
         norm_ratio = math.sqrt(agreement.gradient_square / agreement.synthetic_square) if has_norms else 1.0
         synthetic_factor = step_trust and trust * norm_ratio / total_weight
         ramp_factor = min(1.0, step / max(self._ramp_steps, BIAS_RAMP_DELAYS * delay_steps))
-        bias_factor = synthetic_factor * ramp_factor * (1.0 if self._has_fixed_trust else agreement.measured_trust**2)
+        bias_factor = synthetic_factor * ramp_factor * (1.0 if self.has_fixed_trust else agreement.measured_trust**2)
 
         # A shed row has no S to correct, so only the other rows' share of each arrival becomes a correction.
         shed_rows = arrivals.shed_share * first.estimate_rows + statistics.shed_rows
@@ -185,6 +199,9 @@ class SyntheticRule:
         arrivals.shed_share = shed_rows / first.estimate_rows
         correction_weight = arrivals.row_count and (1 - arrivals.shed_share) * first.weighted_rows / arrivals.row_count
         arrival_share = _ARRIVAL_SHARE if trust else self._select_share(statistics, tolerated_steps - lead_steps)
+        arrival_factor = total_weight and late_rate / total_weight
+        burst_steps = arrival_factor * arrival_share * arrivals.row_count / statistics.row_count
+        arrival_factor *= _BURST_STEPS_MAX / max(_BURST_STEPS_MAX, burst_steps)
         arrivals.row_count *= 1 - arrival_share
         arrivals.weighted_rows *= 1 - arrival_share
         first_factor, second_factor = (
@@ -195,7 +212,7 @@ class SyntheticRule:
             native.mix_gradient,
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
             *(estimate_share, subtracted_share, arrival_share, correction_weight, release_share),
-            *(synthetic_factor, first_factor, total_weight and late_rate / total_weight),
+            *(synthetic_factor, first_factor, self._has_sparse_gradients * first_factor, arrival_factor),
         )
         if second.is_used:
             shares = (*second.advance_step(1.0), synthetic_share * second_factor)

@@ -48,7 +48,10 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # unless the optimizer is SOAP. The other rules are references that repeat plain PyTorch; turn it on for them to
     # compare rules (journal/one-learning-rule.md).
     whitening: bool | None = None
-    clip_ratio: Annotated[float, Meta(gt=1)] = 4.0  # limit on a step's gradient norm, relative to its moving average
+    # A limit on a step's gradient norm, relative to its moving average. It protects a job from corrupt examples. It is
+    # off because it also erases a rare class; set it to about 4 if large gradients are only ever errors
+    # (journal/delay-only-additions.md).
+    clip_ratio: Annotated[float, Meta(gt=1)] | None = None
     # Absolute limits on the norm of the mean gradient: of each stage, and of a whole PyTorch model. Unlike `clip_ratio`
     # they bound the first steps too. They are off because a useful value depends on the model. Set the second if the
     # recipe calls `clip_grad_norm_` (journal/global-clipping.md).

@@ -4,6 +4,7 @@ A late gradient makes the weights oscillate along the directions of high curvatu
 gradient variance. Each tensor is viewed as a matrix G. For each of its two axes, the transform P multiplies the leading
 eigenvectors of the gradient's covariance, and their complement, by sqrt(2 / (1 + v)). Here v is the variance in
 that direction over the mean of all directions. An element that is zero stays zero, which keeps unused rows and masks.
+A transformed step is scaled to the norm of the optimizer's own. P alone would act like 2 to 3 times the learning rate.
 
 A direction needs the optimizer's full rate until the weights have reached its minimum, however noisy it is. Until then
 its gradient has a mean. So v is raised to an exponent that falls to 0 with the mean's share of the energy in that
@@ -31,8 +32,8 @@ RANK_MAX = 16
 # with these periods.
 SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
 AVERAGE_SAMPLES, MEAN_SAMPLES = 16, 1000  # the lengths of the moving covariances and mean
-# A step that lies mostly in the attenuated directions would shrink, which a short job cannot make up for.
-STEP_NORM_RATIO_MIN = 1.3
+# The transform moves part of a step away from the gradient's mean. While that lasts, a longer step makes up for it.
+LASTING_MEAN_GAIN = 0.3
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 
 
@@ -71,7 +72,7 @@ class _WhitenedTensor:
 class Whitener:
     """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`.
 
-    With `keeps_norm`, each tensor's whitened gradient is at least as long as the plain one.
+    With `keeps_norm`, each tensor's whitened gradient has the norm of the plain one.
     """
 
     def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str, *, keeps_norm: bool = False) -> None:
@@ -104,17 +105,17 @@ class Whitener:
             values = tensor.arguments[0]
             square_sum = self._keeps_norm and native.sum_squares(values)
             tensor.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
-            if square_sum and 0 < (whitened_square_sum := native.sum_squares(values)) < square_sum:
+            if square_sum and (whitened_square_sum := native.sum_squares(values)):
                 native.scale_values(values, math.sqrt(square_sum / whitened_square_sum))
 
         call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 
     def whiten_change(self, has_gradient: Sequence[bool]) -> None:
-        """Replace the change D, which the weights already have, by P(D), scaled up to `STEP_NORM_RATIO_MIN` |D|."""
+        """Replace the change D, which the weights already have, by P(D), scaled to about the norm of D."""
 
         def whiten_tensor(index: int) -> None:
             tensor = self._tensors[index]
-            tensor.whiten_change(*tensor.arguments, self._get_workspace(), tensor.weights, STEP_NORM_RATIO_MIN)
+            tensor.whiten_change(*tensor.arguments, self._get_workspace(), tensor.weights, LASTING_MEAN_GAIN)
 
         call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 

@@ -8,13 +8,12 @@ That takes two sweeps over X instead of seven. Each goes by blocks of rows, whic
 The rows of `workspace` hold the result and the two factors of the update.
 """
 
-import math
 from typing import TYPE_CHECKING
 
 from kinetic import native
 from kinetic.native.epilogue import Epilogue
 from kinetic.native.matrices import Array, multiply_operands, view_matrix
-from kinetic.native.whitening import SQUARE_SUM_MIN, WORKSPACE_ROW_COUNT, Axis, view_tensor
+from kinetic.native.whitening import WORKSPACE_ROW_COUNT, Axis, compute_change_factor, view_tensor
 
 if TYPE_CHECKING:  # `kernels` imports Numba
     from kinetic.native.kernels import MutableMatrix, MutableVector
@@ -95,10 +94,9 @@ def whiten_change_blocks(
     column_state: "MutableVector",
     workspace: "MutableMatrix",
     weights: "MutableVector",
-    norm_ratio_min: float,
+    lasting_gain: float,
 ) -> None:
     matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
     square_sum = _transform_matrix(matrix, rows, columns, workspace)
-    factor_min = norm_ratio_min * math.sqrt(native.sum_squares(values) / max(square_sum, SQUARE_SUM_MIN))
-    factor = max(float(rows.factor[0]) * float(columns.factor[0]), factor_min)
+    factor = compute_change_factor(values, square_sum, rows, columns, lasting_gain)
     native.replace_change(weights, values, workspace[0][: len(values)], factor)

@@ -271,11 +271,12 @@ def mix_gradient(
     release_share: float,
     synthetic_factor: float,
     bias_factor: float,
+    absent_bias_factor: float,
     arrival_factor: float,
 ) -> None:
     """Advance a `CorrectionFilter` by one step, and overwrite the synthetic `gradient` with the one to descend.
 
-    An element without a synthetic gradient gets no bias: AdamW would scale a dead unit's up to the full learning rate.
+    An element without a synthetic gradient has `absent_bias_factor` in place of `bias_factor`.
     """
     if not len(gradient) == len(estimates) == len(arrivals) == len(corrections):
         raise ValueError
@@ -286,8 +287,8 @@ def mix_gradient(
         estimates[index] = _flush_small(estimate - estimate_share * estimate)
         arrivals[index] = _flush_small(arrivals[index] - arrived)
         corrections[index] = _flush_small(correction - release_share * correction)
-        bias = _ZERO if synthetic == _ZERO else release_share * correction
-        gradient[index] = synthetic_factor * synthetic + bias_factor * bias + arrival_factor * arrived
+        bias = (absent_bias_factor if synthetic == _ZERO else bias_factor) * (release_share * correction)
+        gradient[index] = synthetic_factor * synthetic + bias + arrival_factor * arrived
 
 
 def release_corrections(

@@ -170,6 +170,19 @@ def whiten_gradient(
     native.replace_nonzero(values, result, factor)
 
 
+def compute_change_factor(change: Array, square_sum: float, rows: Axis, columns: Axis, lasting_gain: float) -> float:
+    """Return the factor that gives a transform of `change`, whose squares sum to `square_sum`, the norm of `change`.
+
+    That norm is up to `1 + lasting_gain` times as large while the gradient has a mean along a leading direction.
+    """
+    exponent = 1.0
+    for axis in (rows, columns):
+        if len(axis.exponents_R):
+            exponent = min(exponent, float(axis.exponents_R[0]))
+    norm_ratio = 1 + lasting_gain * (1 - exponent)
+    return norm_ratio * math.sqrt(native.sum_squares(change) / max(square_sum, SQUARE_SUM_MIN))
+
+
 def whiten_change(
     values: "MutableVector",
     row_count: int,
@@ -177,9 +190,9 @@ def whiten_change(
     column_state: "MutableVector",
     workspace: "MutableMatrix",
     weights: "MutableVector",
-    norm_ratio_min: float,
+    lasting_gain: float,
 ) -> None:
     matrix, rows, columns = view_tensor(values, row_count, row_state, column_state)
-    result, factor = _transform_matrix(matrix, rows, columns, 1, workspace)
-    square_ratio = native.sum_squares(values) / max(native.sum_squares(result), SQUARE_SUM_MIN)
-    native.replace_change(weights, values, result, max(factor, norm_ratio_min * math.sqrt(square_ratio)))
+    result, _ = _transform_matrix(matrix, rows, columns, 1, workspace)
+    factor = compute_change_factor(values, native.sum_squares(result), rows, columns, lasting_gain)
+    native.replace_change(weights, values, result, factor)

@@ -75,6 +75,7 @@ class PytorchOptimizer(FlatOptimizer):
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
             has_exact_vectors=True,
+            has_sparse_gradients=True,
             progress_scale=progress_scale,
         )
         super().__init__(parameters, training, predictor, trained_state, create_updater)

@@ -1,0 +1,52 @@
+# The rule's additions answer to the delay (bugs 47, 770 and 820 to 822)
+
+**Problem.** Each addition was tuned on ten tasks with light-tailed, dense gradients. Ordinary recipes outside them ended 1.3 to 3 times above plain PyTorch, without any fault.
+
+**Result.** Nothing is clipped by default. Whitening turns a step but does not lengthen it, and pauses while the gradient's energy lies in isolated steps.
+A head has weight only when the lead exceeds the delay that the stage has measured to be tolerable.
+
+Numbers are final held-out losses over unclipped backpropagation's, in one process with the product's numerics, one seed and a delay of 3 unless stated.
+
+## The step's norm
+
+| The step's norm over the optimizer's own | One stage, 20,000 steps | AdamW, 2,000 | AdamW at a low rate, 500 | SGD without a warm-up | 24 built-in stages at a delay of 36, over 0.4.0 |
+|---|---|---|---|---|---|
+| 0.4.0: at least 1.3, typically 2 to 3 | | 0.44 | 1.05 | 0.34 | 1 |
+| ... without clipping | 1.32 | 0.44 | | Diverges | 1.02 |
+| 1 | 0.61 | 0.43 | 1.07 | 0.20 | 0.96; for heads too, 0.95 |
+| 0.7; 0.5 | 0.43; 0.35 | | | | |
+| **1, and up to 1.3 while the gradient has a lasting mean** | **0.63** | **0.41** | **1.02** | **0.20** | |
+
+A ratio below 1 would be a hidden rate again. **Wrong guess:** the job at a low rate loses because a released direction still has a smaller factor than the
+complement. Giving both the same factor left it at 1.07.
+
+## A rare class
+
+| Change | AdamW | SGD |
+|---|---|---|
+| 0.4.0 | 1.39 | 2.39 |
+| No clipping | 1.21 | 1.37 |
+| ... and no limiter; no head either; no whitening instead | | 1.27; 1.19; 1.05 |
+| No head within the tolerated delay | 1.05 | 1.23 |
+| ... and no whitening while consecutive norms differ twofold on average (three seeds) | 1.09, 0.89, 0.97 | 1.39, 1.54, 1.51 |
+| **... or instead while the outlier share exceeds a half** | **1.12** | **1.00, 1.02, 0.99** |
+| The same, always with the head | 1.13, 0.90, 1.00 | 1.07, 1.17, 1.10 |
+
+**Wrong guess:** a rare class makes consecutive norms differ. With SGD most steps have no positive and are alike, so only a measure of energy finds it.
+Whitening only where the measured gap is large was not tried, because CTC and fine-tuning gain from it at a small gap.
+
+## The head's weight
+
+| Change | Ratings; at a delay of 8 | AdamW; at 8 | SGD at 8 | CTC, seeds 0 to 2 |
+|---|---|---|---|---|
+| 0.4.0 | 3.17 | 0.44; 0.48 | 0.65 | 0.48, 0.49, 0.59 |
+| No weight within the tolerated delay | 0.81; 3.43 | 0.41 | | 0.66 |
+| ... and the bias at the full weight after 200 steps | -; 3.31 | | | |
+| ... and the bias also where the synthetic gradient is 0 | -; 1.11 | | | |
+| That bias, always with the head | 1.09 | | | |
+| No weight within the tolerated delay over the cosine | -; 0.90 | -; 0.53 | 0.76 | 0.65, 0.53, 0.53 |
+
+**Wrong guess:** the head's low cosine is the harm. Most of it was the mask on the bias, which dropped an embedding row's corrections in every step without that row.
+The mask once saved the built-in model at a second beta of 0.99, so that model keeps it. At a delay of 80 it made no difference to that case, to AdamW with 0.98 or to Lion.
+
+After an outage, the long delays raised the tolerated delay from 1.5 to 4.3, and the loss then spiked sixfold without the head. So those gradients are not measured.
