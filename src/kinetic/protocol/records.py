@@ -270,6 +270,7 @@ class CommitRecord(Struct, frozen=True):
     history_limit: int = 0  # under `backprop`, the leader can keep the weights of the batches below this one
     time_account: TimeAccount = field(default_factory=TimeAccount)
     is_draining: bool = False  # a lasting lag has lowered the staleness limit; see `backlog`
+    is_yielding: bool = False  # the leader is cut off from most workers; see `stage.partition`
 
     @property
     def is_vacant(self) -> bool:

@@ -29,6 +29,7 @@ from kinetic.protocol.records import (
 )
 from kinetic.protocol.stage.commit_record_writer import CommitRecordWriter
 from kinetic.protocol.stage.followers import SLOWDOWN_RATIO
+from kinetic.protocol.stage.partition import PartitionDetector
 from kinetic.protocol.stage.pins import add_commit
 from kinetic.protocol.stage.roster_keeper import RosterKeeper
 from kinetic.protocol.version_format import encode_block
@@ -60,7 +61,9 @@ class Committer:
         writer: CommitRecordWriter,
         keeper: RosterKeeper,
         get_first_record: Callable[[], CommitRecord | None],
+        partition: PartitionDetector,
     ) -> None:
+        self._partition = partition
         self._keeper, self._get_first_record = keeper, get_first_record
         self._context, self._plan, self._host, self._writer = context, context.plan, context.host, writer
         self._replication: _Replication | None = None
@@ -221,8 +224,10 @@ class Committer:
         request = replace(request, pins=tuple(pin.id for pin in self._writer.confirmed.pins))
         if is_late := now > replication.late_at:
             self._failed_at |= {disk: now for disk in replication.pending if disk not in self._failed_at}
+        is_allowed = self._can_replace_holders()  # The check runs while other disks are asked.
         if not (spread := self._get_spread()).count_missing(replication.copies):
-            self._propose_commit(replication, request)
+            if is_allowed:
+                self._propose_commit(replication, request)
             return
         for disk in self._list_disks():
             asked_hosts = [item.host for item in replication.pending]
@@ -236,6 +241,12 @@ class Committer:
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
         if spread.count_missing([*replication.copies, *(disk.host for disk in replication.pending)]):
             self.stall.add_failure(now)
+
+    def _can_replace_holders(self) -> bool:
+        """A disk that has the saved version and does not answer may be the only holder beyond a partition."""
+        locations = commit.locations if (commit := self._writer.confirmed.commit) else ()
+        has_failed = any(disk.worker_id in locations for disk in self._failed_at)
+        return self._partition.can_move_copies() if has_failed or self._partition.is_yielding else True
 
     def _get_spread(self) -> Spread:
         """Where the roster allows a single zone, another is still used as soon as a working disk is known there."""
@@ -320,7 +331,7 @@ class Committer:
         if (missing_count := self._get_spread().count_missing(replication.copies)) == 1:
             expected_seconds = max(now - self._started_at, *self._durations, self._plan.heartbeat_seconds)
             replication.late_at = now + expected_seconds
-        if not missing_count:
+        if not missing_count and self._can_replace_holders():
             self._propose_commit(replication, request)
 
     def _propose_commit(self, replication: _Replication, request: CopyRequest) -> None:

@@ -152,6 +152,8 @@ class Election:
             has_failed = is_suspected and is_dead and self._synced_saved_step >= 0
         else:
             has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
+        has_failed |= is_suspected and commit_record.is_yielding and self._synced_saved_step >= 0
+        is_dead |= is_suspected and commit_record.is_yielding
         if (may_claim or self.has_transferred_steps) and commit_record.term == self.offered_term:
             self._claim_next_term(commit_record, revision)
             return
@@ -192,7 +194,7 @@ class Election:
         is_handover = record.term == self.offered_term and self._offer is not None and self._offer.transfer is not None
         record = replace(record, term=record.term + 1, handover_count=record.handover_count + is_handover)
         # Until the first heartbeat the reports are the previous leader's, so they must not pass for the stage's state.
-        record = replace(record, leader=member, replicas=replicas, pause_reason=LOADING_REASON)
+        record = replace(record, leader=member, replicas=replicas, pause_reason=LOADING_REASON, is_yielding=False)
         self._claim_term(record, revision, deposed, is_early)
 
     def _is_isolated(self, commit_record: CommitRecord) -> bool:

@@ -75,6 +75,11 @@ class Followers:
     def list_others(self) -> list[Follower]:
         return [follower for follower in self.members if follower.report.member != self._context.member]
 
+    def count_heard_replicas(self) -> int:
+        """Return the number of the stage's own replicas whose reports are on time."""
+        heard_since = self._context.host.now - 2 * self._context.plan.heartbeat_seconds
+        return sum(not item.report.member.is_standby and item.reported_at > heard_since for item in self.members)
+
     def compute_usual_capacity(self) -> float:
         """Return the median capacity of the stage's own replicas that are not slow, or 0 without a comparison."""
         reports = [item.report for item in self.members if item.report.capacity and not item.report.member.is_standby]

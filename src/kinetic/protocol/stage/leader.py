@@ -44,6 +44,7 @@ from kinetic.protocol.stage.election import STORE_SILENCE_TIMEOUTS
 from kinetic.protocol.stage.followers import Follower, Followers, compute_usual_stall_share
 from kinetic.protocol.stage.handover import HandoverCoordinator
 from kinetic.protocol.stage.loader import Loader
+from kinetic.protocol.stage.partition import PartitionDetector
 from kinetic.protocol.stage.pin_keeper import PinKeeper
 from kinetic.protocol.stage.recomputation import Recomputation, select_start_pin
 from kinetic.protocol.stage.repairer import Repairer
@@ -93,7 +94,11 @@ class Leader:
         self._writer = CommitRecordWriter(
             context, commit_record, revision, self._describe_commit_record, self._handle_saved
         )
-        self._committer = Committer(context, self._writer, keeper, self._get_first_record)
+        self.followers = Followers(context)
+        self._partition = PartitionDetector(
+            context, self.followers.count_heard_replicas, lambda: self._committer.request_copies()
+        )
+        self._committer: Committer = Committer(context, self._writer, keeper, self._get_first_record, self._partition)
         keeper.on_update = self._committer.request_copies
         self._repairer = Repairer(
             context, context.stage, lambda: self._writer.confirmed, self._committer.get_disks, self._set_locations
@@ -101,7 +106,6 @@ class Leader:
         self._failed_disk_ids: frozenset[str] = frozenset()  # as other stages list them
         self._tested_disk_ids = self._failed_disk_ids  # those that were already listed at the newest commit
         self._saved_id = commit_record.commit.id if commit_record.commit else None
-        self.followers = Followers(context)
         self.standbys = StandbyPool(context, self.followers)
         self._timekeeper = Timekeeper(context, commit_record)
         self._step_monitor = StepMonitor(context)
@@ -191,6 +195,7 @@ class Leader:
         if self._writer.has_removed_disk:
             self._keeper.forget_disks()
         self._poller.close()
+        self._partition.close()
         self._handover.is_closed = True
         self._stepper = self._allocator = self._recomputation = None
         self._contributions.clear()
@@ -286,6 +291,9 @@ class Leader:
         self._committer.request_copies()
         if not self._handover.is_leaving:
             self._repairer.handle_tick()
+        if self._repairer.needs_disks:  # The verdict precedes the repair, which starts a round later.
+            self._partition.can_move_copies()
+        self._partition.handle_tick()
         is_stalled = self._committer.describe_stall() is not None
         needs_all_stages = is_stalled or (self._plan.rule == "backprop" and not self._context.stage)
         if self._allocator and self._plan.rule == "delayed":
@@ -579,7 +587,8 @@ class Leader:
         self._unsaved_records += records
 
     def _set_locations(self, base: Commit, changed: Commit) -> None:
-        self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
+        if not self._partition.is_yielding:  # The next round of repairs finds the same copies.
+            self._writer.propose_commit_record(merge_locations(self._writer.proposed, base, changed))
 
     def _handle_saved(self) -> None:
         if (commit := self._writer.confirmed.commit) and commit.id != self._saved_id:
@@ -700,13 +709,17 @@ class Leader:
             commit_record, has_low_disk=self._pins.has_low_disk(), time_account=self._timekeeper.account
         )
         commit_record = replace(commit_record, history_limit=self._pins.compute_history_limit())
-        commit_record = replace(commit_record, standbys=self.standbys.list_idle_members())
+        commit_record = replace(
+            commit_record, standbys=self.standbys.list_idle_members(), is_yielding=self._partition.is_yielding
+        )
         if not (stepper := self._stepper):
             loader = self._recomputation if self._recomputation and self._recomputation.loader else self._loader
             return replace(commit_record, pause_reason=loader.describe_wait() if loader else LOADING_REASON)
         reason = self._committer.describe_stall()
         if self._recomputation:
             reason = self._recomputation.describe_wait()
+        elif self._partition.is_yielding:
+            reason = "the leader is cut off from most workers, and waits for one of them to take over"
         elif not reason and self._handover.is_leaving:
             reason = "the leader is handing over"
         elif not reason and self._is_paused(stepper):

@@ -1,0 +1,55 @@
+"""Workers that reach the store but not most of their peers. All times are simulated."""
+
+import pytest
+
+from tests.simulation.standbys import start_cluster
+
+_RESUME_SECONDS = 10
+
+
+def start_job(stage_count, replica_count, seed=0):
+    settings = {"pass_seconds": 0.02, "commit_seconds": 0.25, "durable_copies": 3, "outruns_slower_stages": False}
+    return start_cluster(stage_count, replica_count, seed=seed, **settings)
+
+
+def count_saved_batches(cluster):
+    return min(history.applied.bit_count() for history in cluster.checkers.histories)
+
+
+def assert_saves_resume(cluster):
+    """Every stage saves batches that were issued after the fault, and goes on doing so."""
+    cluster.scheduler.run_for(0.5)
+    for _ in range(3):
+        issued_count = cluster.checkers.issued_count
+        cluster.scheduler.run_for(_RESUME_SECONDS - 0.5)
+        assert count_saved_batches(cluster) > issued_count
+
+
+def split_machines(cluster, machines):
+    addresses = {machine.address for machine in machines}
+    cluster.network.add_partition(lambda source, target: (source in addresses) != (target in addresses))
+
+
+@pytest.mark.parametrize("stage", [0, 1])
+def test_larger_side_continues_without_a_leader_and_two_of_its_followers(stage):
+    cluster = start_job(2, 6)
+    leader = cluster.get_leader(stage)
+    split_machines(cluster, [leader, *[item for item in cluster.get_machines(stage) if item is not leader][:2]])
+    assert_saves_resume(cluster)
+
+
+@pytest.mark.parametrize(
+    ("stage_count", "replica_count", "stage"),
+    [(2, 6, 1), (3, 2, 1), (4, 4, 0), (6, 1, 0), (6, 1, 2), (6, 1, 5), (12, 1, 7)],
+)
+def test_standbys_continue_a_stage_that_reaches_only_the_store(stage_count, replica_count, stage):
+    cluster = start_job(stage_count, replica_count)
+    split_machines(cluster, cluster.get_machines(stage))
+    assert_saves_resume(cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 981: each side of the partition has all copies of some stage's version")
+def test_one_half_of_the_machines_continues_the_chain():
+    cluster = start_job(6, 1)
+    split_machines(cluster, [machine for stage in range(3) for machine in cluster.get_machines(stage)])
+    assert_saves_resume(cluster)
