@@ -13,5 +13,7 @@
 A model of Transformers always gets -100. For any other, the dry run computes the loss of one padded batch with each value. It selects -100 if that raises no error and
 scores less: a lower count, fewer outputs with a gradient, or fewer CTC targets. A loss that uses the lengths, or ignores 0, keeps the labels that it had.
 
-These options were compared by reasoning and by the four losses of `test_own_stages_get_the_padding_that_their_loss_ignores`. The trial cannot see into a stage that
-computes the loss itself, unless the count changes.
+These options were compared by reasoning and by the five losses of `test_own_stages_get_the_padding_that_their_loss_ignores`. The trial cannot see into a stage that
+computes the loss itself, unless the count or its CTC targets change. The first version skipped the trial if the probed examples had labels of one length; it now masks one label.
+
+The same mask gives a model its own padding token, and returns the `ignore_index` with which a collate function has padded.

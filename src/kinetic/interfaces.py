@@ -5,7 +5,7 @@ travels through the chain as one message and one matrix product.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Protocol
 
 from msgspec import Struct
@@ -41,10 +41,20 @@ class Batch:
     extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
     time_axis: int = 1  # of `features`
     collated_labels: NDArray[Any] | None = None  # from a data factory: `labels` in their original shape and padding
-    # True at the labels that Kinetic has added as padding, if the loss must get `IGNORED_LABEL` there. `labels` has 0,
-    # so that a job's digests do not depend on its loss.
-    label_padding_mask: NDArray[Any] | None = None
+    # For "features" and "labels": where Kinetic has written padding, and the value that a model must get there. The
+    # arrays have 0 or `IGNORED_LABEL` until `fill_padding`, so that a job's digests do not depend on its model.
+    padding_masks: Mapping[str, NDArray[Any]] = field(default_factory=dict)
+    padding_values: Mapping[str, int] = field(default_factory=dict)
     partial_keys: frozenset[str] = frozenset()  # the extra inputs that only some examples have, and `extras` lacks
+    has_left_padding: bool = False  # if so, only `attention_mask` marks the padding
+
+    def fill_padding(self) -> "Batch":
+        arrays = {name: getattr(self, name).copy() for name in self.padding_masks.keys() & self.padding_values.keys()}
+        for name, array in arrays.items():
+            array[self.padding_masks[name]] = self.padding_values[name]
+        if "labels" in arrays and self.collated_labels is self.labels:
+            arrays["collated_labels"] = arrays["labels"]
+        return replace(self, **arrays, padding_masks={})
 
 
 class Dataset(Protocol):

@@ -115,6 +115,35 @@ def test_padding_of_the_default_collator_never_counts(create_chain, name):
     require_plain_results(create_chain(build_model, examples), build_model(), examples, collate_examples)
 
 
+def test_causal_classifier_gets_its_own_padding_token(create_chain):
+    def collate(items):
+        batch = collate_examples(items)
+        return batch | {"input_ids": batch["input_ids"].where(batch["attention_mask"] > 0, 31)}
+
+    build_model = partial(create_model, "topics", pad_token_id=31, initializer_range=0.3)
+    examples = [item | {"labels": item["labels"][-1] % 4} for item in list_examples("llama")]
+    require_plain_results(create_chain(build_model, examples), build_model(), examples, collate)
+
+
+def test_only_a_model_of_transformers_accepts_padding_on_the_left(create_chain):
+    def collate(items):
+        batch = collate_examples([{key: values.flip(0) for key, values in item.items()} for item in items])
+        return {key: values.flip(1) for key, values in batch.items()}
+
+    build_model, examples = partial(create_model, "llama"), list_examples("llama")
+    require_plain_results(create_chain(build_model, examples, collate), build_model(), examples, collate)
+    for loss in (sum_token_losses, "cross_entropy"):
+        with pytest.raises(DataError, match="pad on the right"):
+            create_chain(lambda: [torch.nn.Embedding(32, 8), torch.nn.Linear(8, 32)], examples, collate, loss=loss)
+
+
+def test_model_that_needs_an_earlier_stage_s_buffer_gets_one_message(create_chain):
+    build_model = partial(create_model, "conformer", position_embeddings_type="rotary")
+    with pytest.raises(ConfigError, match="Write its stages as modules") as error:
+        create_chain(build_model, list_examples("conformer"), collate_examples)
+    assert "Traceback" not in str(error.value)
+
+
 def sum_token_losses(outputs, batch):
     labels = batch["labels"].flatten()
     return functional.cross_entropy(outputs.flatten(0, 1), labels, reduction="sum"), labels.ne(-100).sum()
@@ -133,15 +162,23 @@ def mask_token_0(outputs, batch):
     return losses[batch["labels"] != 0].mean(), 1
 
 
-@pytest.mark.parametrize("loss", [sum_token_losses, average_token_losses, ignore_token_0, mask_token_0])
-def test_own_stages_get_the_padding_that_their_loss_ignores(create_chain, loss):
+def average_clip_losses(outputs, labels, lengths):
+    return average_token_losses(outputs, {"labels": labels})[0]
+
+
+@pytest.mark.parametrize("has_equal_probes", [False, True])
+@pytest.mark.parametrize(
+    "loss", [sum_token_losses, average_token_losses, ignore_token_0, mask_token_0, average_clip_losses]
+)
+def test_own_stages_get_the_padding_that_their_loss_ignores(create_chain, loss, has_equal_probes):
     def build_model():
         return torch.nn.Sequential(torch.nn.Embedding(32, 8), torch.nn.Linear(8, 32))
 
     def compute_loss(model, batch):
         return average_token_losses(model(batch["input_ids"]), batch)[0]
 
-    examples = list_examples("llama")
+    examples = [item | {"labels": item["labels"].flip(0) + 9} for item in list_examples("llama", 64)]
+    examples = examples[:1] * 4 + examples[4:] if has_equal_probes else examples[:24]  # Every fourth is probed.
     chain = create_chain(build_model, examples, loss=loss, pass_lengths=False)
     require_plain_results(chain, build_model(), examples, collate_examples, compute_loss)
 
@@ -299,6 +336,7 @@ def test_export_of_a_bfloat16_model_has_the_trained_outputs(create_chain, tmp_pa
         ("llama", {}),
         ("llama", {"init_lora_weights": "pissa"}),
         ("qwen2", {"use_dora": True, "modules_to_save": ["lm_head"]}),
+        ("llama", {"task_type": "CAUSAL_LM"}),  # through `get_peft_model`
         ("whisper", {}),
         ("hubert", {"bias": "all"}),
         ("gpt2", {"target_modules": ["c_attn", "wte"]}),
@@ -307,7 +345,8 @@ def test_export_of_a_bfloat16_model_has_the_trained_outputs(create_chain, tmp_pa
 def test_export_of_an_adapter_has_the_trained_outputs(create_chain, tmp_path, name, options):
     def build_model():
         model = create_model(name)
-        model.add_adapter(peft.LoraConfig(**{"r": 2, "target_modules": ["q_proj", "v_proj"]} | options))
+        config = peft.LoraConfig(**{"r": 2, "target_modules": ["q_proj", "v_proj"]} | options)
+        (partial(peft.get_peft_model, model) if config.task_type else model.add_adapter)(config)
         next(item for item in model.modules() if "Norm" in type(item).__name__).requires_grad_()
         return model
 

@@ -27,7 +27,7 @@ from kinetic.backends.pytorch.validation.rebuild_probe import RebuildProbe
 from kinetic.backends.signature import decode_signatures, describe_model_changes
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Batch, Dataset, ModelProfile, Tensors
+from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset, ModelProfile, Tensors
 from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array
 from kinetic.learning.predictions import PredictionSummary
@@ -71,7 +71,8 @@ class PytorchModel:
         self.stage_count = model.stages or len(pipeline.stages)
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = takes_batch(pipeline.loss)
-            dataset.masks_label_padding |= self._is_validated and builder.chain.masks_label_padding
+            if self._is_validated and builder.chain.masks_label_padding:
+                dataset.padding_values["labels"] = IGNORED_LABEL
         self._devices = _select_devices(model.device, self.stage_count)
         self._has_own_loss, self._average_decay = has_own_loss(pipeline), pipeline.average_decay
         if not self._is_validated:

@@ -1,6 +1,6 @@
 """Convert what a collate function returns to a `Batch`."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, Literal
@@ -25,7 +25,10 @@ _DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
 _IRREGULAR_KEY = "labels.irregular"  # marks labels that `pad_examples` has padded on another axis than time
-_LABEL_PADDING_KEY, _PARTIAL_KEYS_KEY = "labels.padding", "extras.partial"  # for the fields of `Batch`
+_PADDING_KEYS = {"features": "features.padding", "labels": "labels.padding"}  # for `Batch.padding_masks`
+_PARTIAL_KEYS_KEY = "extras.partial"  # for `Batch.partial_keys`
+LEFT_PADDING_ERROR = "attention_mask has padding before the end of a row; pad on the right"
+STACKING_REMEDY = "set cluster.batch_microbatches to 1, and raise data.microbatch_frames instead"
 BATCH_LOSS_REMEDY = "a loss with a `batch` parameter gets the labels as collated (docs/own-model.md)"
 
 # "frame_values" are regression targets with one value for each frame, without a last axis. None keeps the dtype.
@@ -82,7 +85,7 @@ def convert_targets(labels: NDArray[Any], kind: TargetKind, time_rank: int) -> N
     return labels[..., None] if kind == "frame_values" and labels.ndim == time_rank else labels
 
 
-def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding: int = 0) -> NDArray[Any]:
+def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding: float = 0) -> NDArray[Any]:
     """Stack along a new first dimension, after padding the end of `axis`, or of every axis if that is None."""
     if len({array.shape for array in arrays}) == 1:
         return np.array(arrays)
@@ -97,12 +100,12 @@ def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding:
     return result
 
 
-def _pad_labels(labels: Sequence[NDArray[Any]], axis: int | None = 0) -> dict[str, Any]:
-    """Return the stacked labels, and the mask of their padding if they are integers of different shapes."""
-    stacked = _stack_padded(labels, axis)
-    if stacked.dtype.kind != "i" or all(item.shape == stacked.shape[1:] for item in labels):
-        return {"labels": stacked}
-    return {"labels": stacked, _LABEL_PADDING_KEY: ~_stack_padded([np.ones_like(item, bool) for item in labels], axis)}
+def _pad_field(name: str, arrays: Sequence[NDArray[Any]], axis: int | None = 0) -> dict[str, Any]:
+    """Return the stacked arrays, and the mask of their padding if they are integers of different shapes."""
+    stacked = _stack_padded(arrays, axis)
+    if stacked.dtype.kind != "i" or all(item.shape == stacked.shape[1:] for item in arrays):
+        return {name: stacked}
+    return {name: stacked, _PADDING_KEYS[name]: ~_stack_padded([np.ones_like(item, bool) for item in arrays], axis)}
 
 
 def _list_partial_keys(extras: Sequence[Mapping[str, Any]]) -> frozenset[str]:
@@ -118,8 +121,7 @@ def _count_prefix(mask: NDArray[Any], cause: str) -> NDArray[Any]:
 
 
 def _count_unmasked(attention_mask: Any) -> NDArray[Any]:
-    cause = "attention_mask has padding before the end of a row; pad on the right"
-    return _count_prefix(_convert_array(attention_mask) > 0, cause)
+    return _count_prefix(_convert_array(attention_mask) > 0, LEFT_PADDING_ERROR)
 
 
 def _count_unpadded(labels: NDArray[Any]) -> int:
@@ -148,7 +150,7 @@ def pad_examples(
     features, labels = [_convert_array(item["features"]) for item in fields], [item["labels"] for item in fields]
     axis = -1 if is_time_last else 0
     padded_lengths = [item.shape[axis] for item in features]
-    result = _pad_extras(extras) | {"features": _stack_padded(features, axis)}
+    result = _pad_extras(extras) | _pad_field("features", features, axis)
 
     def read_lengths() -> Any:
         if "lengths" in fields[0]:
@@ -166,9 +168,9 @@ def pad_examples(
     def stack_labels(axis: int | None) -> dict[str, Any]:
         """`axis` is that of time, if the labels have one."""
         try:
-            stacked = {"labels": np.stack(labels)} if axis is None else _pad_labels(labels, axis)
+            stacked = {"labels": np.stack(labels)} if axis is None else _pad_field("labels", labels, axis)
         except ValueError:
-            stacked = _pad_labels(labels, None) | {_IRREGULAR_KEY: np.ones(len(labels), bool)}
+            stacked = _pad_field("labels", labels, None) | {_IRREGULAR_KEY: np.ones(len(labels), bool)}
         has_added_axis = longest.ndim > max(item.ndim for item in original_labels)
         return stacked | {"labels": stacked["labels"][..., 0]} if has_added_axis else stacked
 
@@ -223,13 +225,18 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
         if tokenizer is None:
             raise ConfigError(f"the labels are text, such as {fields['labels'][0]!r}; set Corpus.tokenizer")
         token_ids = [np.array(tokenizer.encode_text(text), np.int64) for text in fields["labels"]]
-        others |= _pad_labels(token_ids)
+        others |= _pad_field("labels", token_ids)
         fields |= {"labels": others.pop("labels"), "label_lengths": [len(item) for item in token_ids]}
-    padding_mask, partial_keys = others.pop(_LABEL_PADDING_KEY, None), others.pop(_PARTIAL_KEYS_KEY, frozenset())
+    padding_masks = {name: others.pop(key) for name, key in _PADDING_KEYS.items() if key in others}
+    partial_keys, has_left_padding = others.pop(_PARTIAL_KEYS_KEY, frozenset()), False
     if _EXTRA_LENGTHS_KEY in others:
         others["lengths"] = others.pop(_EXTRA_LENGTHS_KEY)
     if "lengths" not in fields and "attention_mask" in others and _EXTRA_LENGTHS_KEY not in result:
-        fields["lengths"] = _count_unmasked(others["attention_mask"])
+        try:
+            fields["lengths"] = _count_unmasked(others["attention_mask"])
+        except DataError:
+            row_count, time = _convert_array(others["attention_mask"]).shape[:2]
+            fields["lengths"], has_left_padding = np.full(row_count, time), True
     arrays = {name: _convert_array(value) for name, value in fields.items()}
     features, extras = arrays["features"], {}
     if features.ndim < 2 or any(array.shape[:1] != features.shape[:1] for array in arrays.values()):
@@ -240,7 +247,7 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
             if (array := _convert_array(value, keeps_bool=True)).shape[:1] == features.shape[:1]:
                 extras[key] = array
     batch = Batch(features, arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
-    batch = replace(batch, label_padding_mask=padding_mask, partial_keys=partial_keys)
+    batch = replace(batch, padding_masks=padding_masks, partial_keys=partial_keys, has_left_padding=has_left_padding)
     return replace(batch, extras=extras, time_axis=features.ndim - 1 if is_time_last else 1), others.keys() - extras
 
 
@@ -312,6 +319,8 @@ def complete_batch(batch: Batch, *, needs_label_lengths: bool, counts_class_0: b
     labels, time = _get_time_major_labels(batch), batch.features.shape[batch.time_axis]
     is_regression = labels.dtype.kind == "f"
     has_sequences = labels.ndim == (3 if is_regression else 2)
+    if batch.has_left_padding:
+        raise DataError(LEFT_PADDING_ERROR)
     if _IRREGULAR_KEY in batch.extras:
         raise DataError(f"the shapes of the labels differ outside the time dimension; {BATCH_LOSS_REMEDY}")
     if labels.ndim > (3 if is_regression else 2) or (needs_label_lengths and not has_sequences):
@@ -334,34 +343,52 @@ def complete_batch(batch: Batch, *, needs_label_lengths: bool, counts_class_0: b
     labels = labels.astype(np.float32 if is_regression else np.int32, "C")
     is_padding = np.arange(labels.shape[1]) >= (lengths if label_lengths is None else label_lengths)[:, None]
     batch = replace(batch, labels=labels, lengths=lengths, label_lengths=label_lengths)
+    collated_values = set(labels[is_padding].tolist()) if not is_regression and has_sequences else set()
     labels[is_padding] = get_label_padding(batch)
-    return batch
+    masks = {name: mask for name, mask in batch.padding_masks.items() if name != "labels"}
+    if is_regression or not has_sequences:
+        return replace(batch, padding_masks=masks)
+    is_own_value = len(collated_values) == 1 and collated_values.isdisjoint((0, IGNORED_LABEL))  # an `ignore_index`
+    values = {"labels": collated_values.pop()} if is_own_value else {}
+    return replace(batch, padding_masks=masks | {"labels": is_padding}, padding_values=values)
 
 
-def join_batches(batches: Sequence[Batch], label_padding: int = 0) -> Batch:
-    def join_arrays(parts: list[Any], axis: int | None = 0, padding: int = 0) -> Any:
+def join_batches(
+    batches: Sequence[Batch], label_padding: int = 0, get_padding: Callable[[str], float] = lambda _: 0
+) -> Batch:
+    """`get_padding` returns the value with which the features, the labels or the extra input of a name are padded."""
+
+    def join_arrays(parts: list[Any], axis: int | None = 0, padding: float = 0, name: str | None = None) -> Any:
         if parts[0] is None:
             return None
         if len({part.shape[1:] for part in parts}) == 1:
             return np.concatenate(parts)
-        return _stack_padded([row for part in parts for row in part], axis, padding)
+        if first.has_left_padding:
+            raise ConfigError(f"microbatches with padding on the left cannot be stacked; {STACKING_REMEDY}")
+        return _stack_padded([row for part in parts for row in part], axis, get_padding(name) if name else padding)
 
-    first = batches[0]
     if len(batches) == 1:
-        return first
+        return batches[0]
+    label_masks = [batch.padding_masks.get("labels", np.zeros(batch.labels.shape, bool)) for batch in batches]
+    label_value = next((batch.padding_values["labels"] for batch in batches if "labels" in batch.padding_values), 0)
+    if not label_value and batches[0].labels.dtype.kind == "i" and len({item.shape[1:] for item in label_masks}) > 1:
+        label_value = int(get_padding("labels"))
+    first = replace(batches[0], has_left_padding=any(batch.has_left_padding for batch in batches))
     batches = _add_omitted_masks(batches)
     partial_keys = _list_partial_keys([batch.extras for batch in batches])
     extra_keys = [key for key in batches[0].extras if key not in partial_keys]
     return Batch(
-        join_arrays([batch.features for batch in batches], first.time_axis - 1),
+        join_arrays([batch.fill_padding().features for batch in batches], first.time_axis - 1, name="features"),
         join_arrays([batch.labels for batch in batches], padding=min(label_padding, *map(get_label_padding, batches))),
         join_arrays([batch.lengths for batch in batches]),
         join_arrays([batch.label_lengths for batch in batches]),
         [name for batch in batches for name in batch.names or ()] or None,
-        {key: join_arrays([batch.extras[key] for batch in batches], None) for key in extra_keys},
+        {key: join_arrays([batch.extras[key] for batch in batches], None, name=key) for key in extra_keys},
         first.time_axis,
-        label_padding_mask=join_arrays([batch.label_padding_mask for batch in batches]),
+        padding_masks={"labels": join_arrays(label_masks, padding=True)} if label_value else {},
+        padding_values={"labels": label_value} if label_value else {},
         partial_keys=partial_keys.union(*(batch.partial_keys for batch in batches)),
+        has_left_padding=first.has_left_padding,
     )
 
 
@@ -369,7 +396,6 @@ def _add_omitted_masks(batches: Sequence[Batch]) -> list[Batch]:
     """A microbatch without padding may lack the masks and the lengths that the others have."""
     has_mask = any("attention_mask" in batch.extras for batch in batches)
     has_lengths = any(batch.lengths is not None for batch in batches)
-    has_label_padding = any(batch.label_padding_mask is not None for batch in batches)
     results = []
     for batch in batches:
         row_count, time = len(batch.features), batch.features.shape[batch.time_axis]
@@ -378,7 +404,5 @@ def _add_omitted_masks(batches: Sequence[Batch]) -> list[Batch]:
         if has_mask and batch.lengths is not None and "attention_mask" not in batch.partial_keys:
             mask = (np.arange(time) < batch.lengths[:, None]).astype(np.int64)
             batch = replace(batch, extras={"attention_mask": mask, **batch.extras})
-        if has_label_padding and batch.label_padding_mask is None:
-            batch = replace(batch, label_padding_mask=np.zeros(batch.labels.shape, bool))
         results.append(batch)
     return results

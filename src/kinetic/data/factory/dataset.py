@@ -12,6 +12,7 @@ import numpy as np
 
 from kinetic.data.factory.collation import (
     DECODER_INPUT_KEY,
+    STACKING_REMEDY,
     join_batches,
     keep_collated_labels,
 )
@@ -20,11 +21,13 @@ from kinetic.data.factory.layout import FRAMES_PER_SECOND, CorpusLayout
 from kinetic.data.factory.measurement import (
     measure_examples,
 )
+from kinetic.data.factory.padding import measure_padding
 from kinetic.data.factory.purity import require_equal_batches
 from kinetic.data.factory.reader import SplitReader, report_errors
 from kinetic.data.factory.tar.source import WINDOW_MICROBATCHES, TarSchedule, TarSource
 from kinetic.data.sample import ReadWatcher, create_mismatch_error, read_unwatched
 from kinetic.data.schedules import (
+    BUCKET_LENGTH_PERCENT,
     BucketedSchedule,
     Schedule,
     ShuffledSchedule,
@@ -175,8 +178,7 @@ class FactoryDataset(CorpusLayout):
         _, batch = self.has_label_time, reader.read_batch(indices, *key)  # the probes configure the reader
         with report_errors(f"reading {reader.describe_examples(indices)}"):
             batch = keep_collated_labels(batch) if self.keeps_labels else self._complete_batch(batch)
-        if not (self.keeps_labels and self.masks_label_padding):
-            batch = replace(batch, label_padding_mask=None)
+        batch = replace(batch, padding_values={**self.padding_values, **batch.padding_values})
         names = reader.name_rows(indices, len(batch.labels))
         for name, array in (("features", batch.features), ("labels", batch.labels)):
             if array.dtype.kind == "f" and (position := find_non_finite(array)) is not None:
@@ -249,9 +251,26 @@ class FactoryDataset(CorpusLayout):
         if self.keeps_labels and len({batch.labels.shape[1:] for batch in batches}) > 1:
             raise ConfigError(
                 "the labels of several microbatches differ in shape, and a loss with a `batch` parameter gets them as "
-                "collated; set cluster.batch_microbatches to 1, and raise data.microbatch_frames instead"
+                f"collated; {STACKING_REMEDY}"
             )
-        return join_batches(batches, self.label_padding) if len(batches) > 1 else batches[0]
+        if len(batches) == 1:
+            return batches[0]
+        return join_batches(batches, self.label_padding, partial(self._find_padding, ids, batches))
+
+    def _find_padding(self, ids: range, batches: list[Batch], name: str) -> float:
+        """Return the value with which one batch of all the examples of `batches` would pad the array `name`."""
+
+        def read_joined(first: int, second: int) -> Batch:
+            indices = self._select_examples(ids[second])[:1]
+            return self._train.read_batch(self._select_examples(ids[first]) + indices, self._seed, ids[first])
+
+        if not self._train.has_collate or name == "attention_mask" or (name == "labels" and self.pads_labels):
+            return self.padding_values.get(name, 0)
+        if (value := self._get_probed_padding(name)) is None:
+            value = measure_padding(name, batches, read_joined)
+        if value is None and name != "labels" and not (name == "features" and batches[0].features.dtype.kind == "f"):
+            raise ConfigError(f"Corpus.collate pads {name!r} with no constant value; {STACKING_REMEDY}")
+        return value or 0
 
     @cached_property
     def _has_unstackable_validation(self) -> bool:
@@ -273,6 +292,21 @@ class FactoryDataset(CorpusLayout):
             return np.asarray(np.fmax(1, np.rint(durations * FRAMES_PER_SECOND)), np.int64)
         return measure_examples(self._validation)[:, 0]
 
+    def _group_by_length(self, batch: Batch) -> list[list[int]]:
+        """Divide the rows of a held-out batch, so that Kinetic pads them no more than it pads training clips."""
+        lengths, groups = batch.extras.get("lengths", batch.lengths), list[list[int]]()
+        is_cropped = len({probe.features.shape for probe in self._probes}) == 1
+        has_tar_buckets = self.is_unindexed and self._settings.bucket_clips is not False and batch.lengths is None
+        if self._validation.has_collate or lengths is None or not (is_cropped or has_tar_buckets):
+            return [list(range(len(batch.labels)))]
+        for row in np.argsort(lengths, kind="stable").tolist():
+            if not groups or 100 * lengths[row] > lengths[groups[-1][0]] * (
+                100 if is_cropped else BUCKET_LENGTH_PERCENT
+            ):
+                groups.append([])
+            groups[-1].append(row)
+        return groups
+
     def iterate_validation(self, frame_limit: int | None = None) -> Iterator[Batch]:
         """Held-out examples are assumed to be as long as training examples on average."""
         count, train_size = self._validation.source.example_count, (self._train.source.example_count, self._frame_count)
@@ -286,4 +320,9 @@ class FactoryDataset(CorpusLayout):
         for indices in batches:
             if self._opened.result.epochs_by_id:  # the splits may share a data set
                 self._validation.set_epoch(0, self._seed)
-            yield self._read_examples(self._validation, indices.tolist(), "validation", int(indices[0]))
+            batch = self._read_examples(self._validation, indices.tolist(), "validation", int(indices[0]))
+            if len(groups := self._group_by_length(batch)) == 1:
+                yield batch
+                continue
+            for group in (indices[rows].tolist() for rows in groups):
+                yield self._read_examples(self._validation, group, "validation", group[0])

@@ -12,6 +12,7 @@ from kinetic.data.factory.collation import (
     complete_batch,
     get_label_padding,
     has_label_time,
+    keep_collated_labels,
 )
 from kinetic.data.factory.corpus import Corpus
 from kinetic.data.factory.loading import FactoryResult, load_corpus
@@ -26,6 +27,7 @@ from kinetic.data.factory.measurement import (
     measure_labels,
     read_measurements,
 )
+from kinetic.data.factory.padding import measure_padding
 from kinetic.data.factory.reader import SplitReader
 from kinetic.data.factory.tar.source import TarSource
 from kinetic.data.factory.tokenizers import Tokenizer, has_continuation_mark
@@ -67,7 +69,8 @@ class CorpusLayout:
 
     def __init__(self, settings: DataSettings) -> None:
         self._settings, self.has_blank, self.keeps_labels = settings, settings.has_blank, settings.keeps_labels
-        self.masks_label_padding = False  # whether batches with collated labels have a `label_padding_mask`
+        self.padding_values: dict[str, int] = {}  # which the model sets; see `Batch.padding_values`
+        self._probed_paddings: dict[str, float | None] = {}
 
     @cached_property
     def _opened(self) -> _OpenCorpus:
@@ -96,7 +99,17 @@ class CorpusLayout:
         reader = self._opened.validation
         reader.is_time_last = self._probes[0].time_axis != 1
         reader.target_kind = self._target_kind
+        if self._corpus.validation_collate is not None and self._has_soft_labels(reader):
+            reader.target_kind = "classes"
         return reader
+
+    def _has_soft_labels(self, validation: SplitReader) -> bool:
+        """Return whether training has probabilities of classes, as under mixup, and `validation` has class ids."""
+        targets = self._first_example.collated_labels
+        if targets is None or targets.dtype.kind != "f" or targets.ndim < 2 or targets.shape[-1] == 1:
+            return False
+        labels = validation.read_batch([0], "validation", 0).collated_labels
+        return labels is not None and labels.dtype.kind == "i" and labels.ndim == targets.ndim - 1
 
     @property
     def example_count(self) -> int:
@@ -169,7 +182,7 @@ class CorpusLayout:
         return 2 * sum(map(has_label_time, self._converted_probes)) >= len(self._probes)
 
     @cached_property
-    def padded_probe(self) -> Batch:
+    def _padded_probe(self) -> Batch:
         """The probes with the fewest and the most labels. A microbatch of similar clips may have no padding."""
         sizes = [batch.labels.size for batch in self._probes]
         indices = [self._probe_indices[sizes.index(size)] for size in sorted({min(sizes), max(sizes)})]
@@ -180,14 +193,41 @@ class CorpusLayout:
             not self.has_blank
             and self.has_label_time
             and batch.label_lengths is None
-            and IGNORED_LABEL in self.padded_probe.labels[:, -1]
+            and IGNORED_LABEL in self._padded_probe.labels[:, -1]
         )
         return complete_batch(batch, needs_label_lengths=self.has_label_time, counts_class_0=counts_class_0)
 
-    @cached_property
+    @property
+    def pads_labels(self) -> bool:
+        """Whether Kinetic itself pads sequences of integer labels."""
+        labels = self._padded_probe.labels
+        return (
+            (not self._train.has_collate or self._tokenizer is not None)
+            and labels.dtype.kind == "i"
+            and labels.ndim > 1
+        )
+
+    def read_padded_probe(self) -> Batch:
+        return (
+            keep_collated_labels(self._padded_probe) if self.keeps_labels else self._complete_batch(self._padded_probe)
+        )
+
+    @property
     def label_padding(self) -> int:
-        """The value with which the collate function pads labels."""
-        return 0 if self.keeps_labels else get_label_padding(self._complete_batch(self.padded_probe))
+        """The value with which the model's labels are padded."""
+        if self.keeps_labels:
+            return 0
+        batch = self.read_padded_probe()
+        return {**self.padding_values, **batch.padding_values}.get("labels", get_label_padding(batch))
+
+    def _get_probed_padding(self, name: str) -> float | None:
+        def read_joined(first: int, second: int) -> Batch:
+            indices = [self._probe_indices[first], self._probe_indices[second]]
+            return self._train.read_batch(indices, "measure", indices[0])
+
+        if name not in self._probed_paddings:
+            self._probed_paddings[name] = measure_padding(name, self._probes, read_joined)
+        return self._probed_paddings[name]
 
     def reject_ambiguous_time_axis(self) -> None:
         batch = self._first_example

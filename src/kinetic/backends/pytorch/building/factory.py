@@ -16,7 +16,7 @@ from torch import Tensor, nn
 
 from kinetic.backends.pytorch.building.cached_modules import list_running_tensor_ids
 from kinetic.backends.pytorch.building.loading import load_module_state
-from kinetic.backends.pytorch.huggingface.splitting import is_transformers_model, split_model
+from kinetic.backends.pytorch.huggingface.splitting import is_transformers_model, list_padding_values, split_model
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.passes.memory import is_out_of_memory
 from kinetic.backends.pytorch.passes.seeding import derive_seed, seed_generators
@@ -90,7 +90,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new
             raise StageCountError(f"{name} returned a {type(stages).__name__}: set model.stages to split it")
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = pipeline.loss is None or takes_batch(pipeline.loss)
-            dataset.masks_label_padding = True
+            dataset.padding_values |= list_padding_values(stages, keeps_labels=dataset.keeps_labels)
         batch = dataset.read_microbatches(range(1))
         with report_user_errors(f"splitting the {type(stages).__name__}"), seed_generators(seed, None):
             return split_model(pipeline, settings.stages, batch, is_verified=is_new)
@@ -104,6 +104,7 @@ def call_factory(settings: ModelSettings, dataset: Dataset, seed: int, *, is_new
         raise ConfigError(
             f"{name} must return an nn.Sequential, a non-empty list of nn.Module stages or of functions that build "
             f"them, a Transformers model, or a kinetic.pytorch.Pipeline of these, got {found}"
+            + (". Call model.add_adapter(config) instead of get_peft_model" if "PeftModel" in str(found) else "")
         )
     if settings.stages is not None and settings.stages != len(stages):
         raise ConfigError(f"model.stages is {settings.stages}, but {name} returned {len(stages)} stages")

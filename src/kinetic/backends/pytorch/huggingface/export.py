@@ -3,6 +3,7 @@
 import copy
 import json
 import logging
+import sys
 from typing import Any
 
 from kinetic.backends.pytorch.huggingface.splitting import is_transformers_model
@@ -22,16 +23,16 @@ def list_model_files(model: Any) -> tuple[dict[str, str], dict[str, dict[str, st
     config.architectures = [type(model).__name__]
     _set_dtype(config, model.dtype)
     texts = {"generation_config.json": model.generation_config.to_json_string()} if model.can_generate() else {}
-    if not getattr(model, "peft_config", None):
+    if not (adapters := _list_active_adapters(model)):
         return texts | {"config.json": config.to_json_string()}, {}
-    if (tensor_files := _split_adapter_tensors(model)) is None:
+    if len(adapters) > 1 or (tensor_files := _split_adapter_tensors(model, adapters[0])) is None:
         logger.warning(
             "from_pretrained cannot load this model's adapters, so its checkpoints have no config.json; load "
             "model.safetensors into the factory's model with load_state_dict"
         )
         return {}, {}
     fields = json.loads(config.to_json_string()) | {"transformers_weights": BASE_MODEL_NAME}
-    texts |= {"config.json": _encode_fields(fields), ADAPTER_CONFIG_NAME: _encode_adapter_config(model)}
+    texts |= {"config.json": _encode_fields(fields), ADAPTER_CONFIG_NAME: _encode_adapter_config(model, adapters[0])}
     return texts, tensor_files
 
 
@@ -43,16 +44,23 @@ def _set_dtype(config: Any, dtype: Any) -> None:
             _set_dtype(part, dtype)
 
 
-def _split_adapter_tensors(model: Any) -> dict[str, dict[str, str]] | None:
-    """Return None unless the model has one active adapter, whose file only renames tensors of the model.
+def _list_active_adapters(model: Any) -> list[str]:
+    """Ask the layers, because a model that PEFT has adapted directly does not know of its adapters."""
+    layers = [layer for layer in model.modules() if any(hasattr(layer, name) for name in _WRAPPED_LAYER_NAMES)]
+    return sorted({name for layer in layers for name in getattr(layer, "active_adapters", ())})
+
+
+def _split_adapter_tensors(model: Any, adapter: str) -> dict[str, dict[str, str]] | None:
+    """Return None unless the file of `adapter` only renames tensors of the model.
 
     The base model is exported too, because the factory may have resized, initialized or unfrozen some of its layers.
     """
-    if len(model.active_adapters()) != 1:
+    if adapter not in getattr(model, "peft_config", ()):
         return None
     state = model.state_dict()
+    adapter_state = sys.modules["peft"].get_peft_model_state_dict(model, state, adapter)
     names = {(tensor.data_ptr(), tensor.shape): name for name, tensor in state.items()}
-    keys = {name: (tensor.data_ptr(), tensor.shape) for name, tensor in model.get_adapter_state_dict().items()}
+    keys = {name: (tensor.data_ptr(), tensor.shape) for name, tensor in adapter_state.items()}
     if not all(key in names for key in keys.values()):
         return None
     base_names = {
@@ -67,8 +75,8 @@ def _split_adapter_tensors(model: Any) -> dict[str, dict[str, str]] | None:
     return {BASE_MODEL_NAME: base_names, ADAPTER_MODEL_NAME: adapter_names}
 
 
-def _encode_adapter_config(model: Any) -> str:
-    fields = model.peft_config[model.active_adapters()[0]].to_dict()
+def _encode_adapter_config(model: Any, adapter: str) -> str:
+    fields = model.peft_config[adapter].to_dict()
     if isinstance(fields.get("init_lora_weights"), str):  # PiSSA, for one, would change the base weights a second time
         fields["init_lora_weights"] = True
     return _encode_fields(fields)

@@ -7,7 +7,10 @@ import torch
 from torch import Tensor
 
 from kinetic.backends.pytorch.torch_internals import disable_tensor_subclasses, tree_leaves, tree_map_only
+from kinetic.errors import ConfigError
 
+SPLIT_REMEDY = "Write its stages as modules (docs/own-model.md)"
+FOREIGN_VALUES_CAUSE = f"an earlier stage's values other than its blocks' results. {SPLIT_REMEDY}"
 _METADATA_NAMES = frozenset(["__get__", "__set__", "__len__", "size", "dim", "numel", "is_floating_point"])
 _CONSTANT_NAMES = frozenset(["ones_like", "zeros_like", "full_like", "new_ones", "new_zeros", "new_full"])
 
@@ -35,7 +38,10 @@ class Placeholder(Tensor):
             devices = [item.device for item in tree_leaves((args, kwargs)) if isinstance(item, Tensor)]
             device = max(devices, key=lambda item: item.type != "cpu")
             args, kwargs = tree_map_only((Tensor, torch.device), _convert_to_meta, (args, kwargs or {}))
-            result = function(*args, **kwargs)
+            try:
+                result = function(*args, **kwargs)
+            except NotImplementedError as error:  # The operation needs values.
+                raise ConfigError(f"{name} needs {FOREIGN_VALUES_CAUSE}") from error
             return tree_map_only(Tensor, lambda item: create_placeholder(item.shape, item.dtype, device), result)
 
 

@@ -15,8 +15,8 @@ from torch.overrides import TorchFunctionMode
 from kinetic.backends.pytorch.building.splitting import balance_sizes
 from kinetic.backends.pytorch.huggingface.inputs import ModelInputs
 from kinetic.backends.pytorch.huggingface.losses import select_model_loss
+from kinetic.backends.pytorch.huggingface.placeholder import SPLIT_REMEDY
 from kinetic.backends.pytorch.huggingface.stage import (
-    SPLIT_REMEDY,
     ModelLayout,
     ModelStage,
     StageEnd,
@@ -30,9 +30,9 @@ from kinetic.backends.pytorch.passes.seeding import CPU
 from kinetic.backends.pytorch.pipeline import Pipeline
 from kinetic.backends.pytorch.torch_internals import is_batch_norm, tree_map_only
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Batch
+from kinetic.interfaces import IGNORED_LABEL, Batch
 
-_ROW_FIELDS = ("features", "labels", "lengths", "label_lengths", "label_padding_mask")
+_ROW_FIELDS = ("features", "labels", "lengths", "label_lengths")
 
 
 def is_transformers_model(value: object) -> bool:
@@ -48,6 +48,13 @@ def untie_embeddings(model: Any) -> Any:
     return model
 
 
+def list_padding_values(model: Any, *, keeps_labels: bool) -> dict[str, int]:
+    """Return `Batch.padding_values`. A causal classifier finds its last token by the padding id, not by the mask."""
+    token_id = getattr(model.config.get_text_config(), "pad_token_id", None)
+    values = {"features": token_id} if model.main_input_name == "input_ids" and token_id and token_id > 0 else {}
+    return values | ({"labels": IGNORED_LABEL} if keeps_labels else {})
+
+
 def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verified: bool) -> Pipeline:
     """Split the model that is `pipeline.stages` between the blocks of its encoder, or else of the whole model."""
     model: Any = pipeline.stages
@@ -57,15 +64,13 @@ def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verifi
     if stage_count > len(blocks):
         raise ConfigError(f"model.stages is {stage_count}, but {blocks_name} has only {len(blocks)} blocks")
     has_row_loss = not (pipeline.loss is None or takes_batch(pipeline.loss))
-    (features,), targets = convert_batch(_select_first_example(batch), CPU, pass_lengths=False)
+    (features,), targets = convert_batch(_select_first_example(batch.fill_padding()), CPU, pass_lengths=False)
     names = list_stage_names(ModelInputs(model).create_signature(has_labels=False), 1, targets)
     trace_model = partial(_trace_first_block, model, blocks_name, features)
     first_tensors, template = call_with_accepted_inputs(trace_model, names, targets, CPU)
     groups = _group_tensors(model, blocks, first_tensors)
     sizes = [sum(map(torch.numel, group)) for group in groups]
     loss, has_own_forward = select_model_loss(model), not type(model).forward.__module__.startswith("transformers.")
-    if has_row_loss and loss.kind == "causal":
-        _require_shifted_labels(features, targets.labels)
     layout = ModelLayout(
         blocks_name,
         template,
@@ -90,15 +95,6 @@ def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verifi
 def _select_first_example(batch: Batch) -> Batch:
     arrays = {name: values[:1] for name in _ROW_FIELDS if (values := getattr(batch, name)) is not None}
     return replace(batch, **arrays, extras={name: values[:1] for name, values in batch.extras.items()})
-
-
-def _require_shifted_labels(tokens: Tensor, labels: Tensor) -> None:
-    is_scored = labels > 0
-    if labels.shape == tokens.shape and (labels == tokens)[is_scored].all() and labels[is_scored].diff().any():
-        raise ConfigError(
-            "the labels equal the input tokens, and Pipeline.loss would score each position on its own token. Use "
-            "kinetic.pytorch.compute_causal_lm_loss, or shift the labels in a loss with a `batch` parameter"
-        )
 
 
 def _find_blocks(model: Any) -> tuple[str, nn.ModuleList]:

@@ -13,11 +13,14 @@ import torch
 from torch import Tensor, nn
 
 from kinetic.backends.pytorch.huggingface.inputs import ModelInputs
-from kinetic.backends.pytorch.huggingface.placeholder import Placeholder, create_placeholder
+from kinetic.backends.pytorch.huggingface.placeholder import (
+    FOREIGN_VALUES_CAUSE,
+    SPLIT_REMEDY,
+    Placeholder,
+    create_placeholder,
+)
 from kinetic.backends.pytorch.torch_internals import is_batch_norm, remove_tensor, tree_leaves, tree_map_only
 from kinetic.errors import ConfigError
-
-SPLIT_REMEDY = "Write its stages as modules (docs/own-model.md)"
 
 
 class StageEnd(BaseException):
@@ -128,10 +131,7 @@ class ModelStage(nn.Module):
         finally:
             self._call.block_outputs, self._call.result = [], None
         if any(isinstance(item, Placeholder) for item in outputs):
-            raise ConfigError(
-                f"{type(self.model).__name__} uses an earlier stage's values other than its blocks' results. "
-                + SPLIT_REMEDY
-            )
+            raise ConfigError(f"{type(self.model).__name__} uses {FOREIGN_VALUES_CAUSE}")
         return outputs
 
 

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from kinetic.errors import ConfigError, DataError, NonFiniteError
-from kinetic.interfaces import IGNORED_LABEL, Batch
+from kinetic.interfaces import Batch
 
 FORMAT_VERSION = 3
 ALL_INPUTS = "*"  # among the names of requested inputs, it stands for every extra input
@@ -183,6 +183,7 @@ def get_input_time(batch: Batch) -> int:
 
 def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> tuple[list[Tensor], Targets]:
     """Return the first stage's arguments and the targets. Both are copies, so a stage may modify its input."""
+    batch = batch.fill_padding()
     lengths, label_lengths = (
         None if array is None else torch.tensor(array, dtype=torch.int64)
         for array in (batch.lengths, batch.label_lengths)
@@ -190,18 +191,14 @@ def convert_batch(batch: Batch, device: torch.device, *, pass_lengths: bool) -> 
     features = torch.tensor(batch.features, device=device)
     check_finite([features], "input features")
     extras = {name: torch.tensor(array) for name, array in batch.extras.items()}
-    labels = torch.tensor(batch.labels)
-    collated_labels = None if batch.collated_labels is None else torch.tensor(batch.collated_labels)
-    if batch.label_padding_mask is not None:
-        labels = collated_labels = labels.masked_fill(torch.tensor(batch.label_padding_mask), IGNORED_LABEL)
     targets = Targets(
-        labels,
+        torch.tensor(batch.labels),
         lengths,
         label_lengths,
         get_input_time(batch),
         extras,
         is_time_last=batch.time_axis != 1,
-        collated_labels=collated_labels,
+        collated_labels=None if batch.collated_labels is None else torch.tensor(batch.collated_labels),
         partial_keys=batch.partial_keys,
     )
     return [features, lengths.to(device, copy=True)] if lengths is not None and pass_lengths else [features], targets

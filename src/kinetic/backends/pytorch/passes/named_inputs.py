@@ -14,6 +14,7 @@ from kinetic.backends.pytorch.huggingface.stage import ModelStage
 from kinetic.backends.pytorch.passes.boundary import ALL_INPUTS, Targets, convert_batch
 from kinetic.backends.pytorch.pipeline import StageWithLoss
 from kinetic.backends.pytorch.torch_internals import get_uncompiled
+from kinetic.data.factory.collation import LEFT_PADDING_ERROR
 from kinetic.errors import ConfigError, DataError
 from kinetic.interfaces import Batch
 
@@ -94,6 +95,8 @@ def convert_first_inputs(
     module: nn.Module, batch: Batch, device: torch.device, *, pass_lengths: bool
 ) -> tuple[list[Tensor], Targets]:
     """Like `convert_batch`, but a second parameter of `module` that names a mask or an extra input gets no lengths."""
+    if batch.has_left_padding and LENGTHS_MASK_NAME not in get_signature(module).parameters:  # not of Transformers
+        raise DataError(f"reading {(batch.names or ['a batch'])[0]}: {LEFT_PADDING_ERROR}")
     tensors, targets = convert_batch(batch, device, pass_lengths=pass_lengths)
     parameters = list(get_signature(module).parameters.values())[1:2] if len(tensors) == 2 else []
     for item in parameters:

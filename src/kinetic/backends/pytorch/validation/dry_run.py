@@ -183,8 +183,9 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
         runs = [
             run._replace(outputs=[*run.outputs[:-1], restore_clip_axis(run.outputs[-1], run.targets)]) for run in runs
         ]
-    ranks = (2,) if callable(pipeline.loss) else (2, 3)  # the user's loss may pool the frames itself
-    has_time = "lengths" in names[0] or len({run.targets.input_time for run in runs}) > 1
+    has_varying_time = len({run.targets.input_time for run in runs}) > 1
+    has_time = "lengths" in names[0] or has_varying_time
+    ranks = range(1 if has_varying_time else 2, 3 if callable(pipeline.loss) else 4)  # the user's loss may pool frames
     if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim in ranks:
         runs = [run._replace(targets=convert_to_clips(run.targets)) for run in runs]
     stages, targets = range(len(pipeline.stages)), runs[0].targets

@@ -51,7 +51,7 @@ from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_
 from kinetic.backends.signature import encode_signatures
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Batch, ModelProfile
+from kinetic.interfaces import IGNORED_LABEL, Batch, ModelProfile
 from kinetic.job.user_process import count_threads
 from kinetic.learning.optimizer import estimate_state_bytes
 
@@ -85,10 +85,6 @@ class ModelValidator:
         builder, devices, training = self._builder, self._devices, self._training
         pipeline = builder.complete_pipeline(result, training.seed)
         self._first_layers.update(list_stateful_layers(get_unsplit_model(pipeline)))
-        if isinstance(self._dataset, FactoryDataset) and takes_batch(pipeline.loss):
-            self._dataset.masks_label_padding = self._dataset.masks_label_padding or is_zero_padding_scored(
-                pipeline, self._dataset.padded_probe
-            )
         batches = read_sample_batches(
             self._dataset, needs_two_clips=callable(pipeline.loss) and not takes_batch(pipeline.loss)
         )
@@ -103,6 +99,10 @@ class ModelValidator:
             raise ConfigError(f"{builder.model.factory} returned a model without trainable parameters")
         with seed_generators(training.seed, CPU), borrow_module(collect_loss_modules(pipeline), devices[-1]):
             prepared_runs = self._check_loss(pipeline, batches, runs)
+            if self._mask_scored_padding(pipeline):
+                batches = {ids: self._dataset.read_microbatches(ids) for ids in batches}
+                prepared_runs = self._check_loss(pipeline, batches, runs := self._run_batches(pipeline, batches))
+                builder.update_chain(masks_label_padding=True)
             if is_trained:
                 return
             with limit_threads(self._thread_count):
@@ -126,6 +126,18 @@ class ModelValidator:
                 self._optimizer_settings = self._describe_optimizers(pipeline)
                 if has_hooks:
                     self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
+
+    def _mask_scored_padding(self, pipeline: Pipeline) -> bool:
+        """Pad the labels with -100 if the loss would score a 0, and return whether that is so."""
+        dataset = self._dataset
+        if not (isinstance(dataset, FactoryDataset) and callable(pipeline.loss) and dataset.pads_labels):
+            return False
+        if "labels" in dataset.padding_values:
+            self._builder.update_chain(masks_label_padding=True)
+            return False
+        is_scored = is_zero_padding_scored(pipeline, self._builder.chain, dataset.read_padded_probe())
+        dataset.padding_values |= {"labels": IGNORED_LABEL} if is_scored else {}
+        return is_scored
 
     def _run_batches(self, pipeline: Pipeline, batches: dict[range, Batch]) -> list[DryRun]:
         with limit_threads(self._thread_count):
@@ -208,7 +220,6 @@ class ModelValidator:
         if len(budgets) != len(pipeline.stages):
             budgets = list(map(compute_parameter_budget, pipeline.stages))
         chain = replace(chain, head_inputs=list(map(find_head_inputs, stage_samples)), head_budgets=budgets)
-        chain = replace(chain, masks_label_padding=getattr(self._dataset, "masks_label_padding", False))
         chain = replace(chain, tied_names=list_tied_names(pipeline))
         self._builder.profile = replace(self._builder.profile, chain=msgspec.to_builtins(chain))
         loss = Loss(pipeline, chain)
