@@ -57,6 +57,27 @@ was flagged, and might have recovered.
 leader of the last stage starts a new window, so a divergence goes unreported while that leader changes more often than
 every 512 steps. The check at the end of the run still applies.
 
+## Like with like (bugs 824 to 826)
+
+Three healthy jobs failed, because the detector or the verdict compared losses of different rates, units or statistics.
+
+| Problem | Option | Outcome |
+|---|---|---|
+| The loss rises when the rate does | Clear the lowest loss at a restore, or whenever the rate rises | Rejected: a jump to a diverging rate is such a rise, and would become the new reference. |
+| | A lowest loss for each rate, in 32 levels of 19% | Chosen. A block is compared with the lowest loss at its rate or a higher one. A run whose rate only falls is judged as before. |
+| The loss follows a rising rate with a delay | Record a block at its own rate | The first blocks after a restart then set a low reference for the high rate. A block is recorded at the lowest recent rate, which recovers in ten blocks. |
+| A rate above all earlier ones has no reference | Scale the reference with the rate | Alone, that hides a jump by 10 or more. It is capped at a tenth of the way to a constant prediction's loss. The verdict grants no such allowance. |
+| States of 0.4.0 have no rates | Assume that the lowest loss of the first 256 steps was at the highest rate | Chosen. A resumed run is judged leniently for its first 320 steps. |
+| A summed CTC loss grows with the microbatch | Rescale the detector's state at a restore | Rejected: the held-out loss and the update would still depend on the microbatch. |
+| | Divide the loss and the gradient by the clips | Rejected: SGD and a fixed clipping norm would differ from plain PyTorch. |
+| | Report the loss per clip, and use the gradient of the step's sum | Chosen. |
+| A rare weighted class puts the mean far above the median | Compare the last sample's mean with the lowest mean | Not enough: a sample has about four positives. The final model must also be high in all but one of the eight samples before it, which are evaluated only then. |
+| | Use the lowest moving average from step 8 on | Failed a generated trace: the first averages are of a few steps, and may have no positive. Those of the first 256 steps are left out. |
+
+The detector's reference is also at least the moving average, since the common class may lose more while the mean falls.
+The constants were checked on generated traces and the cases, and not tuned on the real traces above.
+The rate is that of the last stage's first parameter group, so a user's scheduler is not seen if that stage has no trained parameter.
+
 ## The held-out check
 
 A paired test on each example's loss would be exact, but `Model.evaluate` returns only means. The margin instead assumes

@@ -223,3 +223,44 @@ def test_resume_without_the_initial_weights_keeps_the_lowest_loss_on_unchanged_d
         np.save(path := shards / "validation" / "0000.features.npy", np.load(path) / 2)
     resumed_history = train_until(lambda scores: not scores["scores"], "monitor.evaluate_seconds=3600")
     assert resumed_history == ((None, None) if is_data_changed else history)
+
+
+RESTART_SOURCE = """
+import torch
+from torch import nn
+from kinetic.pytorch import Pipeline
+
+
+class BiasedSgd(torch.optim.SGD):
+    # Like gradient noise, the offset holds the loss at a level that rises with the rate.
+    def step(self):
+        super().step()
+        for group in self.param_groups:
+            for parameter in group["params"]:
+                parameter.data += 8 * group["lr"] ** 2
+
+
+def build_model(feature_count):
+    def create_optimizer(parameters, learning_rate):
+        return BiasedSgd(parameters.values(), learning_rate)
+
+    def create_scheduler(optimizer, step_count):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 0.1 if 300 <= step < 700 else 1)
+
+    return Pipeline([nn.Linear(feature_count, 1)], create_optimizer=create_optimizer, create_scheduler=create_scheduler)
+"""
+
+
+def test_job_whose_loss_returns_with_its_rate_succeeds(create_job):
+    settings = {"model.factory": "recipe:build_model", "model.stages": 1, "training.rule": "backprop"}
+    settings |= {"training.learning_rate": 0.1, "training.microbatches_per_step": 1}
+    job = create_job(SETTINGS | settings, 1500)
+    (job.directory / "recipe.py").write_text(RESTART_SOURCE)
+    generator = np.random.default_rng(0)
+    for path in write_shards(job.directory / "shards", 1024 * MICROBATCH_FRAMES).glob("*/*.labels.npy"):
+        features = np.load(str(path).replace("labels", "features"))
+        np.save(path, 2 * features[:, :1] + generator.standard_normal((len(features), 1), np.float32))
+    result = job.run_training()
+    assert result.returncode == 0, result.stderr
+    history = read_loss_history(Checkpoint(job.final_directory))
+    assert history.rate_rise > 0.5 * (history.upper_loss - history.rate_rise)

@@ -69,6 +69,7 @@ class StageParameters:
     has_sparse_gradients: bool = False  # see `SyntheticRule`
     progress_scale: float = 1.0  # see `compute_progress_scale`
     head_rate_max: float = math.inf
+    has_summed_loss: bool = False  # then a step's gradient is not divided by its rows; the reported loss still is
 
 
 @dataclass(slots=True)
@@ -211,7 +212,8 @@ class FlatOptimizer:
             return
         progress = scale_progress(progress, self._stage.progress_scale)
         if self._detector:
-            self._detector.observe_loss(statistics.loss_sum / statistics.row_count, statistics.row_count)
+            learning_rate = self._get_learning_rate(compute_schedule_factor(self._training, step, progress))
+            self._detector.observe_loss(statistics.loss_sum / statistics.row_count, statistics.row_count, learning_rate)
         averages.update_count += 1
         averages.norm_share = statistics.norm_share / statistics.row_count or averages.norm_share
         averages.delay_steps += 1
@@ -248,6 +250,7 @@ class FlatOptimizer:
             # Without trust, a step takes about its own rows' worth of gradients, and a recipe divides by that count.
             is_current = not trust and self._training.rule == "synthetic"
             row_count = statistics.row_count if is_current and self._stage.has_trained_weights else averages.step_rows
+            row_count = 1.0 if self._stage.has_summed_loss else row_count
             usual_norm = averages.gradient_norm
             scale, norm, averages.gradient_norm = self._scale_gradient(
                 self._gradient, row_count, usual_norm, averages.weight_step_count, is_head=False

@@ -76,14 +76,15 @@ def judge_run(
     clear_rises = [rise for rise in rises if rise.final.is_clearly_worse(rise.lowest, loss_scale)]
     if best_loss is None:  # a short run; an overfitted model would score lower on its training data
         best_loss = clear_rises[0].lowest.loss if clear_rises else upper_loss
-    margin = _compute_margin(best_loss, loss_scale)
-    best = replace(trained, metrics={"loss": best_loss})
-    is_high = trained.loss > best_loss + margin and trained.is_clearly_worse(best, loss_scale)
+    # `trained.loss` is a mean, which rare examples with a large loss put far above the medians of `history.best_loss`.
+    best_mean = best_loss if history.best_loss is None else max(best_loss, history.long_mean_loss)
+    threshold, best = best_mean + _compute_margin(best_mean, loss_scale), replace(trained, metrics={"loss": best_mean})
+    is_high = trained.loss > threshold and trained.is_clearly_worse(best, loss_scale)
     find_collapse = _find_short_run_collapse if history.first_losses else _find_noisy_run_collapse
     measure_step_losses = cache(measure_step_losses)
     if history.loss_excess:
         excess, text = history.loss_excess, f"{describe_loss(history)}"
-    elif (is_high and clear_rises and _has_high_mean(history, best_loss, trained.loss, sample_losses)) or (
+    elif (is_high and clear_rises and _are_samples_high(sample_losses, threshold)) or (
         _has_collapsed(history, trained.loss, held_out_loss, measure_step_losses)
     ):
         best_loss = min(best_loss, upper_loss)
@@ -91,7 +92,7 @@ def judge_run(
     elif (level := find_collapse(history, trained.loss, held_out_loss, measure_step_losses)) is not None:
         excess, text = trained.loss - level, _describe_final_loss(trained.loss, best_loss := level)
     elif is_high:
-        text = _describe_final_loss(trained.loss, best_loss)
+        text = _describe_final_loss(trained.loss, best_mean)
         return Verdict(False, f"{text} Noise, evaluation mode or averaged weights may explain that.")
     elif clear_rises and history.rate_rise > _CONFIRMING_RISE_MIN * abs(best_loss):
         return Verdict(False, f"{clear_rises[0].describe_rise()} The run has ended at a higher learning rate.")
@@ -147,15 +148,8 @@ def judge_progress(baselines: Baselines, step_count: int, start: Comparison | No
     )
 
 
-def _has_high_mean(history: LossHistory, best_loss: float, trained_loss: float, sample_losses: Iterable[float]) -> bool:
-    """Return whether the final model's mean loss is far above the run's lowest mean, in nearly every sample.
-
-    `best_loss` is of medians. Rare examples with a large loss put a mean far above that, and make one sample noisy.
-    """
-    level = max(best_loss, history.long_mean_loss) if history.best_loss is not None else best_loss
-    threshold = level + _compute_margin(level, history.loss_scale)
-    if trained_loss <= threshold:
-        return False
+def _are_samples_high(sample_losses: Iterable[float], threshold: float) -> bool:
+    """Return whether nearly all exceed `threshold`. Rare examples with a large loss make one sample noisy."""
     low_losses = (loss for loss in islice(sample_losses, _SAMPLE_COUNT) if loss <= threshold)
     return len(list(islice(low_losses, _LOW_SAMPLE_COUNT_MAX + 1))) <= _LOW_SAMPLE_COUNT_MAX
 

@@ -13,6 +13,7 @@ from kinetic.backends.pytorch.building.definition import StageDefinition
 from kinetic.backends.pytorch.building.factory import is_lazy, load_saved_parameters
 from kinetic.backends.pytorch.evaluation.evaluator import PipelineEvaluator
 from kinetic.backends.pytorch.huggingface.export import list_model_files
+from kinetic.backends.pytorch.huggingface.losses import is_summed_loss
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.losses.sums import Loss
 from kinetic.backends.pytorch.optimizers.factory import read_optimizer_options
@@ -75,6 +76,7 @@ class PytorchModel:
                 dataset.padding_values["labels"] = IGNORED_LABEL
         self._devices = _select_devices(model.device, self.stage_count)
         self._has_own_loss, self._average_decay = has_own_loss(pipeline), pipeline.average_decay
+        self._has_summed_loss = is_summed_loss(pipeline.loss)
         if not self._is_validated:
             validator = ModelValidator(builder, self._devices[:1] * self.stage_count, profile)
             validator.run_checks(pipeline, is_trained=is_trained)
@@ -139,6 +141,7 @@ class PytorchModel:
             starts_without_graph=stage in chain.no_grad_stages,
             average_decay=self._average_decay,
             progress_scale=compute_progress_scale(self._dataset),
+            has_summed_loss=self._has_summed_loss,
             loss_scale_range=select_scale_range(
                 self.profile.target_variance, has_own_loss=self._has_own_loss, constant_loss=chain.constant_loss
             ),

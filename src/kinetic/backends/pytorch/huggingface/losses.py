@@ -22,6 +22,8 @@ class ModelLoss:
     def weight_loss(self, outputs: Sequence[Tensor], batch: dict[str, Tensor]) -> tuple[Tensor, int]:
         """Weight a microbatch by the denominator of its mean, so that a step's loss is that of one large batch."""
         count = self._count_labels(batch)
+        if self.kind == "ctc_sum":  # The count only makes the reported loss independent of the microbatch size.
+            return outputs[1], count
         return outputs[1] * count if count else outputs[0].sum() * 0, count
 
     def compute_head_loss(self, outputs: Sequence[Tensor], batch: dict[str, Tensor]) -> tuple[Tensor, int]:
@@ -60,8 +62,14 @@ class ModelLoss:
         if self.kind == "causal" and "shift_labels" in batch:
             return int(batch["shift_labels"].ne(IGNORED_LABEL).sum())
         if self.kind.startswith("ctc"):
-            return 1 if self.kind == "ctc_sum" else len(labels)
+            return len(labels)
         return int((labels[:, 1:] if self.kind == "causal" else labels).ne(IGNORED_LABEL).sum())
+
+
+def is_summed_loss(function: object) -> bool:
+    """Return whether `function` is the `weight_loss` of a model that sums the losses of its batch."""
+    loss = getattr(function, "__self__", None)
+    return isinstance(loss, ModelLoss) and loss.kind == "ctc_sum"
 
 
 def select_model_loss(model: Any) -> ModelLoss:

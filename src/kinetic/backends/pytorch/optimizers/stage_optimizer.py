@@ -44,6 +44,7 @@ class PytorchOptimizer(FlatOptimizer):
         average_decay: float | None,
         progress_scale: float,
         loss_scale_range: tuple[float, float],
+        has_summed_loss: bool,
     ) -> None:
         self._aliases, self._layouts = definition.aliases, encode_layouts(definition.layout, definition.head_layout)
         trained_state = state and _match_state(state, definition, has_updater=create_updater is not None)
@@ -74,6 +75,7 @@ class PytorchOptimizer(FlatOptimizer):
             is_held=True,
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
+            has_summed_loss=has_summed_loss,
             has_exact_vectors=True,
             has_sparse_gradients=True,
             progress_scale=progress_scale,
