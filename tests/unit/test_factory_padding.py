@@ -82,7 +82,13 @@ def test_held_out_clips_are_not_padded_if_the_training_clips_are_crops(open_corp
     np.testing.assert_equal(sorted(clips, key=np.max), [clip for clip, _ in held_out])
 
 
-def test_held_out_classes_fit_soft_training_labels(open_corpus):
+def compute_soft_loss(outputs, labels):
+    labels = labels if labels.is_floating_point() else functional.one_hot(labels, 4)
+    return -(labels * outputs.log_softmax(-1)).sum(-1).mean()
+
+
+@pytest.mark.parametrize("loss", [nn.CrossEntropyLoss(), compute_soft_loss])
+def test_held_out_classes_fit_soft_training_labels(open_corpus, loss):
     def collate_soft_labels(items):
         features, labels = torch.utils.data.default_collate(items)
         return features, 0.05 + 0.8 * functional.one_hot(labels, 4)
@@ -93,7 +99,7 @@ def test_held_out_classes_fit_soft_training_labels(open_corpus):
     features, model = torch.randn(30, 4, generator=torch.Generator().manual_seed(0)), build_model()
     rows = list(zip(features, features.argmax(1), strict=True))
     open_corpus(Corpus(rows, rows, collate=collate_soft_labels, validation_collate=torch.utils.data.default_collate), 8)
-    chain = Chain(lambda: Pipeline(list(build_model()), loss=nn.CrossEntropyLoss()))
+    chain = Chain(lambda: Pipeline(list(build_model()), loss=loss))
     model.load_state_dict(convert_to_tensors(chain.get_parameters()))
     expected = functional.cross_entropy(model(features), features.argmax(1)).item()
     assert chain.evaluate_model()["loss"] == pytest.approx(expected, rel=1e-5)

@@ -90,6 +90,8 @@ class DenominatorMeter:
 
     def _measure_count(self, reference: ReferenceRows, arguments: Arguments, expected_count: float) -> float:
         loss, fixed = self._loss, _select_inputs(self._reference_arguments, arguments.named)
+        if arguments.labels.ndim != fixed.labels.ndim:  # held-out classes cannot be joined to soft training labels
+            return expected_count
         if arguments.named.keys() != fixed.named.keys():  # the further inputs must not change the weights of the rows
             common = _select_inputs(arguments, fixed.named)
             ratio, common_ratio = map(self._measure_row_ratio, (arguments, common))
