@@ -73,6 +73,21 @@ def test_branch_with_more_steps_and_higher_ids_is_recovered_and_the_other_is_kep
     assert saved.sha256 in check_returned_disk(run, "a")[1] and check_returned_disk(run, "c") == (None, [])
 
 
+@pytest.mark.parametrize("lost_steps", [[20], [20, 30]])
+def test_recovery_selects_the_branch_with_more_steps_although_its_ids_are_lower(run, lost_steps):
+    """Bug 900."""
+    lost, saved = fork_history(run, 2, lost_steps, 1, [21, 31, 41])
+    assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == saved.sha256
+    assert len(lost) == 1 or check_returned_disk(run, "c")[1] == [commit.sha256 for commit in lost]
+
+
+def test_recovery_selects_the_shorter_branch_if_the_other_has_no_copy(run):
+    lost, saved = fork_history(run, 2, [20, 30], 1, [41])
+    for worker_id in "ab":
+        run.get_version_path(worker_id, 0, saved).unlink()
+    assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == lost[-1].sha256
+
+
 @pytest.mark.parametrize("lost_term", [1, 2])
 def test_commit_in_flight_is_not_reported(run, lost_term):
     fork_history(run, lost_term, [20], 3, [21, 31])

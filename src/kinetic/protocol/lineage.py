@@ -26,16 +26,22 @@ def extend_lineage(parent: Lineage, commit_id: CommitId, branch_seed: str | None
     return Lineage(commit_id, parent.id, branches)
 
 
+def has_diverged(file_id: CommitId, state: StageState, saved: Lineage) -> bool:
+    """Return whether the version is provably neither an ancestor nor a descendant of `saved`."""
+    lineage = _get_lineage(file_id, state)
+    return _differs_at(lineage.id, lineage, saved)
+
+
 def select_forked_files(files: Mapping[CommitId, StageState], saved: Lineage) -> list[CommitId]:
-    """Return the `files` that are neither ancestors nor descendants of `saved`, if one of them proves a lost commit.
+    """Return the `files` that have diverged from `saved`, if one of them proves a lost commit.
 
     A leader writes a version only after the acknowledgement of its parent. So a file whose parent is an ancestor of
     `saved` proves nothing: every failure of a leader can leave one.
     """
-    lineages = {file_id: _get_lineage(file_id, state) for file_id, state in files.items()}
-    if not any(_differs_at(lineage.parent_id, lineage, saved) for lineage in lineages.values()):
+    lineages = (_get_lineage(file_id, state) for file_id, state in files.items())
+    if not any(_differs_at(lineage.parent_id, lineage, saved) for lineage in lineages):
         return []
-    return sorted(file_id for file_id, lineage in lineages.items() if _differs_at(lineage.id, lineage, saved))
+    return sorted(file_id for file_id, state in files.items() if has_diverged(file_id, state, saved))
 
 
 def select_lost_files(files: Mapping[CommitId, StageState], commit: Commit | None) -> list[CommitId]:

@@ -6,11 +6,15 @@ ids is not part of the job's history.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
+from kinetic.protocol.lineage import get_commit_lineage, has_diverged
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import NO_COMMIT_ID, CommitId, Restart, Roster
+from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Restart, Roster
 from kinetic.protocol.recovery.selection import Selection
+from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import find_acknowledged_id
 
 RESTART_COUNT = 16  # of the newest restarts, and of earlier ones with an accepted loss, that the roster keeps
@@ -23,6 +27,34 @@ def list_restarts(plan: Plan, selection: Selection, epoch: int) -> tuple[Restart
     restarts = (*selection.roster.restarts, restart)
     accepted = [item for item in restarts[:-RESTART_COUNT] if item.has_accepted_loss]
     return (*accepted[-RESTART_COUNT:], *restarts[-RESTART_COUNT:])
+
+
+def exclude_shorter_branches(reports: Sequence[DiskReport], stored: Mapping[int, CommitRecord]) -> list[DiskReport]:
+    """Leave out the files that would win by their ids, although the job has saved more steps on another branch.
+
+    The store names that branch, unless it lacks a recovery, which may have left the longer branch with consent.
+    """
+    epoch, reports = max((report.roster.epoch for report in reports if report.roster), default=0), list(reports)
+    for stage, record in stored.items():
+        if record.commit and record.epoch >= epoch:
+            remaining = [_exclude_shorter_branch(report, stage, record.commit) for report in reports]
+            files = (file for report in remaining for file in report.versions if file.stage == stage)
+            reports = remaining if any(file.id >= record.commit_id for file in files) else reports
+    return reports
+
+
+def _exclude_shorter_branch(report: DiskReport, stage: int, commit: Commit) -> DiskReport:
+    file = next((file for file in report.versions if file.stage == stage), None)
+    if not file or file.id < commit.id or file.state.step > commit.state.step:
+        return report
+    if not has_diverged(file.id, file.state, get_commit_lineage(commit)):
+        return report
+    return replace(
+        report,
+        file_ids=[key for key in report.file_ids if key[0] != stage],
+        versions=[item for item in report.versions if item.stage != stage],
+        pins=tuple(item for item in report.pins if item.stage != stage),
+    )
 
 
 def has_lost_admission(worker_id: str, own: Roster | None, stored: Roster) -> bool:
