@@ -18,7 +18,7 @@ that it started from. Two versions share their history up to an id exactly if bo
 | A write | It carries the lineage of the commit that justifies its deletions. A disk with such a proof refuses it. |
 | The periodic check, the start and the exit of a worker | They read the store, and move the whole other branch to `missed/`. `status` warns. |
 | A recovery that finds both | It leaves out a branch that has higher ids but no more steps than the store's ([bug 900](bugs/900-recovery-selects-shorter-branch.md)). |
-| The other branch has higher ids and more steps | The disk starts a recovery instead, as before. The disks of the shorter branch then keep and report theirs. |
+| The other branch has higher ids and more steps, and the job has had [no recovery since the fork](bugs/953-late-disk-of-same-epoch.md) | The disk starts a recovery instead, as before. The disks of the shorter branch then keep and report theirs. |
 
 Two histories stay on one branch only if one leader continues in both, so it was restored with its memory. It then misses the late
 machine, as a replica or as a holder, and starts a branch within a failure timeout.

@@ -178,7 +178,7 @@ class Disk:
         return {commit_id: version[0] for commit_id, version in versions.items() if version}
 
     def list_lost_files(self, stage, record):
-        return [(stage, item) for item in select_lost_files(self.read_states(stage), record and record.commit)]
+        return [(stage, item) for item in select_lost_files(self.read_states(stage), record)] if record else []
 
     def write_version(self, request, data):
         """Store the version, and return the keys of the files that this deletes."""

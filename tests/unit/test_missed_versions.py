@@ -6,11 +6,14 @@ import shutil
 from io import FileIO
 
 import pytest
+from msgspec.structs import replace
 
+from kinetic.job.record import encode_job, read_job
+from kinetic.job.recovery.job_copies import restore_job_record
 from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
-from kinetic.protocol.records import CommitId
+from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX, CommitId
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.storage import disk_state
 from tests.cluster.support import corrupt_file
@@ -79,6 +82,27 @@ def test_recovery_selects_the_branch_with_more_steps_although_its_ids_are_lower(
     lost, saved = fork_history(run, 2, lost_steps, 1, [21, 31, 41])
     assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == saved.sha256
     assert len(lost) == 1 or check_returned_disk(run, "c")[1] == [commit.sha256 for commit in lost]
+
+
+def test_longer_branch_of_the_same_epoch_does_not_replace_the_steps_since_a_recovery(run):
+    """Bug 953. Both histories have had a recovery from the same version."""
+    (root,) = write_branch(run, None, 1, [10], "abc")
+    epoch = 2 * UNCOMMITTED_TERMS_MAX
+    lost = write_branch(run, root, epoch + 2, [20, 30, 40], "c")
+    run.write_record(0, write_branch(run, root, epoch + 1, [21], "ab")[-1], epoch=epoch)
+    assert check_returned_disk(run, "c")[1] == [commit.sha256 for commit in lost]
+
+
+@pytest.mark.parametrize("has_missed_recovery", [False, True])
+def test_later_resume_replaces_the_job_record_unless_its_disk_has_missed_a_recovery(run, has_missed_recovery):
+    """Bug 954."""
+    run.write_version(0, (1, 1), 10, "ab")
+    directory = run.get_directory("c").rename(run.path / "c") if has_missed_recovery else run.get_directory("c")
+    assert run.recover().is_recovered
+    resumed = replace(run.job, resume_id="later", resumed_at=run.job.resumed_at + 1)
+    (directory / "job.json").write_bytes(encode_job(resumed))
+    restore_job_record(run.store.unfenced, [directory], None)
+    assert read_job(run.store.unfenced)[0].resume_id == (run.job if has_missed_recovery else resumed).resume_id
 
 
 def test_recovery_selects_the_shorter_branch_if_the_other_has_no_copy(run):

@@ -8,7 +8,7 @@ made. A leader starts one wherever the history may fork: after an election, and 
 import zlib
 from collections.abc import Mapping
 
-from kinetic.protocol.records import NO_COMMIT_ID, Branch, Commit, CommitId, Lineage, StageState
+from kinetic.protocol.records import NO_COMMIT_ID, Branch, Commit, CommitId, CommitRecord, Lineage, StageState
 from kinetic.protocol.version_format import find_acknowledged_id
 
 BRANCH_COUNT = 32  # of the newest, which a version names; it bounds the size of a commit record
@@ -26,7 +26,7 @@ def extend_lineage(parent: Lineage, commit_id: CommitId, branch_seed: str | None
     return Lineage(commit_id, parent.id, branches)
 
 
-def has_diverged(file_id: CommitId, state: StageState, saved: Lineage) -> bool:
+def _has_diverged(file_id: CommitId, state: StageState, saved: Lineage) -> bool:
     """Return whether the version is provably neither an ancestor nor a descendant of `saved`."""
     lineage = _get_lineage(file_id, state)
     return _differs_at(lineage.id, lineage, saved)
@@ -41,16 +41,26 @@ def select_forked_files(files: Mapping[CommitId, StageState], saved: Lineage) ->
     lineages = (_get_lineage(file_id, state) for file_id, state in files.items())
     if not any(_differs_at(lineage.parent_id, lineage, saved) for lineage in lineages):
         return []
-    return sorted(file_id for file_id, state in files.items() if has_diverged(file_id, state, saved))
+    return sorted(file_id for file_id, state in files.items() if _has_diverged(file_id, state, saved))
 
 
-def select_lost_files(files: Mapping[CommitId, StageState], commit: Commit | None) -> list[CommitId]:
-    """Return the `files` that have forked from `commit`, unless a recovery would select them and gain steps."""
-    file_ids = select_forked_files(files, get_commit_lineage(commit))
-    if not (commit and file_ids):
-        return []
-    is_ahead = find_acknowledged_id(file_ids) > commit.id and files[file_ids[-1]].step > commit.state.step
-    return [] if is_ahead else file_ids
+def is_outranked(file_id: CommitId, state: StageState, record: CommitRecord) -> bool:
+    """Return whether the version has diverged from the commit of `record`, and must not replace it.
+
+    It may only if it has more steps, and the job has had no recovery since the fork, which may have had consent.
+    """
+    saved = get_commit_lineage(record.commit)
+    if not (record.commit and _has_diverged(file_id, state, saved)):
+        return False
+    is_before_recovery = _differs_at(CommitId(record.epoch, 0), _get_lineage(file_id, state), saved)
+    return is_before_recovery or state.step <= record.commit.state.step
+
+
+def select_lost_files(files: Mapping[CommitId, StageState], record: CommitRecord) -> list[CommitId]:
+    """Return the `files` that have forked from the commit of `record`, unless a recovery should select them."""
+    file_ids = select_forked_files(files, get_commit_lineage(record.commit))
+    is_ahead = find_acknowledged_id(file_ids) > record.commit_id
+    return [] if is_ahead and not is_outranked(file_ids[-1], files[file_ids[-1]], record) else file_ids
 
 
 def _get_lineage(commit_id: CommitId, state: StageState) -> Lineage:

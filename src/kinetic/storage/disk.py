@@ -279,7 +279,7 @@ class Disk(DiskReader):
             file_ids = select_missed_files(roster, file_ids, is_valid)
         for stage, record in records.items():
             states = self._read_forked_states(stage, get_commit_lineage(record.commit))
-            file_ids += [(stage, commit_id) for commit_id in select_lost_files(states, record.commit)]
+            file_ids += [(stage, commit_id) for commit_id in select_lost_files(states, record)]
         return sorted(set(file_ids))
 
     def keep_missed_versions(self, roster: Roster | None, records: Mapping[int, CommitRecord]) -> None:

@@ -23,6 +23,7 @@ from kinetic.storage.files import write_file
 
 READ_CHUNK_COUNT = ContextVar("READ_CHUNK_COUNT", default=0)  # shows a long disk operation's progress
 _CHUNK_BYTES = 4 << 20
+_STATE_NAME = "roster"
 
 
 class DiskStateFile:
@@ -36,14 +37,9 @@ class DiskStateFile:
     """
 
     def __init__(self, directory: Path, start_id: str = "") -> None:
-        self._path, self._origin_path, self._lock = directory / "roster", directory / "origin", threading.Lock()
-        self.state, self.is_damaged = DiskState(), False
-        try:
-            self.state = msgspec.msgpack.decode(zlib.decompress(self._path.read_bytes()), type=DiskState)
-        except FileNotFoundError:
-            pass
-        except (OSError, zlib.error):  # zlib's checksum detects damage
-            self.is_damaged = True
+        self._path, self._origin_path, self._lock = directory / _STATE_NAME, directory / "origin", threading.Lock()
+        state = read_disk_state(directory)
+        self.state, self.is_damaged = state or DiskState(), state is None
         statuses = {path: path.stat() for path in directory.glob("versions/*/")}
         restored_paths = [path for path, status in statuses.items() if status.st_mtime_ns != status.st_ctime_ns]
         if self.state.origin_ns and (restored_paths or self.state.origin_ns != self._read_origin_time()):
@@ -98,6 +94,16 @@ class DiskStateFile:
         state = replace(state, origin_ns=self._read_origin_time())
         write_file(self._path, zlib.compress(msgspec.msgpack.encode(state)))
         self.state = state
+
+
+def read_disk_state(directory: Path) -> DiskState | None:
+    """Return None if the file is damaged, which zlib's checksum detects."""
+    try:
+        return msgspec.msgpack.decode(zlib.decompress((directory / _STATE_NAME).read_bytes()), type=DiskState)
+    except FileNotFoundError:
+        return DiskState()
+    except (OSError, zlib.error):
+        return None
 
 
 def read_newest_versions(

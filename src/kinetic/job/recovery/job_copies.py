@@ -13,8 +13,11 @@ from kinetic.errors import DataError, FencedError
 from kinetic.job.access import update_control
 from kinetic.job.fenced_store import FencedStore, treat_rejection_as_outage
 from kinetic.job.record import Job, decode_job, read_job
+from kinetic.job.recovery.rollback import read_roster
 from kinetic.network.addresses import parse_store_url
 from kinetic.protocol.records import JOB_KEY
+from kinetic.protocol.recovery.late_disks import has_missed_restart
+from kinetic.storage.disk_state import read_disk_state
 from kinetic.storage.files import write_file
 from kinetic.storage.store import GuardedStore, Store
 
@@ -52,10 +55,14 @@ def restore_job_record(
 ) -> None:
     """Write the newest copy to a store that has no job, or the same run before its last resume.
 
-    The copies are those in `directories`, and the `known_record` in the caller's memory.
+    The copies are those in `directories`, and the `known_record` in the caller's memory. A directory that has missed
+    the store's last recovery does not count, since its resume may belong to a history that the job has left.
     """
     copies = {known_record: decode_job(known_record)} if known_record else {}
+    roster = read_roster(unfenced_store) if unfenced_store.get_records([JOB_KEY]) else None
     for directory in directories:
+        if (state := read_disk_state(directory)) and has_missed_restart(state.roster, roster):
+            continue
         with suppress(OSError, DataError):
             if (data := (directory / _COPY_NAME).read_bytes()) not in copies:
                 copies[data] = decode_job(data)

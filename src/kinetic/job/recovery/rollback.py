@@ -15,6 +15,7 @@ from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_sta
 from kinetic.protocol.recovery.witness import StoreRollbackError, has_listed_versions
 from kinetic.protocol.roster import ROSTER_KEY, RosterRecord
 from kinetic.storage.disk import MISSED_NAME, Disk
+from kinetic.storage.store import Store
 
 
 def force_recovery(store: FencedStore, requester: str) -> None:
@@ -31,7 +32,7 @@ def read_commit_records(store: FencedStore, stages: list[int]) -> dict[int, Comm
     return {keys[key]: msgspec.msgpack.decode(record.value, type=CommitRecord) for key, record in records.items()}
 
 
-def read_roster(store: FencedStore) -> Roster | None:
+def read_roster(store: Store) -> Roster | None:
     """Return the pending roster, or else the active one."""
     if not (stored := store.get_records([ROSTER_KEY]).get(ROSTER_KEY)):
         return None

@@ -44,7 +44,7 @@ from kinetic.protocol.records import (
     get_commit_record_key,
 )
 from kinetic.protocol.recovery.common_cut import set_common_cut
-from kinetic.protocol.recovery.late_disks import exclude_shorter_branches, list_restarts
+from kinetic.protocol.recovery.late_disks import exclude_outranked_branches, list_restarts
 from kinetic.protocol.recovery.selection import Selection, continues_record, select_versions
 from kinetic.protocol.recovery.state import (
     ACCEPTANCE_KEY,
@@ -257,7 +257,7 @@ class Coordinator:
             if (report := answers[address]) and (not epoch or report.epoch < epoch)
         }
         roster = _get_stored_roster(records, stored, members)
-        selection = self._select_versions(exclude_shorter_branches(list(reports.values()), stored), stored, roster)
+        selection = self._select_versions(exclude_outranked_branches(list(reports.values()), stored), stored, roster)
         steps = (version.state.step if version else None for version in map(selection.versions.get, keys.values()))
         self._set_status(RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps)))
         if selection.obstacles or not set(selection.risks) <= set(accepted_risks):

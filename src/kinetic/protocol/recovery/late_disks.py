@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from kinetic.protocol.lineage import get_commit_lineage, has_diverged
+from kinetic.protocol.lineage import is_outranked
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Restart, Roster
+from kinetic.protocol.records import NO_COMMIT_ID, CommitId, CommitRecord, Restart, Roster
 from kinetic.protocol.recovery.selection import Selection
 from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import find_acknowledged_id
@@ -29,25 +29,23 @@ def list_restarts(plan: Plan, selection: Selection, epoch: int) -> tuple[Restart
     return (*accepted[-RESTART_COUNT:], *restarts[-RESTART_COUNT:])
 
 
-def exclude_shorter_branches(reports: Sequence[DiskReport], stored: Mapping[int, CommitRecord]) -> list[DiskReport]:
-    """Leave out the files that would win by their ids, although the job has saved more steps on another branch.
+def exclude_outranked_branches(reports: Sequence[DiskReport], stored: Mapping[int, CommitRecord]) -> list[DiskReport]:
+    """Leave out the files that would win by their ids, although the job has left their branch; see `is_outranked`.
 
-    The store names that branch, unless it lacks a recovery, which may have left the longer branch with consent.
+    The store names the job's branch, unless it lacks a recovery.
     """
     epoch, reports = max((report.roster.epoch for report in reports if report.roster), default=0), list(reports)
     for stage, record in stored.items():
         if record.commit and record.epoch >= epoch:
-            remaining = [_exclude_shorter_branch(report, stage, record.commit) for report in reports]
+            remaining = [_exclude_stage(report, stage, record) for report in reports]
             files = (file for report in remaining for file in report.versions if file.stage == stage)
             reports = remaining if any(file.id >= record.commit_id for file in files) else reports
     return reports
 
 
-def _exclude_shorter_branch(report: DiskReport, stage: int, commit: Commit) -> DiskReport:
+def _exclude_stage(report: DiskReport, stage: int, record: CommitRecord) -> DiskReport:
     file = next((file for file in report.versions if file.stage == stage), None)
-    if not file or file.id < commit.id or file.state.step > commit.state.step:
-        return report
-    if not has_diverged(file.id, file.state, get_commit_lineage(commit)):
+    if not (file and file.id >= record.commit_id and is_outranked(file.id, file.state, record)):
         return report
     return replace(
         report,
@@ -55,6 +53,13 @@ def _exclude_shorter_branch(report: DiskReport, stage: int, commit: Commit) -> D
         versions=[item for item in report.versions if item.stage != stage],
         pins=tuple(item for item in report.pins if item.stage != stage),
     )
+
+
+def has_missed_restart(own: Roster | None, stored: Roster | None) -> bool:
+    """Return whether the disk with the roster `own` knows neither the store's last recovery nor a later one."""
+    if not (stored and stored.restarts):
+        return False
+    return not own or (own.epoch <= stored.epoch and stored.restarts[-1] not in own.restarts)
 
 
 def has_lost_admission(worker_id: str, own: Roster | None, stored: Roster) -> bool:
