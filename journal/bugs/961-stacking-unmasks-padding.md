@@ -6,7 +6,7 @@
 
 **Cause.** `join_batches` padded every array with 0.
 
-**Fix.** It pads with the value that the collate function uses for that array, which `data/factory/padding.py` measures by collating a short example with a long one. An extra input or tokens without a constant padding stop the job, with the remedy.
+**Fix.** It pads with the value that the collate function uses for that array, which `data/factory/padding.py` measures by collating a short example with a long one. An extra input or tokens without a constant padding stop the job, with the remedy. The default collator had the same mistake, and now pads a `padding_mask` with True.
 
 **Test.** `test_model_gets_the_padding_of_the_collate_function` in `tests/unit/test_factory_padding.py`.
 

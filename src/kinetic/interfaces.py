@@ -41,7 +41,7 @@ class Batch:
     extras: Mapping[str, NDArray[Any]] = field(default_factory=dict)
     time_axis: int = 1  # of `features`
     collated_labels: NDArray[Any] | None = None  # from a data factory: `labels` in their original shape and padding
-    # For "features" and "labels": where Kinetic has written padding, and the value that a model must get there. The
+    # By name of an array: where Kinetic has written padding, and the value that a model must get there. The
     # arrays have 0 or `IGNORED_LABEL` until `fill_padding`, so that a job's digests do not depend on its model.
     padding_masks: Mapping[str, NDArray[Any]] = field(default_factory=dict)
     padding_values: Mapping[str, int] = field(default_factory=dict)
@@ -49,12 +49,18 @@ class Batch:
     has_left_padding: bool = False  # if so, only `attention_mask` marks the padding
 
     def fill_padding(self) -> "Batch":
-        arrays = {name: getattr(self, name).copy() for name in self.padding_masks.keys() & self.padding_values.keys()}
-        for name, array in arrays.items():
-            array[self.padding_masks[name]] = self.padding_values[name]
-        if "labels" in arrays and self.collated_labels is self.labels:
-            arrays["collated_labels"] = arrays["labels"]
-        return replace(self, **arrays, padding_masks={})
+        arrays = {**self.extras, "features": self.features, "labels": self.labels}
+        for name in self.padding_masks.keys() & self.padding_values.keys():
+            arrays[name] = arrays[name].copy()
+            arrays[name][self.padding_masks[name]] = self.padding_values[name]
+        return replace(
+            self,
+            features=arrays["features"],
+            labels=arrays["labels"],
+            extras={name: arrays[name] for name in self.extras},
+            collated_labels=arrays["labels"] if self.collated_labels is self.labels else self.collated_labels,
+            padding_masks={},
+        )
 
 
 class Dataset(Protocol):

@@ -66,6 +66,17 @@ def test_model_gets_the_padding_of_the_collate_function(open_corpus, lengths, op
             torch.testing.assert_close(values[order], expected[name], msg=name)
 
 
+@pytest.mark.parametrize("size", [1, 3])
+def test_default_collator_marks_its_padding_in_a_padding_mask(open_corpus, size):
+    examples = [
+        {"features": np.ones((time, 2)), "labels": time % 2, "padding_mask": np.zeros(time, bool)}
+        for time in range(3, 19)
+    ]
+    dataset = open_corpus(Corpus(examples, examples, lengths=[1] * len(examples)))
+    (features,), targets = convert_batch(dataset.read_microbatches(range(size)), CPU, pass_lengths=False)
+    assert targets.extras["padding_mask"].any() and targets.extras["padding_mask"].equal(features[..., 0] == 0)
+
+
 def test_padding_that_is_no_constant_is_not_guessed(open_corpus):
     def collate(items):
         batch = collate_tokens(items, -100)

@@ -25,7 +25,7 @@ _DTYPES_BY_KIND = {"f": np.float32, "i": np.int64, "u": np.int64, "b": np.int64}
 DECODER_INPUT_KEY = "decoder_input_ids"  # marks the labels as the targets of an attention decoder, not of CTC
 _EXTRA_LENGTHS_KEY = "extras.lengths"
 _IRREGULAR_KEY = "labels.irregular"  # marks labels that `pad_examples` has padded on another axis than time
-_PADDING_KEYS = {"features": "features.padding", "labels": "labels.padding"}  # for `Batch.padding_masks`
+_PADDING_PREFIX = "padding."  # of the keys for `Batch.padding_masks`
 _PARTIAL_KEYS_KEY = "extras.partial"  # for `Batch.partial_keys`
 LEFT_PADDING_ERROR = "attention_mask has padding before the end of a row; pad on the right"
 STACKING_REMEDY = "set cluster.batch_microbatches to 1, and raise data.microbatch_frames instead"
@@ -101,11 +101,18 @@ def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding:
 
 
 def _pad_field(name: str, arrays: Sequence[NDArray[Any]], axis: int | None = 0) -> dict[str, Any]:
-    """Return the stacked arrays, and the mask of their padding if they are integers of different shapes."""
+    """Return the stacked arrays, and the mask of their padding if that may need another value than 0."""
     stacked = _stack_padded(arrays, axis)
-    if stacked.dtype.kind != "i" or all(item.shape == stacked.shape[1:] for item in arrays):
+    has_own_value = stacked.dtype.kind == "i" if name in _REQUIRED_FIELDS else is_padding_mask(name, stacked)
+    if not has_own_value or all(item.shape == stacked.shape[1:] for item in arrays):
         return {name: stacked}
-    return {name: stacked, _PADDING_KEYS[name]: ~_stack_padded([np.ones_like(item, bool) for item in arrays], axis)}
+    mask = ~_stack_padded([np.ones_like(item, bool) for item in arrays], axis)
+    return {name: stacked, _PADDING_PREFIX + name: mask}
+
+
+def is_padding_mask(name: str, array: NDArray[Any]) -> bool:
+    """Return whether True means padding in an extra input, as in PyTorch's `src_key_padding_mask`."""
+    return name.endswith("padding_mask") and array.dtype == bool and array.ndim == 2 and not array[:, :1].any()
 
 
 def _list_partial_keys(extras: Sequence[Mapping[str, Any]]) -> frozenset[str]:
@@ -131,9 +138,9 @@ def _count_unpadded(labels: NDArray[Any]) -> int:
 
 def _pad_extras(extras: Sequence[dict[str, Any]]) -> dict[str, Any]:
     result: dict[str, Any] = {key: [item.get(key) for item in extras] for key in extras[0]}
-    for key, values in result.items():
+    for key, values in list(result.items()):
         with suppress(ConfigError, ValueError):  # `convert_collated` reports the values that are not arrays
-            result[key] = _stack_padded([_convert_array(value, keeps_bool=True) for value in values], None)
+            result |= _pad_field(key, [_convert_array(value, keeps_bool=True) for value in values], None)
     return result | {_PARTIAL_KEYS_KEY: _list_partial_keys(extras)}
 
 
@@ -227,7 +234,8 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
         token_ids = [np.array(tokenizer.encode_text(text), np.int64) for text in fields["labels"]]
         others |= _pad_field("labels", token_ids)
         fields |= {"labels": others.pop("labels"), "label_lengths": [len(item) for item in token_ids]}
-    padding_masks = {name: others.pop(key) for name, key in _PADDING_KEYS.items() if key in others}
+    padding_keys = [key for key in others if str(key).startswith(_PADDING_PREFIX)]
+    padding_masks = {key.removeprefix(_PADDING_PREFIX): others.pop(key) for key in padding_keys}
     partial_keys, has_left_padding = others.pop(_PARTIAL_KEYS_KEY, frozenset()), False
     if _EXTRA_LENGTHS_KEY in others:
         others["lengths"] = others.pop(_EXTRA_LENGTHS_KEY)
@@ -248,6 +256,7 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
                 extras[key] = array
     batch = Batch(features, arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
     batch = replace(batch, padding_masks=padding_masks, partial_keys=partial_keys, has_left_padding=has_left_padding)
+    batch = replace(batch, padding_values=dict.fromkeys(padding_masks.keys() & extras.keys(), True))
     return replace(batch, extras=extras, time_axis=features.ndim - 1 if is_time_last else 1), others.keys() - extras
 
 
@@ -350,7 +359,9 @@ def complete_batch(batch: Batch, *, needs_label_lengths: bool, counts_class_0: b
         return replace(batch, padding_masks=masks)
     is_own_value = len(collated_values) == 1 and collated_values.isdisjoint((0, IGNORED_LABEL))  # an `ignore_index`
     values = {"labels": collated_values.pop()} if is_own_value else {}
-    return replace(batch, padding_masks=masks | {"labels": is_padding}, padding_values=values)
+    return replace(
+        batch, padding_masks=masks | {"labels": is_padding}, padding_values={**batch.padding_values, **values}
+    )
 
 
 def join_batches(
@@ -375,15 +386,16 @@ def join_batches(
         label_value = int(get_padding("labels"))
     first = replace(batches[0], has_left_padding=any(batch.has_left_padding for batch in batches))
     batches = _add_omitted_masks(batches)
+    filled = [batch.fill_padding() for batch in batches]
     partial_keys = _list_partial_keys([batch.extras for batch in batches])
     extra_keys = [key for key in batches[0].extras if key not in partial_keys]
     return Batch(
-        join_arrays([batch.fill_padding().features for batch in batches], first.time_axis - 1, name="features"),
+        join_arrays([batch.features for batch in filled], first.time_axis - 1, name="features"),
         join_arrays([batch.labels for batch in batches], padding=min(label_padding, *map(get_label_padding, batches))),
         join_arrays([batch.lengths for batch in batches]),
         join_arrays([batch.label_lengths for batch in batches]),
         [name for batch in batches for name in batch.names or ()] or None,
-        {key: join_arrays([batch.extras[key] for batch in batches], None, name=key) for key in extra_keys},
+        {key: join_arrays([batch.extras[key] for batch in filled], None, name=key) for key in extra_keys},
         first.time_axis,
         padding_masks={"labels": join_arrays(label_masks, padding=True)} if label_value else {},
         padding_values={"labels": label_value} if label_value else {},

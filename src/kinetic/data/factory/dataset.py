@@ -13,6 +13,7 @@ import numpy as np
 from kinetic.data.factory.collation import (
     DECODER_INPUT_KEY,
     STACKING_REMEDY,
+    is_padding_mask,
     join_batches,
     keep_collated_labels,
 )
@@ -265,7 +266,9 @@ class FactoryDataset(CorpusLayout):
             return self._train.read_batch(self._select_examples(ids[first]) + indices, self._seed, ids[first])
 
         if not self._train.has_collate or name == "attention_mask" or (name == "labels" and self.pads_labels):
-            return self.padding_values.get(name, 0)
+            return self.padding_values.get(
+                name, name in batches[0].extras and is_padding_mask(name, batches[0].extras[name])
+            )
         if (value := self._get_probed_padding(name)) is None:
             value = measure_padding(name, batches, read_joined)
         if value is None and name != "labels" and not (name == "features" and batches[0].features.dtype.kind == "f"):
