@@ -175,7 +175,7 @@ def test_exception_in_user_code_stops_the_job_with_its_stage_and_traceback_and_a
     assert result.returncode == 1
     for text in ("stage 1", "Traceback", "user_model.py", "ValueError: bad batch"):
         assert text in result.stderr
-    assert len((job.directory / "failures.txt").read_text().split()) == 1
+    assert len((job.directory / "failures.txt").read_text().split()) == 2  # the error, and the repeat that confirms it
 
     (job.directory / "user_model.py").write_text(MODEL_SOURCE.replace('raise ValueError("bad batch")', "pass"))
     train_and_audit(job)

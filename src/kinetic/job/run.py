@@ -108,11 +108,7 @@ class Run:
         return {stage: commit_record for stage, (commit_record, _) in self.read_commit_revisions().items()}
 
     def read_workers(self) -> dict[str, WorkerRecord]:
-        """Return the record of every present worker and of the last that have left, by id, oldest first."""
-        return {
-            key.removeprefix(WORKER_PREFIX): msgspec.msgpack.decode(record.value, type=WorkerRecord)
-            for key, record in sorted(self.store.list_records(WORKER_PREFIX).items(), key=lambda item: item[1].revision)
-        }
+        return read_workers(self.store)
 
     def read_control(self) -> Control:
         return read_control(self.store)[0]
@@ -258,4 +254,12 @@ def select_parameters(versions: Iterable[Tensors]) -> Tensors:
         for tensors in versions
         for name, tensor in tensors.items()
         if name.startswith("model/")
+    }
+
+
+def read_workers(store: FencedStore) -> dict[str, WorkerRecord]:
+    """Return the record of every present worker and of the last that have left, by id, oldest first."""
+    return {
+        key.removeprefix(WORKER_PREFIX): msgspec.msgpack.decode(record.value, type=WorkerRecord)
+        for key, record in sorted(store.list_records(WORKER_PREFIX).items(), key=lambda item: item[1].revision)
     }

@@ -44,6 +44,7 @@ from kinetic.resources import count_cores
 from kinetic.storage.disk import read_identity
 from kinetic.streams import ignore_write_errors, print_without_blocking
 from kinetic.text import escape_text
+from kinetic.worker.failures import WorkerRestartError
 from kinetic.worker.forks import die_with_parent, isolate_forks, mark_descendants, terminate_orphans
 from kinetic.worker.logs import flush_logs
 from kinetic.worker.slots import SlotFinder
@@ -147,6 +148,10 @@ def _fork_worker(assignment: Assignment, child: _Child) -> int:
         mark_descendants()
         set_thread_count(max(1, count_cores() // len(assignment.workers)))
         exit_code = run_worker(assignment.access, assignment.job, spec, activity)
+    except WorkerRestartError as error:
+        exit_code = ExitCode.CRASHED if error.is_crash else ExitCode.EVICTED
+        child.error_text.write(str(error).encode()[:_ERROR_BYTES_MAX])
+        print_without_blocking(f"Warning: restarting the worker of {spec.data_directory}: {error}")
     except KineticError as error:
         exit_code = ExitCode.FAILED
         child.error_text.write(escape_text(str(error)).encode()[:_ERROR_BYTES_MAX])

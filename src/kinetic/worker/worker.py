@@ -8,7 +8,6 @@ import os
 import secrets
 import signal
 import time
-import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
@@ -21,20 +20,16 @@ import uvloop
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from kinetic.backends.probe_record import ModelChangedError
 from kinetic.config import parse_size
 from kinetic.errors import (
     ConfigError,
-    DeviceError,
-    DivergenceError,
     FencedError,
     KineticError,
-    NonFiniteError,
-    NonFiniteInputError,
     StoreUnavailableError,
 )
 from kinetic.interfaces import Dataset
-from kinetic.job.access import Access, read_control, update_control
+from kinetic.job.access import Access, read_control
+from kinetic.job.error_reports import add_error_report
 from kinetic.job.fenced_store import FencedStore, RecoveryStartedError
 from kinetic.job.record import Job, create_job_reducer, open_job_dataset, verify_worker_data
 from kinetic.job.recovery.cluster import await_epoch, share_trust_periodically
@@ -47,6 +42,7 @@ from kinetic.job.recovery.rollback import (
     read_commit_records,
 )
 from kinetic.job.registration import require_finished_job
+from kinetic.job.run import is_plan_complete
 from kinetic.network.addresses import parse_address
 from kinetic.protocol.evacuation import STORE_TIMEOUTS
 from kinetic.protocol.node import Node
@@ -61,9 +57,18 @@ from kinetic.storage.disk import MISSED_NAME, Disk, load_identity
 from kinetic.storage.files import create_directory, lock_directory, open_directory
 from kinetic.storage.spill import SpillFiles
 from kinetic.storage.transfer import fetch_worker_id
-from kinetic.text import escape_text
 from kinetic.worker.departure import Departure
 from kinetic.worker.driver import Driver
+from kinetic.worker.failures import (
+    ErrorKind,
+    WorkerRestartError,
+    classify_error,
+    confirm_error,
+    create_error_report,
+    describe_failure,
+    fail_job,
+    summarize_error,
+)
 from kinetic.worker.gpus import assign_gpu
 from kinetic.worker.logs import configure_logging
 from kinetic.worker.pass_errors import ReportingStage
@@ -74,6 +79,7 @@ from kinetic.worker.stop_wait import BUSY_TIMEOUTS_MAX, compute_stop_seconds, wa
 from kinetic.worker.watchdog import STEP_QUEUE, Activity
 
 _EXIT_TICK_COUNT = 3
+_OUTAGE_RETRY_TIMEOUTS = 2
 _IDENTITY_CHECK_TIMEOUTS = 40  # the period, in failure timeouts, of a cluster worker's check of its own record
 
 T = TypeVar("T")
@@ -275,7 +281,7 @@ class Worker:
         except JobEndedError as error:
             return _get_exit_code(error.control) or ExitCode.STOPPED
         if disk.epoch > epoch:
-            return await self._report_failure([], self._create_epoch_error())
+            return await self._fail_job([], self._create_epoch_error())
         if self._access.cluster.store:
             driver.start_background_task(share_trust_periodically(self._access, self._job, driver.versions.is_leading))
         return await self._serve_slot(driver)
@@ -313,13 +319,10 @@ class Worker:
         assert self._slot
         member = await self._register_worker(driver)
         logger.info("serving stage %d, slot %d at %s", *self._slot, member.address)
-        driver.continuity.start_build(started_at := time.monotonic())
         try:
-            # A large model takes long to build, and this worker's disk must answer meanwhile.
-            with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, self._slot)]):
-                node, is_brief = await driver.pass_thread.run_setup(
-                    partial(self._create_node, driver, self._slot.stage, member)
-                )
+            node, is_brief, build_seconds = await self._build_node(driver, self._slot, member)
+        except WorkerRestartError:
+            raise
         except Exception as error:
             try:
                 await self._call_store(partial(require_finished_job, self._store, error))
@@ -327,12 +330,35 @@ class Worker:
                 return await self._report_failure([self._slot.stage], error)
             self._slot, self._spec = None, replace(self._spec, can_train=False)
             return await self._serve_slot(driver)
-        build_seconds = time.monotonic() - started_at
         placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
         builder = StandbyBuilder(node.context, placement, lambda stage: build_standby(stage)[0], build_seconds)
         self._group = NodeGroup(node, builder, driver.network.epoch or 0)
         driver.start_nodes(self._group, is_brief=is_brief)
         return await self._supervise_nodes(driver, self._group, node, self._slot)
+
+    async def _build_node(self, driver: Driver, slot: Slot, member: Member) -> tuple[Node, bool, float]:
+        """Return the result of `_create_node` and its duration. Retry during an outage, unless the job has ended."""
+        while True:
+            driver.continuity.start_build(started_at := time.monotonic())
+            try:
+                # A large model takes long to build, and this worker's disk must answer meanwhile.
+                with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, slot)]):
+                    result = await driver.pass_thread.run_setup(partial(self._create_node, driver, slot.stage, member))
+                return *result, time.monotonic() - started_at
+            except Exception as error:
+                if self._classify_error(error) != ErrorKind.OUTAGE:
+                    raise
+                read_records = partial(read_commit_records, self._store, list(range(self._plan.stage_count)))
+                if is_plan_complete(self._plan, await self._call_store(read_records)):
+                    raise
+                await self._report_outage([slot.stage], error)
+            await asyncio.sleep(_OUTAGE_RETRY_TIMEOUTS * self._plan.failure_timeout_seconds)
+            control, _ = await self._call_store(partial(read_control, self._store))
+            if control.failure or control.is_stopped:
+                raise JobEndedError(control)
+            is_holder = partial(self._slot_finder.is_holder, slot)
+            if not self._access.run_directory and not await self._call_store(is_holder):
+                raise WorkerRestartError(f"a spare has taken stage {slot.stage}, slot {slot.number}", is_crash=False)
 
     async def _start_spare_standbys(self, driver: Driver, member: Member) -> None:
         placement, build_standby = await driver.pass_thread.run_setup(partial(self._plan_standbys, driver, member))
@@ -460,30 +486,39 @@ class Worker:
         return await self._report_failure([node.context.stage for node in nodes] if stage is None else [stage], error)
 
     async def _report_failure(self, stages: list[int], error: Exception) -> ExitCode:
-        """Stop the whole job, because the same input would raise the same error after a restart."""
-        if isinstance(error, MemoryError | DeviceError):  # it may be transient, so only this worker restarts
-            raise error
+        """Fail the job or raise, as `classify_error` says."""
         if isinstance(error, JobEndedError):
             return _get_exit_code(error.control) or ExitCode.STOPPED
-        if isinstance(error, FencedError):  # the job in the store is no longer this worker's
-            if not isinstance(error, RecoveryStartedError):
+        kind = self._classify_error(error)
+        if kind == ErrorKind.REFUSAL:
+            if isinstance(error, FencedError) and not isinstance(error, RecoveryStartedError):
                 logger.error("%s", error)
             raise error
-        if isinstance(error, ModelChangedError) and not self._access.run_directory:  # only this machine leaves
-            raise error
-        detail = "\n".join([str(error), *getattr(error, "__notes__", ())])
-        detail = detail if isinstance(error, KineticError) else "\n" + "".join(traceback.format_exception(error))
-        source = f"stage {' or '.join(map(str, stages))}" if stages else "a worker"
-        failure = f"{source}: {escape_text(detail)}"
-        logger.error("%s", failure)
-        is_input_failure = isinstance(error, NonFiniteInputError) or not isinstance(
-            error, NonFiniteError | DivergenceError
-        )
+        if kind == ErrorKind.RESOURCE:  # A request to the store may need the thread or the memory that is lacking.
+            logger.error("%s", describe_failure(stages, error))
+            raise WorkerRestartError(summarize_error(stages, error), is_crash=True)
+        if kind == ErrorKind.OUTAGE:  # The restart closes its links, so that other replicas get its batches.
+            raise WorkerRestartError(await self._report_outage(stages, error), is_crash=False)
+        if kind == ErrorKind.UNKNOWN:
+            report = create_error_report(self._job, self._spec.host, stages, error)
+            if not await self._call_store(partial(confirm_error, self._store, self._job, stages, report)):
+                logger.error("%s", describe_failure(stages, error))
+                raise WorkerRestartError(report.summary, is_crash=True)
+        return await self._fail_job(stages, error)
 
-        def add_failure(old: Control) -> Control:
-            return old if old.failure else replace(old, failure=failure, is_input_failure=is_input_failure)
+    def _classify_error(self, error: Exception) -> ErrorKind:
+        return classify_error(error, is_cluster=not self._access.run_directory)
 
-        await self._call_store(partial(update_control, self._store, add_failure))
+    async def _report_outage(self, stages: list[int], error: Exception) -> str:
+        report = create_error_report(self._job, self._spec.host, stages, error)
+        logger.warning("%s; it retries until the server answers", report.summary)
+        with suppress(StoreUnavailableError):
+            await asyncio.to_thread(add_error_report, self._store, self._job, report, is_outage=True)
+        return report.summary
+
+    async def _fail_job(self, stages: list[int], error: Exception) -> ExitCode:
+        logger.error("%s", failure := describe_failure(stages, error))
+        await self._call_store(partial(fail_job, self._store, failure, error))
         return ExitCode.FAILED
 
     async def _save_steps(self, driver: Driver, timeout_seconds: float) -> None:

@@ -15,6 +15,7 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import ConfigError, StoreUnavailableError
+from kinetic.job.error_reports import describe_last_error
 from kinetic.job.record import read_job
 from kinetic.job.recovery.operator import describe_recovery
 from kinetic.job.run import Run, UntrustedStopError
@@ -177,6 +178,8 @@ class Observer:
             reason = f"the disk of {directory} is full ({error}), so no stage can save"  # nor report that in the store
         if has_workers and (recovery_reason or run_state != "running"):
             reason = describe_recovery(self._run.store) or recovery_reason or reason
+        if run_state in ("starting", "stalled", "dead"):
+            reason = "; ".join(filter(None, (reason, describe_last_error(self._run.store, self._job)))) or None
         if stop_reason and state != "complete":
             reason = "; ".join(filter(None, (recovery_reason, stop_reason)))
         if run_state == "starting":  # Loading the stages counts neither as idle time nor towards the goodput.

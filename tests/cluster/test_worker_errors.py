@@ -1,0 +1,72 @@
+"""An error ends only the worker that had it, unless it repeats on another machine."""
+
+import pytest
+
+from kinetic import api
+from tests.cluster.support import THROTTLED, wait_until
+from tests.cluster.test_user_code_faults import create_factory_job
+
+# Raises the exception in the file `fault-MACHINE` while that exists. A run on one machine has the name `local`.
+FAULT_CODE = """
+def raise_fault():
+    path = os.path.join(os.path.dirname(__file__), "fault-" + os.environ.get("MACHINE_NAME", "local"))
+    if IS_WORKER and os.path.exists(path):
+        raise eval(open(path).read())
+"""
+
+
+def create_faulty_job(create_job, settings):
+    job = create_factory_job(create_job, THROTTLED | settings, "pass", "raise_fault()")
+    path = job.directory / "faulty_data.py"
+    path.write_text(path.read_text().replace("self.read_count += 1", "raise_fault()") + FAULT_CODE)
+    return job
+
+
+def set_fault(job, name, source):
+    (path := job.directory / "fault.tmp").write_text(source)
+    path.rename(job.directory / f"fault-{name}")
+
+
+@pytest.fixture
+def start_machines(create_job, cluster_settings, monkeypatch):
+    def start(names):
+        settings = cluster_settings | {"cluster.replicas": len(names), "cluster.durable_copies": 2}
+        job, machines = create_faulty_job(create_job, settings), []
+        for name in names:
+            monkeypatch.setenv("MACHINE_NAME", name)
+            machines.append(job.start_worker(name))
+        job.wait_for_replicas()
+        job.wait_for_progress()
+        return job, machines
+
+    return start
+
+
+def test_lasting_error_of_one_machine_ends_only_that_machine(start_machines):
+    job, (_, _, faulty_machine) = start_machines(["first", "second", "faulty"])
+    set_fault(job, "faulty", "ValueError('a local fault')")
+    assert faulty_machine.wait_for_exit() == 1
+    assert not job.run.read_control().failure
+    job.wait_for_progress()
+
+
+def test_error_that_repeats_on_another_machine_fails_the_job_with_its_traceback(start_machines):
+    job, machines = start_machines(["first", "second"])
+    for name in ("first", "second"):
+        set_fault(job, name, "ValueError('a bug')")
+    assert [machine.wait_for_exit() for machine in machines] == [1, 1]
+    failure = job.run.read_control().failure
+    assert "ValueError: a bug" in failure and "in raise_fault" in failure
+
+
+def test_outage_of_the_data_pauses_the_job_with_a_reason(create_job):
+    job = create_faulty_job(create_job, {})
+    job.start_training()
+    job.wait_for_progress()
+    set_fault(job, "local", "ConnectionRefusedError('the server is down')")
+    wait_until(lambda: "the server is down" in (api.get_status(job.location).reason or ""))
+    (log_path,) = job.directory.rglob("log.jsonl")
+    wait_until(lambda: log_path.read_text().count("it retries until the server answers") >= 3)
+    assert not job.run.read_control().failure
+    (job.directory / "fault-local").unlink()
+    job.wait_for_progress()
