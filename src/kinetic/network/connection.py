@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, cast
 import msgspec
 
 from kinetic.network.addresses import format_address
+from kinetic.network.black_hole import LARGE_READ_BYTES
 from kinetic.network.framing import HEARTBEAT, LINK_END, LINK_START, FrameReader, PeerError, append_frame
 from kinetic.network.handshake import HANDSHAKE_FRAME_BYTES_MAX, Handshake
 from kinetic.network.links import SocketLink
@@ -28,6 +29,7 @@ _TICKS_PER_HEARTBEAT = 3
 _TICKS_BEFORE_PROBE = 5
 _REUSE_SILENT_TICKS_MAX = 1  # of a connection that still awaits an end marker
 _EXTENSION_COUNT_MAX = 12  # with the last timeout, 8.5 failure timeouts
+_BLOCKED_EXTENSION_COUNT = 2
 # An acceptor cannot probe a dialer that stalls before it has named itself. No other work waits for such a link.
 _ACCEPT_TIMEOUT_TICKS = 8 * TICKS_PER_TIMEOUT
 _RAW_PAYLOAD_BYTES_MIN = 64 << 10
@@ -63,6 +65,12 @@ class Connection(asyncio.BufferedProtocol):
         self._silent_ticks = 0
         self._extension_count = 0  # since the last byte arrived
         self._idle_ticks = 0
+        self.has_large_read = False  # since the network's last tick
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether its link has been silent for over a failure timeout, although the peer answers probes."""
+        return self.link is not None and self._extension_count >= _BLOCKED_EXTENSION_COUNT
 
     @property
     def is_drained(self) -> bool:
@@ -319,6 +327,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         if self._is_authenticated:
             self._silent_ticks = self._extension_count = 0
+            self.has_large_read |= nbytes >= LARGE_READ_BYTES
         network, receiver = self._network, None
         try:
             for body, payload in self._reader.iterate_frames(nbytes):

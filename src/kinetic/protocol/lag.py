@@ -100,6 +100,7 @@ class LagDetector:
         self._timeout_seconds, self._contention_min = plan.failure_timeout_seconds, plan.workers_per_core
         self.usual_contention = math.inf  # of the job's other processes; see `ProcessLoad.contention`
         self.is_slow = False
+        self.is_input_blocked = False  # the host's verdict that large packets do not reach this process
         self._stall_share = self._long_stall_share = self._noise = 0.0
         self._stalls, self._passes = _DelayTest(), _DelayTest()
         self._pass_seconds = 0.0  # the usual time of the recent passes

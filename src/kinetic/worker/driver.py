@@ -223,6 +223,7 @@ class Driver(ServiceHost):
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
             self._delay_passes_after_stall()
             self._echoes.send_request()
+            self.detector.is_input_blocked = self.network.black_hole.is_detected
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 self._meter.take_sample(

@@ -160,7 +160,7 @@ class Replica:
         if is_silent and not (is_downstream_reachable or is_leader_silent):
             self._reconnect_deadline = now + _RECONNECT_TIMEOUTS * timeout
         is_cut_off = is_silent and is_downstream_reachable and now > self._reconnect_deadline
-        self.is_stranded = is_leader_lost or is_cut_off
+        self.is_stranded = is_leader_lost or is_cut_off or self._host.detector.is_input_blocked
         if self.is_stranded:
             self.inbox.give_up_attempts()
         version = self._contributor.version

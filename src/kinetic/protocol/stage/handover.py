@@ -153,7 +153,8 @@ class HandoverCoordinator:
     def _find_successor(self) -> Follower | None:
         if not (own := self._find_own_follower()):
             return None
-        best = self._select_successor() if own.is_slow or own.is_retired or own.is_noisy else None
+        is_unfit = own.is_slow or own.is_retired or own.is_noisy or self._context.host.detector.is_input_blocked
+        best = self._select_successor() if is_unfit else None
         return best if best and _is_fit(best) and not (best.is_noisy and _is_fit(own)) else None
 
     def _has_severe_lag(self) -> bool:

@@ -1,0 +1,16 @@
+# 852: A machine that lost only full-size packets stalled the job
+
+- **Found by** the model-run `core` check (`replica_without_weights_keeps_batches`).
+- **Symptom.** One follower got neither weights nor activations, kept its share of the batches and showed as running. Saves stopped for 13 to 27 s at a time.
+- **Cause.** A lost packet blocks its TCP connection. The peer still answers probes, which are small, so the link's timeout is extended for 8.5 F,
+  as for a retransmission. The follower's reports and syncs are small too, so nothing marked it as unfit.
+- **Fix.** `network/black_hole.py` gives the whole process a verdict: links from two other hosts are silent after two extensions, and no other host's
+  read of 1,200 bytes has arrived for F. All its replicas and standbys are then stranded, and its leaders hand over. The verdict ends 3 F after the last blocked link.
+- **Tests.** `tests/unit/test_black_hole.py`, `tests/simulation/test_large_packet_loss.py`.
+- **Cost.** A machine returns to work up to 3 F after its links do. No format changes.
+- **Failed attempt.** A follower was stranded once its subscription to the leader had timed out without weights. That passed in the simulator, whose
+  blocked link closed after F, and failed on real processes: their logs show the first link closing after about 12.7 s, when the fault was already over.
+  The simulator's test now keeps the link open for 8.5 F.
+- **Wrong guess.** That handovers to the machine's standbys lost their data. In the logged run no term changed during the fault.
+- **Rejected.** Fewer extensions, or a full-size probe, would also close healthy links under random loss, and a reopened link blocks again at once.
+- **Not covered.** A process whose large messages all come from one host, and one that loses only its outbound large packets.
