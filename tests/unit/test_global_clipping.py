@@ -41,6 +41,18 @@ def test_steps_have_the_norm_of_the_limit_and_the_proportions_of_the_gradient():
     np.testing.assert_allclose(norms[-1] / LIMIT, unclipped / np.linalg.norm(unclipped), rtol=0.2)
 
 
+def test_first_clipped_step_has_the_proportions_of_the_gradient():
+    norms = measure_step(create_chain(rule="backprop", global_clip_norm=LIMIT), 0)
+    unclipped = measure_step(create_chain(rule="backprop"), 0)
+    np.testing.assert_allclose(norms / LIMIT, unclipped / np.linalg.norm(unclipped), rtol=0.01)
+
+
+def test_stage_that_awaits_its_first_gradient_keeps_its_share():
+    unclipped = measure_step(create_chain(rule="backprop"), 0)
+    chain = create_chain(global_clip_norm=LIMIT, step_count=10_000).train_steps(range(2), delay=5)
+    assert chain.leaders[-1]._averages.norm_share == pytest.approx(unclipped[-1] ** 2 / (unclipped**2).sum(), rel=0.01)
+
+
 def test_high_limit_changes_nothing():
     chains = [create_chain(rule="backprop", global_clip_norm=limit).train_steps(range(3)) for limit in (None, 1e3)]
     np.testing.assert_equal(*(chain.get_parameters() for chain in chains))

@@ -67,13 +67,13 @@ def test_backpropagation_with_a_rare_class_makes_the_steps_of_the_optimizer():
 
 @pytest.mark.parametrize(("optimizer_name", "learning_rate"), [(None, 0.002), ("plain_sgd", 0.1)])
 def test_rare_class_is_learned_as_by_unclipped_backpropagation(optimizer_name, learning_rate):
-    dataset = RareClass()
+    dataset, delays = RareClass(), np.random.default_rng(0).integers(1, 7, 1500)  # Gradients arrive in bursts.
     reference_loss, loss = (
         measure_loss(
             build_suite_model(dataset, "detector", optimizer_name, learning_rate=learning_rate, **settings),
-            *(dataset, 1500, lambda _, steps=steps: steps),
+            *(dataset, 1500, get_delay),
         )
-        for settings, steps in (({"rule": "backprop", "clip_ratio": 1e9}, 0), ({}, 2))
+        for settings, get_delay in (({"rule": "backprop", "clip_ratio": 1e9}, lambda _: 0), ({}, delays.__getitem__))
     )
     assert loss <= 1.05 * reference_loss
 
@@ -89,6 +89,21 @@ def test_embeddings_reach_the_loss_of_backpropagation_beside_a_weak_head(delay_s
         for rule, steps in (("backprop", 0), ("synthetic", delay_steps))
     )
     assert loss <= loss_ratio_max * reference_loss
+
+
+def test_normalization_keeps_the_growth_of_a_gradient():
+    def measure_second_moment(rule):
+        settings = {"model": {"factory": f"{__name__}:build_single_stage"}, "learning_rate": 1e-9, "whitening": False}
+        dataset = SmoothRegression(1)
+        chain, moments = train_chain(build_model(1, dataset, rule=rule, **settings), 0, 0, 1000), []
+        for _ in range(2):
+            for _ in range(100):
+                chain.run_step()
+            moments.append(chain.optimizers[0].dump_state()["optimizer/moments"][1].sum())
+            dataset._second *= 10
+        return moments[1] / moments[0]
+
+    assert measure_second_moment("synthetic") == pytest.approx(measure_second_moment("backprop"), rel=0.1)
 
 
 def test_fine_tuning_at_a_rate_that_tolerates_no_delay_has_no_spike(tmp_path):

@@ -245,6 +245,13 @@ def test_the_loss_keeps_falling_at_a_constant_rate_with_late_or_absent_feedback(
     assert earlier_loss - loss > 0.015
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 561: with weight decay the loss levels off early")
+def test_the_loss_keeps_falling_with_late_feedback_and_weight_decay():
+    for seed in (1, 2, 0):
+        earlier_loss, loss = measure_plateau(lambda stage, step: 200, seed, 3500, weight_decay=0.1)
+        assert earlier_loss - loss > 0.015
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_the_loss_with_late_feedback_levels_off_below_that_of_backpropagation(seed):
     """With a rate of 0.01 and a weight decay of 0.1, every rule nears its equilibrium within 2,000 steps."""

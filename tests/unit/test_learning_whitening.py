@@ -150,6 +150,26 @@ def test_constraint_of_a_hook_or_a_subclass_holds_after_each_step(create_optimiz
     assert chain.optimizers[0].dump_state()["optimizer/whitening/step_count"] > 50
 
 
+@pytest.mark.parametrize(("low", "high"), [(1e-4, 1), (-0.1, 0.1), (0, 1)])
+def test_weights_of_the_passes_stay_within_the_bounds_of_a_hook(low, high):
+    def create_optimizer(parameters, learning_rate):
+        optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+        optimizer.register_step_post_hook(lambda *_: parameters["0.weight"].data.clamp_(low, high))
+        return optimizer
+
+    def build_pipeline():
+        return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT, bias=False)], create_optimizer=create_optimizer)
+
+    chain, is_extrapolated = train_chain(create_model(build_pipeline), 1, 0, total_steps=100), False
+    for _ in range(50):
+        chain.run_step()
+        weights = chain.get_parameters()["0.weight"].ravel()
+        values = np.frombuffer(chain.optimizers[0].dump_weights(), np.float32, len(weights))
+        assert np.float32(low) <= values.min() and values.max() <= np.float32(high)
+        is_extrapolated |= not np.array_equal(values, weights)
+    assert is_extrapolated
+
+
 @pytest.mark.parametrize("optimizer_class", [torch.optim.SGD, type("Subclass", (torch.optim.SGD,), {})])
 def test_penalty_of_a_step_hook_has_the_same_optimum_as_without_whitening(optimizer_class):
     def add_penalty(optimizer, *_):

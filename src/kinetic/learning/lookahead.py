@@ -9,7 +9,7 @@ import numpy as np
 
 from kinetic import native
 from kinetic.interfaces import Tensors
-from kinetic.learning.layout import Array
+from kinetic.learning.layout import Array, Layout
 from kinetic.learning.threads import call_on_slices
 from kinetic.learning.wire import allocate_items, read_items, write_items
 
@@ -31,12 +31,15 @@ class Lookahead:
         self._stride = len(weights) // _SAMPLE_SIZE_MAX + 1 | 1  # odd, so that it visits all columns of most matrices
         self._history = np.zeros(len(weights[:: self._stride]) + 1, np.float32)
 
-    def observe_step(self, change: Array, step_count: float) -> None:
-        """Overwrite `change`, unless `step_count` is 0."""
+    def observe_step(self, change: Array, step_count: float, constrained_layout: Layout | None = None) -> None:
+        """Overwrite `change`, unless `step_count` is 0. Pass the weights' layout if user code may constrain them."""
         self._has_items = bool(step_count)
         if step_count:
             distance = step_count * self._measure_persistence(change)
             call_on_slices(native.extrapolate_weights, self._weights, change, distance)
+            if constrained_layout:
+                for weights, values in zip(*map(constrained_layout.list_vectors, (self._weights, change)), strict=True):
+                    _bound_values(values, weights)
             write_items(change, self._items)
             if len(self._exact_indices):
                 change.take(self._exact_indices, out=self._exact_values)
@@ -70,3 +73,15 @@ class Lookahead:
         """Return a factor from 0 to 1, from a sample of the elements of `change` and of the previous change."""
         cosine = native.average_cosine(change, self._stride, self._history, _COSINE_RATE)
         return min(1.0, max(0.0, float(cosine) / _FULL_COSINE))
+
+
+def _bound_values(values: Array, weights: Array) -> None:
+    """Limit one tensor's extrapolated `values` to the range of its `weights`, and to the sign of each.
+
+    That keeps a clamp. An extrapolation keeps linear constraints, and changes a fixed norm only to second order.
+    """
+    if weights.size:
+        half_weights = weights / 2
+        np.maximum(values, np.where(weights >= 0, half_weights, -np.inf), out=values)
+        np.minimum(values, np.where(weights <= 0, half_weights, np.inf), out=values)
+        values.clip(weights.min(), weights.max(), out=values)

@@ -42,6 +42,7 @@ _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gra
 _AVERAGES_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/late_flags"
 _AVERAGE_RATE = 0.02
 _OUTAGE_MARGIN_STEPS = 32  # only an outage takes a stage this far beyond its measured lead
+_ONSET_COSINE_MIN = 0.1
 _REFERENCE_STEPS = 20  # that measure the reference norm of a stage with moments of plain gradients
 _NORM_MIN = 1e-20  # keeps a normalizing factor within float32
 _SQUARE_SUM_MAX = 1e30  # keeps AdamW's second moment within float32
@@ -91,6 +92,8 @@ class _Averages:
     unclipped_norm: float = 0.0  # `gradient_norm` before clipping
     norm_share: float = 0.0  # the newest true gradients' `Statistics.norm_share`, for one row
     idle_step_count: float = 0.0  # the job's first steps, which had no gradient to descend yet
+    peak_norm: float = 0.0  # the highest `gradient_norm`; 0 in the states of formats 1 to 5
+    norm_growth: float = 1.0  # of `peak_norm`; it multiplies `reference_norm` for the stage, but not for its head
 
 
 class FlatOptimizer:
@@ -188,6 +191,8 @@ class FlatOptimizer:
         averages, step_rows = self._averages, self._averages.step_rows or statistics.row_count
         gradient = self._split_late_items(items)
         self._rule.add_feedback(gradient, statistics, arrival, step_rows)
+        if square_sum := check_finite(gradient, "the gradient sum"):  # The rule spreads an outlier over several steps.
+            self._outliers.observe_norm(math.sqrt(square_sum / statistics.row_count))
         loss = statistics.loss_sum / statistics.row_count
         # The gap levels off in an outage, so it would overstate the delay that is tolerated afterwards.
         is_short_delay = arrival.delay_steps <= _OUTAGE_MARGIN_STEPS and not self._rule.has_fixed_trust
@@ -255,7 +260,7 @@ class FlatOptimizer:
             scale, norm, averages.gradient_norm = self._scale_gradient(
                 self._gradient, row_count, usual_norm, averages.weight_step_count, is_head=False
             )
-            if norm:
+            if norm and not rule:
                 self._outliers.observe_norm(norm)
             # The other rules are references, and AdamW's second moment limits its steps.
             if self._training.rule == "synthetic" and not self._updater.is_scale_invariant and norm:
@@ -263,8 +268,12 @@ class FlatOptimizer:
                 scale *= self._limiter.factor
             if not averages.reference_norm and averages.weight_step_count >= _REFERENCE_STEPS:
                 averages.reference_norm = averages.gradient_norm
+            # A recipe relies on AdamW's longer steps while its gradient grows.
+            if averages.reference_norm and usual_norm > averages.peak_norm:
+                averages.norm_growth *= usual_norm / (averages.peak_norm or usual_norm)
+                averages.peak_norm = usual_norm
             if averages.allows_normalization:
-                scale *= self._compute_normalization_factor(self._updater, usual_norm or norm)
+                scale *= self._compute_normalization_factor(self._updater, usual_norm or norm, averages.norm_growth)
         else:
             has_gradient = [False] * parameter_count
             averages.idle_step_count += averages.idle_step_count == step
@@ -276,7 +285,8 @@ class FlatOptimizer:
         whitener = None if self._outliers.has_outliers else self._whitener
         _step_updater(self._updater, whitener, scale, has_gradient, step_rate)
         lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
-        self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps)
+        constrained_layout = self._stage.layout if self._updater.has_user_code else None
+        self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps, constrained_layout)
 
     def get_lead_limit(self) -> LeadLimit:
         if not self._rule or self._is_head_followed(self._rule):
@@ -398,7 +408,8 @@ class FlatOptimizer:
     def _select_head_weight(self, rule: SyntheticRule, lead_steps: float) -> tuple[float, float]:
         """Return the weight of the head in this step, and the delay up to which late gradients have the full rate.
 
-        A head only bridges the delay. Its weight rises from 0 to the trust between that delay and twice that delay.
+        A head only bridges the delay. Its weight rises from 0 to the trust between an onset and twice that lead.
+        The onset is the tolerated delay, and later for a head with a low cosine.
         """
         trust, tolerated_steps = self._get_trust(rule), self._lead.tolerated_steps
         if not self._is_head_followed(rule):
@@ -406,7 +417,8 @@ class FlatOptimizer:
         if rule.has_fixed_trust or not self._lead.has_measurement:
             return trust, 0.0
         tolerated_steps = min(tolerated_steps, _OUTAGE_MARGIN_STEPS)
-        return trust * min(1.0, max(0.0, lead_steps / max(1.0, tolerated_steps) - 1)), tolerated_steps
+        onset_steps = max(1.0, tolerated_steps) / math.sqrt(max(_ONSET_COSINE_MIN, rule.true_agreement.cosine))
+        return trust * min(1.0, max(0.0, lead_steps / min(onset_steps, _OUTAGE_MARGIN_STEPS) - 1)), tolerated_steps
 
     def _scale_gradient(
         self, gradient: Array, row_count: float, usual_norm: float, step_count: float, *, is_head: bool
@@ -428,7 +440,7 @@ class FlatOptimizer:
         usual_norm += rate * (norm * scale - usual_norm)
         return scale, norm * scale, usual_norm
 
-    def _compute_normalization_factor(self, updater: Updater, usual_norm: float) -> float:
+    def _compute_normalization_factor(self, updater: Updater, usual_norm: float, growth: float = 1.0) -> float:
         """A loss such as CTC starts with gradients far larger than its later ones.
 
         Without normalization, AdamW's second moment holds the steps back for a thousand steps after that. The learning
@@ -436,7 +448,7 @@ class FlatOptimizer:
         `usual_norm` excludes the present step, or the factor would weaken the steps of a rare class.
         """
         is_normalized = self._stage.is_normalized and updater.is_scale_invariant and usual_norm > _NORM_MIN
-        return (is_normalized and self._averages.reference_norm / usual_norm) or 1.0
+        return (is_normalized and growth * self._averages.reference_norm / usual_norm) or 1.0
 
     def _get_head_views(self) -> Tensors:
         return self._stage.head_layout.split_buffer(self._head_weights, "predictor/")
@@ -516,7 +528,7 @@ def read_normalization_factor(state: Tensors) -> float:
     """Return the factor on the gradients of a stage that `is_normalized`, if its optimizer is scale-invariant."""
     averages = _Averages(*state[_AVERAGES_NAME].tolist()[1:])
     is_normalized = averages.allows_normalization and averages.gradient_norm > _NORM_MIN
-    return (is_normalized and averages.reference_norm / averages.gradient_norm) or 1.0
+    return (is_normalized and averages.norm_growth * averages.reference_norm / averages.gradient_norm) or 1.0
 
 
 def create_initial_averages(source: Tensors | None) -> Tensors:

@@ -11,8 +11,8 @@ import numpy as np
 from kinetic.interfaces import Tensors
 
 _OUTLIER_SHARE_MIN = 0.5
-_USUAL_STEPS, _AVERAGE_STEPS = 50, 200
-_NORM_RATIO_MAX = 10.0  # so that a single outlier has a share of at most a third
+_USUAL_STEPS, _AVERAGE_STEPS = 50, 100
+_NORM_RATIO_MAX = 8.0  # so that a single outlier has a share of at most 0.4
 _STATE_NAME = "optimizer/outliers"
 
 

@@ -13,7 +13,7 @@ is its delay in steps. The optimizer descends u at m times its learning rate:
 s is the share of the step's rows that were not shed, and `lead` is the age of the newest true gradient in steps. The
 bias is the release of two filters: one of F - S, and one of (true - interim) for batches that got both. A stage that
 does not follow its head has a = 0, and c = 1 up to the delay that its `LeadController` tolerates. So has any stage
-whose lead is within that delay, and up to twice that delay a and c lie between the two cases.
+whose lead is within that delay over sqrt(cosine), and up to twice that lead a and c lie between the two cases.
 
 The built-in model from random weights counts every cosine as 1. Its early stages' cosines fall as the chain's loss gets
 far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md).

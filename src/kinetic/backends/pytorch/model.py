@@ -139,6 +139,7 @@ class PytorchModel:
             has_random_weights=self.profile.has_random_weights,
             has_trained_weights=self.profile.has_trained_weights,
             starts_without_graph=stage in chain.no_grad_stages,
+            initial_norm=chain.gradient_norms[stage] if chain.gradient_norms else 0.0,
             average_decay=self._average_decay,
             progress_scale=compute_progress_scale(self._dataset),
             has_summed_loss=self._has_summed_loss,

@@ -41,6 +41,7 @@ class PytorchOptimizer(FlatOptimizer):
         has_random_weights: bool,
         has_trained_weights: bool,
         starts_without_graph: bool,
+        initial_norm: float,
         average_decay: float | None,
         progress_scale: float,
         loss_scale_range: tuple[float, float],
@@ -54,6 +55,7 @@ class PytorchOptimizer(FlatOptimizer):
             LeaderBuffers(definition.head_state, trained_state, is_head=True),
         ]
         self._frozen_step_count = 0 if starts_without_graph else None  # None if the stage may need gradients
+        self._initial_norm = initial_norm  # of the dry run; it stands for `unclipped_norm` until the first gradient
         self._side_sums, self._skipped = SideSums(), SkippedClips()
         if state is not None and SKIPPED_CLIPS_NAME in state:
             self._skipped = msgspec.msgpack.decode(state[SKIPPED_CLIPS_NAME].tobytes(), type=SkippedClips)
@@ -111,7 +113,8 @@ class PytorchOptimizer(FlatOptimizer):
 
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         values = [buffers.encode_values() for buffers in self._buffers]
-        fields = [*values, self._applied, self._averages.unclipped_norm**2, self.encode_exact_values()]
+        square_norm = (self._averages.unclipped_norm or self._initial_norm) ** 2
+        fields = [*values, self._applied, square_norm, self.encode_exact_values()]
         return super().dump_weights(msgspec.msgpack.encode(fields))
 
     def dump_state(self) -> Tensors:

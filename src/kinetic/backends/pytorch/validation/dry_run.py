@@ -95,10 +95,12 @@ def run_chain(
     before_backward: Callable[[], object] | None = None,
     *,
     has_backward: bool = True,
+    after_forward: Callable[[nn.Module, list[Tensor], list[Tensor]], None] | None = None,
 ) -> DryRun:
     """Run each stage forward and backward, leaving its saved tensors unchanged.
 
     `start` selects one stage, which then runs alone on its inputs from an earlier run of `batch`.
+    `after_forward` gets each stage that runs, its differentiable inputs and all its outputs.
     """
     tensors, targets = convert_first_inputs(pipeline.stages[0], batch, devices[0], pass_lengths=pipeline.pass_lengths)
     run = DryRun([], targets, [], set(), [], [], set())
@@ -119,6 +121,8 @@ def run_chain(
             tensors = call_with_accepted_inputs(call, run.input_names[-1], targets, device)
             outputs = get_differentiable(tensors)
             require_own_parameters(outputs, module, "register it in this stage, with nn.ModuleList instead of a list")
+            if after_forward:
+                after_forward(module, get_differentiable(inputs), tensors)
             if before_backward:
                 before_backward()
                 module.to(device)

@@ -45,6 +45,7 @@ from kinetic.backends.pytorch.validation.dry_run import (
     read_sample_batches,
     run_chain,
 )
+from kinetic.backends.pytorch.validation.gradient_norms import measure_gradient_norms
 from kinetic.backends.pytorch.validation.probe import use_evaluation_mode
 from kinetic.backends.pytorch.validation.provenance import has_random_weights, has_trained_weights, sample_matrices
 from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_recomputed_stages
@@ -107,6 +108,10 @@ class ModelValidator:
                 return
             with limit_threads(self._thread_count):
                 head_sizes = self._check_heads(pipeline, prepared_runs)
+                if training.global_clip_norm:
+                    loss = Loss(pipeline, builder.chain)
+                    norms = measure_gradient_norms(pipeline, loss, batches[range(1)], prepared_runs[0], devices)
+                    builder.update_chain(gradient_norms=norms)
             if any(map(takes_model, pipeline.metrics.values())):
                 with borrow_module(model := get_unsplit_model(pipeline), devices[-1]), use_evaluation_mode([model]):
                     ModelMetrics(pipeline, devices[-1]).add_batch(batches[range(1)])

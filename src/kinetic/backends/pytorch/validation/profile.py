@@ -70,6 +70,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     head_budgets: list[int] = []  # of each stage, from the first run, so that freezing a layer keeps the saved head
     constant_loss: float = 0.0  # see `measure_constant_loss`; 0 for a standard loss
     tied_names: list[str] | None = None  # of the parameters with several names; None before format version 6
+    gradient_norms: list[float] = []  # of each stage in the first microbatch, with `training.global_clip_norm`
     no_grad_stages: list[int] = []  # whose outputs have no autograd graph in the dry run
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
     optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
