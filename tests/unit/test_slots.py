@@ -326,3 +326,13 @@ def test_worker_moves_to_a_stage_whose_last_leader_was_a_standby(table):
     assert table.spare.claim_slot("b") == Slot(0, 1)
     assert table.poll_moves(40, Slot(0, 1))
     assert table.spare.claim_slot("b") == Slot(1, 0)
+
+
+@pytest.mark.parametrize(("has_empty_stage", "expected"), [(True, Slot(0, 0)), (False, None)])
+def test_pinned_spare_replaces_a_holder_that_another_stage_needs(table, has_empty_stage, expected):
+    table.spare = SlotFinder(table.store, PLAN, "spare", 0)
+    table.members[Slot(0, 1)] = replace(table.members[Slot(0, 1)], is_pinned=True)
+    if has_empty_stage:
+        del table.members[Slot(1, 0)], table.members[Slot(1, 1)]
+    assert table.poll_slots(8) is None
+    assert table.poll_slots(8) == expected

@@ -248,8 +248,22 @@ class SlotPolicy:
             return (slots + expired)[:vacant_count]
         return (slots or (expired[:1] if len(expired) == len(holders) else []))[:vacant_count]
 
+    def _has_stage_without_worker(self) -> bool:
+        """Return whether a stage has no heartbeat, or only standbys."""
+        heard_since = self._now - _PRESENCE_TIMEOUTS * self._plan.failure_timeout_seconds
+        served_stages = [
+            stage
+            for stage, (record, _) in self._records.items()
+            if self._heard_at.get(stage, self._observed_at) >= heard_since
+            and not all(member.is_standby for member in record.get_members())
+        ]
+        return len(served_stages) < self._plan.stage_count
+
     def _update_surplus_slot(self, host: str) -> Slot | None:
-        """Return a slot whose disk is failing or redundant, once the job has long needed `host` or its zone."""
+        """Return a slot whose disk is failing or redundant, once the job has long needed `host` or its zone.
+
+        A spare with `--stage` also replaces a holder that another stage has long needed.
+        """
         records, slot, timeout_count = [record for record, _ in self._records.values()], None, REPLACEMENT_TIMEOUTS
         is_listed = all(slot in self.listings or self._is_vacant(slot) for slot in self._holders)
         if is_listed and len(records) == self._plan.stage_count:
@@ -268,6 +282,10 @@ class SlotPolicy:
                 if len(counts) >= self._plan.durable_copies:  # Only the zone is missing, so any one domain can go.
                     slots, timeout_count = slots or list(members), _ZONE_TIMEOUTS
                 slot = max(slots, default=None)
+        if not slot and len(self._slots) < self._plan.stage_count and self._has_stage_without_worker():
+            # This spare serves only one stage, but the holder that it replaces can serve that other one.
+            movable_slots = [item for item, member in self.listings.items() if not member.is_pinned]
+            slot, timeout_count = max(movable_slots, default=None), _MOVE_TIMEOUTS
         if not slot:
             self._surplus = None
             return None
