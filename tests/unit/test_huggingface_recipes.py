@@ -61,6 +61,8 @@ def compute_model_loss(model, batch):
 def require_plain_loss(chain, model, batch, compute_loss=compute_model_loss):
     with torch.no_grad():
         expected = compute_loss(load_weights(chain, model).eval(), batch).item()
+    if compute_loss is compute_model_loss and type(model).__name__.endswith("ForCTC"):
+        expected /= len(batch["labels"]) if model.config.ctc_loss_reduction == "sum" else 1  # It is reported per clip.
     assert chain.evaluate_model()["loss"] == pytest.approx(expected, rel=1e-4)
 
 
