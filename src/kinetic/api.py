@@ -377,6 +377,7 @@ def _open_checkpoint(directory: PathOrUrl | None, location: Path | str) -> Check
         return Checkpoint(path if path.is_symlink() else path.resolve())
     except DataError as error:
         with suppress(ConfigError), Run(location) as run:
+            may_lack_commits = not run.access.run_directory and operator.describe_recovery(run.store)
             saved_count = sum(bool(record.commit) for record in run.read_commit_records().values())
             if run.job.checkpoint_path and saved_count == run.plan.stage_count:
                 logger.warning("The run continues from its own saved versions: %s", error)
@@ -384,6 +385,9 @@ def _open_checkpoint(directory: PathOrUrl | None, location: Path | str) -> Check
             target = path.with_name(Path(run.job.checkpoint_path).name) if run.job.checkpoint_path else path
             if isinstance(target, Path) and not path.exists() and target.exists():
                 return Checkpoint(target.resolve())
+            if run.job.checkpoint_path and may_lack_commits:
+                logger.warning("The run continues only if its disks have a version of every stage: %s", error)
+                return None
         raise
 
 

@@ -190,6 +190,22 @@ def test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does(create
     assert api.get_status(job.job_file).state == "stopped"
 
 
+def test_machines_rebuild_an_empty_etcd_without_their_start_checkpoint(create_cluster_job, create_job, etcd, tmp_path):
+    """Bug 974."""
+    source = create_job(SETTINGS | {"cluster.replicas": 1}, microbatch_count=40)
+    assert source.run_training().returncode == 0
+    job, options = create_cluster_job({"cluster.replicas": 1}), ("--from", source.run_directory / "checkpoints/final")
+    wait_for_roster(job, machines := {name: job.start_worker(name, *options) for name in "ab"})
+    saved_records = job.wait_for_progress()
+    kill_machines(machines, "ab")
+    shutil.rmtree(source.run_directory / "checkpoints")
+    etcd.replace_data(None)
+    machines = [job.start_worker(name, *options) for name in "ab"]
+    wait_until(lambda: any("rebuilt from" in item.read_output() or item.process.poll() for item in machines))
+    assert all(machine.process.poll() is None for machine in machines), job.describe_state()
+    assert_job_continues(job, saved_records)
+
+
 def resume_two_followers(workers, record):
     """Return their machines' names. Of four stopped `workers`, they and the other two then each have one copy."""
     leader_id, holder_ids = record.leader.worker_id, record.commit.locations

@@ -30,6 +30,8 @@ class SimulatedRun:
     def read_control(self):
         return read_control(self)[0]
 
+    read_trusted_control = read_control
+
     def read_commit_revisions(self):
         return {
             stage: (commit_record, commit_record.step) for stage, commit_record in self._cluster.commit_records.items()

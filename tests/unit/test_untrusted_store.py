@@ -2,6 +2,7 @@
 
 import errno
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from pyroaring import BitMap
 from kinetic import api
 from kinetic.config import load_config
 from kinetic.errors import KineticError, StoreCredentialsError, StoreUnavailableError
+from kinetic.job import registration
 from kinetic.job.access import read_control, update_control
 from kinetic.job.checkpoints import export_checkpoint
 from kinetic.job.fenced_store import FencedStore, get_trust_prefix
@@ -34,6 +36,7 @@ from kinetic.protocol.records import (
     get_commit_record_key,
 )
 from kinetic.storage.embedded_store import open_embedded_store
+from kinetic.training import final_checkpoint
 from tests.cluster.support import wait_until
 from tests.etcd import EtcdCluster
 
@@ -136,6 +139,28 @@ def test_recover_confirms_no_store_that_no_worker_has_compared_with_the_disks(ru
     assert not report.is_recovered and "has not been compared with the disks" in report.describe_state()
     run.request_stop()
     assert api.recover_run(run.location).is_recovered
+
+
+def test_machine_needs_no_initial_weights_while_the_store_is_rebuilt(run, monkeypatch):
+    """Bug 972."""
+    checks = []
+    monkeypatch.setattr(registration, "require_initial_weights", lambda *_, **__: checks.append(True))
+    monkeypatch.setattr(registration, "call_user_code", lambda *_: run.job)
+    monkeypatch.setattr(registration, "verify_machine_data", lambda *_: None)
+    registration.join_job(run.store.unfenced, run.config, [], None, [])
+    force_recovery(run.store, "a worker")
+    registration.join_job(run.store.unfenced, run.config, [], None, [])
+    assert len(checks) == 1
+
+
+def test_final_checkpoint_is_not_superseded_while_the_store_is_rebuilt(run, tmp_path, monkeypatch):
+    """Bug 973. The second comparison follows the recovery."""
+    (path := tmp_path / "final").mkdir()
+    results = [True, False]
+    monkeypatch.setattr(final_checkpoint, "Checkpoint", lambda *_, **__: SimpleNamespace(manifest=run))
+    monkeypatch.setattr(final_checkpoint, "_is_result", lambda *_: results.pop())
+    force_recovery(run.store, "a worker")
+    assert final_checkpoint.rename_superseded_checkpoint(path, run) is None and path.exists()
 
 
 @pytest.fixture

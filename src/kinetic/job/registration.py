@@ -40,6 +40,7 @@ from kinetic.learning.divergence import DivergenceDetector, read_detector_state
 from kinetic.learning.schedule import compute_decay_factor, scale_progress
 from kinetic.monitor.outputs.checkpoint_list import SCORES_NAME
 from kinetic.protocol.records import COMMIT_RECORD_PREFIX, JOB_KEY, WORKER_PREFIX, CommitRecord, Control, WorkerRecord
+from kinetic.protocol.recovery.state import STATE_KEY, decode_state
 from kinetic.storage.checkpoint_format import MODEL_NAME, Checkpoint
 from kinetic.storage.disk import read_identity
 from kinetic.storage.store import GuardedStore, Store
@@ -340,7 +341,8 @@ def join_job(
         )
     if stages := list_changed_stages(stored.model_profile, job.model_profile):
         raise ModelChangedError(describe_changed_stage(stages[0]))
-    if store.share_process_key(get_trust_prefix(job.run_id), asks_all=False):  # else it may lack the commit records
+    is_trusted = store.share_process_key(get_trust_prefix(job.run_id), asks_all=False)
+    if is_trusted and not decode_state(store.get_records([STATE_KEY]))[0].coordinator:  # else it may lack commits
         require_initial_weights(store, job, is_named=bool(config.model.initial_weights))
     verify_machine_data(stored, job)
     return replace(job, plan=stored.plan, resume_id=stored.resume_id, resumed_at=stored.resumed_at)

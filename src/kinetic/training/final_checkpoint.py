@@ -4,13 +4,18 @@ A checkpoint of that name may be an earlier export of the run, or the result of 
 """
 
 import itertools
+import logging
+import time
 from pathlib import Path
 
 from kinetic.errors import ConfigError, KineticError
 from kinetic.job.record import Job
+from kinetic.job.recovery.operator import describe_recovery
 from kinetic.job.run import Run, select_parameters
 from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.files import sync_directory
+
+logger = logging.getLogger(__name__)
 
 
 def reject_foreign_checkpoint(path: Path, job: Job | None) -> None:
@@ -20,13 +25,29 @@ def reject_foreign_checkpoint(path: Path, job: Job | None) -> None:
 
 
 def rename_superseded_checkpoint(path: Path, run: Run) -> Path | None:
-    """Rename the checkpoint `path` unless it is the job's result, and return its new path."""
+    """Rename the checkpoint `path` unless it is the job's result, and return its new path.
+
+    It waits while the store must be rebuilt, since that may lack the job's last commits.
+    """
     if not path.exists() and not path.is_symlink():
         return None
     reject_foreign_checkpoint(path, run.job)
-    if path.exists() and _is_result(Checkpoint(path, is_lazy=True), run):
-        return None
+    previous_reason = None
+    while path.exists():
+        reason = _describe_recovery(run)  # A recovery may end or begin during the comparison.
+        if _is_result(Checkpoint(path, is_lazy=True), run):
+            return None
+        if not (reason := reason or _describe_recovery(run)):
+            break
+        if reason != previous_reason:
+            logger.warning("Waiting to compare %s with the job's result, since %s.", path, reason)
+        previous_reason = reason
+        time.sleep(run.plan.failure_timeout_seconds)
     return rename_to_superseded(path)
+
+
+def _describe_recovery(run: Run) -> str | None:
+    return None if run.access.run_directory else describe_recovery(run.store)
 
 
 def rename_to_superseded(path: Path) -> Path:

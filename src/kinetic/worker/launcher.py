@@ -165,7 +165,6 @@ class Machine:
             raise ConfigError(f"cluster.durable_zones={config.cluster.durable_zones} needs --zone on every machine")
         access = Access(config.cluster)
         access.load_tls()
-        checkpoint = _retry_store(open_checkpoint)
         with (
             prepare_supervisor(list_shared_modules(config.model)) as supervisor,
             closing(access.open_store()) as unfenced_store,
@@ -175,6 +174,7 @@ class Machine:
             _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
             if had_outage:
                 _wait_for_job_record(unfenced_store, config)
+            checkpoint = _retry_store(open_checkpoint)  # The job record shows whether it is still needed.
             startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
             can_train = True
             try:
