@@ -7,6 +7,7 @@
 - **Fix.** `network/black_hole.py` gives the whole process a verdict: links from two other hosts are silent after two extensions, and no other host's
   read of 1,200 bytes has arrived for F. All its replicas and standbys are then stranded, and its leaders hand over. The verdict ends 3 F after the last blocked link.
 - **Tests.** `tests/unit/test_black_hole.py`, `tests/simulation/test_large_packet_loss.py`.
+- **Measured.** With `lasting_faults.py` on 4 shared cores, the longest gap between saves was 2.0 to 2.5 s, over seven faults of 12 to 30 s on followers and leaders of 3 x 2 and 6 x 1.
 - **Cost.** A machine returns to work up to 3 F after its links do. No format changes.
 - **Failed attempt.** A follower was stranded once its subscription to the leader had timed out without weights. That passed in the simulator, whose
   blocked link closed after F, and failed on real processes: their logs show the first link closing after about 12.7 s, when the fault was already over.

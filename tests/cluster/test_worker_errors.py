@@ -6,7 +6,7 @@ from kinetic import api
 from tests.cluster.support import THROTTLED, wait_until
 from tests.cluster.test_user_code_faults import create_factory_job
 
-# Raises the exception in the file `fault-MACHINE` while that exists. A run on one machine has the name `local`.
+# Raises the exception in the file `fault-MACHINE` while that exists. The default name is `local`.
 FAULT_CODE = """
 def raise_fault():
     path = os.path.join(os.path.dirname(__file__), "fault-" + os.environ.get("MACHINE_NAME", "local"))
@@ -70,3 +70,12 @@ def test_outage_of_the_data_pauses_the_job_with_a_reason(create_job):
     assert not job.run.read_control().failure
     (job.directory / "fault-local").unlink()
     job.wait_for_progress()
+
+
+def test_bug_in_a_sole_replica_fails_the_job_although_another_machine_runs(create_job, cluster_settings):
+    job = create_faulty_job(create_job, cluster_settings | {"model.stages": 2, "cluster.durable_copies": 2})
+    machines = [job.start_worker(name) for name in ("first", "second")]
+    job.wait_for_progress()
+    set_fault(job, "local", "ValueError('a bug')")
+    assert [machine.wait_for_exit() for machine in machines] == [1, 1]
+    assert "ValueError: a bug" in job.run.read_control().failure
