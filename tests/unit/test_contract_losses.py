@@ -720,3 +720,58 @@ def test_the_word_error_rate_finds_a_separator_at_id_0_if_the_blank_is_last(crea
     chain = create_chain(replace(program, label_padding=None), tokenizer=Letters("|abcd-"))
     parameters = {"0.weight": np.eye(TOKEN_COUNT, dtype="f")[[0, 1, 2, 4, 3, 5]], "0.bias": np.zeros(TOKEN_COUNT, "f")}
     assert chain.model.evaluate(parameters, chain.dataset.iterate_validation())["word_error_rate"] == 0.5
+
+
+def compute_unmasked_entropy(outputs, batch):
+    logits = outputs[0] if isinstance(outputs, tuple) else outputs
+    return functional.cross_entropy(logits.mT, batch["labels"], reduction="sum"), batch["labels"].numel()
+
+
+def compute_broadcast_error(outputs, labels):
+    return np.abs(outputs.numpy()[:, None] - labels.numpy()).mean()
+
+
+MISTAKEN_PROGRAMS = {
+    "batch_loss_that_scores_padding": Program(create_frame_classes, create_stages(3), compute_unmasked_entropy),
+    "lengths_loss_that_scores_padding": Program(
+        create_frame_classes,
+        create_stages(3),
+        lambda logits, labels, lengths: functional.cross_entropy(logits.mT, labels),
+        plain_loss=compute_unmasked_entropy,
+    ),
+    "batch_loss_that_does_not_shift": replace(LANGUAGE_MODEL, loss=compute_token_entropy),
+    "lengths_loss_that_does_not_shift": replace(
+        LANGUAGE_MODEL,
+        loss=lambda logits, labels, lengths: functional.cross_entropy(logits.mT, labels),
+        plain_loss=compute_token_entropy,
+    ),
+    "numpy_metric_that_adds_an_axis": replace(
+        EXACT_PROGRAMS["numpy_metric_of_flat_targets"],
+        metrics={"error": compute_broadcast_error},
+        plain_metrics={"error": pass_labels(compute_broadcast_error)},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", MISTAKEN_PROGRAMS)
+def test_a_mistake_that_is_not_refused_gives_the_values_and_the_step_of_pytorch(create_chain, name):
+    """Bugs 466 and 477. The results depend on the batch, so both get the same one."""
+    program = MISTAKEN_PROGRAMS[name]
+    chain = create_chain(program, create_sgd, rule="backprop", microbatches_per_step=1)
+    model, examples = nn.ModuleList(program.create_stages()), list_examples(program)
+    model.load_state_dict(convert_to_tensors(chain.get_parameters()))
+    batch = chain.dataset.read_microbatches(range(1))
+    batch_examples, plain_loss = (
+        [examples[index] for index in batch.extras["index"]],
+        program.plain_loss or program.loss,
+    )
+    with torch.no_grad():
+        sample = run_plain_model(program, model, batch_examples)
+        functions = {"loss": plain_loss} | program.plain_metrics
+        expected = {key: float(compute_plain_value(function, *sample)) for key, function in functions.items()}
+    actual = chain.model.evaluate(chain.get_parameters(), [batch])
+    assert {key: actual[key] for key in expected} == pytest.approx(expected, rel=1e-4)
+    compute_plain_value(plain_loss, *run_plain_model(program, model, batch_examples)).backward()
+    parameters = chain.train_steps([0]).get_parameters()
+    for key, parameter in model.named_parameters():
+        np.testing.assert_allclose(parameters[key], (parameter - parameter.grad).detach(), atol=2e-5)

@@ -927,6 +927,17 @@ def test_a_saved_rate_replaces_the_jobs_only_while_the_optimizer_owns_it(owns_le
     assert get_rate(create_chain(states, settings={"learning_rate": 0.5}, **options)) == pytest.approx(expected_rate)
 
 
+def test_an_edited_rate_of_an_optimizer_that_owns_it_has_the_effect_that_it_has_in_pytorch():
+    create_optimizer = partial(create_hooked_optimizer, torch.optim.AdamW, create_group_hook(multiply_rate), "pre")
+    options, parameters = {"create_optimizer": create_optimizer, "owns_learning_rate": True}, {"": torch.zeros(1)}
+    states = create_chain(**options).train_steps([0]).dump_states()
+    saved, resumed = (create_optimizer(parameters, rate) for rate in (LEARNING_RATE, 0.5))
+    saved.step()
+    resumed.load_state_dict(saved.state_dict())
+    chain = create_chain(states, settings={"learning_rate": 0.5}, **options)
+    assert get_rate(chain) == pytest.approx(resumed.param_groups[0]["lr"])
+
+
 def test_a_state_of_format_4_keeps_its_assigned_rate_and_omits_its_hook_variables(caplog):
     chain = create_chain(create_optimizer=create_adamw).train_steps(range(3))
     chain.leaders[0]._updater.optimizers[0].param_groups[0]["kinetic_own_lr"] = 0.003

@@ -1,0 +1,66 @@
+"""Open bugs of state that the checks miss. Each program must be refused, or train as in one PyTorch process."""
+
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from kinetic.errors import ConfigError
+from kinetic.pytorch import Pipeline
+from tests.known_bugs.support import PromiseError, check_promise
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain
+from tests.unit import test_contract_models as models
+from tests.unit import test_contract_optimizers as optimizers
+from tests.unit.test_pytorch_recipes import reopen_model
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 298: a hook's late variable restarts at a failover")
+def test_hook_variable_that_first_acts_after_the_trial_steps_survives_a_failover():
+    hook = optimizers.create_late_decay_hook
+    result = optimizers.run_program(partial(optimizers.create_hooked_optimizer, torch.optim.AdamW, hook, "pre"))
+    check_promise(result == optimizers.EXACT or optimizers.NEEDS_STATEFUL in result, result)
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 78: a restart resets a counter before its threshold")
+def test_unsaved_counter_with_a_late_threshold_survives_a_restart():
+    def scale_outputs(layer, values):
+        return values * (0.5 if next(layer.counter) > 500 else 1.0)
+
+    with suppress(ConfigError):
+        chain, model = models.create_chain_and_model(models.Program(scale_outputs))
+        for step in range(600):
+            model.zero_grad()
+            models.compute_loss(model, chain.dataset.read_microbatches(range(step, step + 1))).backward()
+            torch.optim.SGD(model.parameters(), models.LEARNING_RATE).step()
+            if step % 100 == 0:
+                chain.stages[0] = reopen_model(chain.model, chain.model.profile, is_validated=True).create_stage(0)
+                chain.publish_weights()
+            chain.train_steps([step])
+        actual = chain.get_parameters()["0.weight"]
+        check_promise(np.allclose(actual, model[0].weight.detach(), atol=1e-4), "the weights differ from PyTorch's")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 345: a restarted worker adopts an edited scheduler")
+def test_restarted_worker_keeps_or_refuses_an_edited_scheduler():
+    def build_pipeline():
+        create_scheduler = partial(torch.optim.lr_scheduler.MultiStepLR, milestones=[20], gamma=settings["gamma"])
+        return Pipeline(
+            [nn.Linear(FEATURE_COUNT, CLASS_COUNT)],
+            create_optimizer=models.create_sgd,
+            create_scheduler=lambda optimizer, *_: create_scheduler(optimizer),
+        )
+
+    settings = {"gamma": 0.1}
+    reference, chain = (Chain(build_pipeline, rule="backprop", step_count=100) for _ in range(2))
+    expected = reference.train_steps(range(30)).get_parameters()["0.weight"]
+    (state,) = chain.train_steps(range(10)).dump_states()
+    settings["gamma"] = 0.9
+    with suppress(ConfigError):
+        model = reopen_model(chain.model, chain.model.profile, is_validated=True)
+        chain.stages, chain.leaders = [model.create_stage(0)], [model.create_optimizer(0, state)]
+        chain.publish_weights()
+        actual = chain.train_steps(range(10, 30)).get_parameters()["0.weight"]
+        check_promise(np.allclose(actual, expected, atol=1e-5), "the steps after the milestone used the edited gamma")
