@@ -10,4 +10,4 @@
 
 **Test.** `test_model_gets_the_padding_of_the_collate_function` in `tests/unit/test_factory_padding.py`.
 
-**Cost.** None.
+**Cost.** A loss that relied on the 0, although its collate function pads with -1, now raises, as it does in plain PyTorch (find 1005). The changelog has the upgrade step.

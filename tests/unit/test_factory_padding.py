@@ -128,3 +128,25 @@ def test_head_fits_one_score_for_each_clip(open_corpus, caplog):
     start_loss = chain.evaluate_model()["loss"]
     assert chain.train_steps(range(10)).evaluate_model()["loss"] < start_loss
     assert chain.measure_head_loss() > 0 and "predictor" not in caplog.text
+
+
+def test_held_out_batches_stay_whole_if_kinetic_pads_nothing(open_corpus):
+    examples = [{"features": np.ones((12, 2)), "labels": index % 2, "lengths": 3 + index % 9} for index in range(20)]
+    [batch] = open_corpus(Corpus(examples, examples), 10_000).iterate_validation()
+    assert len(batch.labels) == 20
+
+
+def test_held_out_classes_fit_soft_labels_of_the_training_examples(open_corpus):
+    train = [(np.ones(4, np.float32), np.full(4, 0.25, np.float32))] * 8
+    held_out = [(np.ones(4, np.float32), index % 4) for index in range(8)]
+    [batch] = open_corpus(Corpus(train, held_out), 64).iterate_validation()
+    assert batch.labels.dtype.kind == "i" and batch.labels.tolist() == [0, 1, 2, 3] * 2
+
+
+def test_stacking_accepts_values_for_each_frame_without_a_constant_padding(open_corpus):
+    def collate(items):
+        batch = collate_tokens(items, -100)
+        return batch | {"noise": torch.randn(batch["features"].shape)}
+
+    batch = open_corpus(create_token_corpus(range(3, 19), collate)).read_microbatches(range(8))
+    assert batch.extras["noise"].shape == batch.features.shape

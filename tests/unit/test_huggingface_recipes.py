@@ -12,6 +12,7 @@ import transformers
 from safetensors.numpy import save_file
 from torch.nn import functional
 
+from kinetic.backends.pytorch.huggingface.export import list_model_files
 from kinetic.data import Corpus
 from kinetic.data.datasets import open_dataset
 from kinetic.data.settings import DataSettings
@@ -339,6 +340,7 @@ def test_export_of_a_bfloat16_model_has_the_trained_outputs(create_chain, tmp_pa
         ("llama", {"init_lora_weights": "pissa"}),
         ("qwen2", {"use_dora": True, "modules_to_save": ["lm_head"]}),
         ("llama", {"task_type": "CAUSAL_LM"}),  # through `get_peft_model`
+        ("llama", {"trainable_token_indices": [3, 4]}),
         ("whisper", {}),
         ("hubert", {"bias": "all"}),
         ("gpt2", {"target_modules": ["c_attn", "wte"]}),
@@ -355,3 +357,29 @@ def test_export_of_an_adapter_has_the_trained_outputs(create_chain, tmp_path, na
     examples = list_examples(name)
     chain = create_chain(build_model, examples, collate_examples, create_optimizer=None)
     require_same_export(chain, build_model(), collate_examples(examples[:3]), tmp_path / "export")
+
+
+def test_export_that_would_lack_base_weights_has_no_configuration():
+    model = create_model("llama")
+    model.add_adapter(peft.LoraConfig(r=2, target_modules=["q_proj"]), adapter_name="mlp")
+    assert list_model_files(model) == ({}, {})
+
+
+class MarginClassifier(transformers.Wav2Vec2ForSequenceClassification):
+    def forward(self, input_values, attention_mask=None, labels=None):
+        result = super().forward(input_values, attention_mask)
+        if labels is not None:
+            result.logits = result.logits - 3 * functional.one_hot(labels, result.logits.shape[-1])
+        return result
+
+
+def test_subclass_gets_the_labels_under_a_loss_of_rows(create_chain):
+    def build_model():
+        return MarginClassifier(create_model("classifier").config)
+
+    def compute_loss(model, batch):
+        return functional.cross_entropy(model(**batch).logits, batch["labels"])
+
+    examples = list_examples("classifier")
+    chain = create_chain(build_model, examples, collate_examples, loss=functional.cross_entropy, class_count=4)
+    require_plain_loss(chain, build_model(), collate_examples(examples[:3]), compute_loss)

@@ -22,7 +22,7 @@ from kinetic.data.factory.layout import FRAMES_PER_SECOND, CorpusLayout
 from kinetic.data.factory.measurement import (
     measure_examples,
 )
-from kinetic.data.factory.padding import measure_padding
+from kinetic.data.factory.padding import measure_padding, needs_exact_padding
 from kinetic.data.factory.purity import require_equal_batches
 from kinetic.data.factory.reader import SplitReader, report_errors
 from kinetic.data.factory.tar.source import WINDOW_MICROBATCHES, TarSchedule, TarSource
@@ -271,7 +271,7 @@ class FactoryDataset(CorpusLayout):
             )
         if (value := self._get_probed_padding(name)) is None:
             value = measure_padding(name, batches, read_joined)
-        if value is None and name != "labels" and not (name == "features" and batches[0].features.dtype.kind == "f"):
+        if value is None and name != "labels" and needs_exact_padding(name, batches):
             raise ConfigError(f"Corpus.collate pads {name!r} with no constant value; {STACKING_REMEDY}")
         return value or 0
 
@@ -327,5 +327,9 @@ class FactoryDataset(CorpusLayout):
             if len(groups := self._group_by_length(batch)) == 1:
                 yield batch
                 continue
-            for group in (indices[rows].tolist() for rows in groups):
-                yield self._read_examples(self._validation, group, "validation", group[0])
+            for number, group in enumerate(indices[rows].tolist() for rows in groups):
+                part = self._read_examples(self._validation, group, "validation", group[0])
+                if not number and part.features.shape[1:] == batch.features.shape[1:]:
+                    yield batch  # The shortest examples have this shape themselves, so Kinetic has padded none.
+                    break
+                yield part

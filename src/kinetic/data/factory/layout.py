@@ -98,9 +98,7 @@ class CorpusLayout:
     def _validation(self) -> SplitReader:
         reader = self._opened.validation
         reader.is_time_last = self._probes[0].time_axis != 1
-        reader.target_kind = self._target_kind
-        if self._corpus.validation_collate is not None and self._has_soft_labels(reader):
-            reader.target_kind = "classes"
+        reader.target_kind = "classes" if self._has_soft_labels(reader) else self._target_kind
         return reader
 
     def _has_soft_labels(self, validation: SplitReader) -> bool:

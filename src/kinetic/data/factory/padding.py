@@ -35,6 +35,15 @@ def measure_padding(name: str, batches: Sequence[Batch], read_joined: Callable[[
     return None
 
 
+def needs_exact_padding(name: str, batches: Sequence[Batch]) -> bool:
+    """Return whether the array may be tokens or a mask. Other values for each frame, such as noise, may get 0."""
+    if name == "features":
+        return batches[0].features.dtype.kind != "f"
+    arrays = [batch.extras[name] for batch in batches if name in batch.extras]
+    varying_axis_count = sum(len(set(sizes)) > 1 for sizes in zip(*(item.shape[1:] for item in arrays), strict=False))
+    return varying_axis_count > 1 or all(len(np.unique(item)) <= 2 for item in arrays)
+
+
 def _count_constants(array: NDArray[Any], shape: tuple[int, ...], is_edge: bool) -> Counter[float]:
     """Count by value the rows that are constant outside `shape`; with `is_edge`, at the ends of the longer axes."""
     is_outside = np.ones(array.shape[1:], bool)

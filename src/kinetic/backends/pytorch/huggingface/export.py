@@ -4,13 +4,16 @@ import copy
 import json
 import logging
 import sys
+from contextlib import suppress
 from typing import Any
+
+import torch
 
 from kinetic.backends.pytorch.huggingface.splitting import is_transformers_model
 from kinetic.storage.checkpoint_format import ADAPTER_CONFIG_NAME, ADAPTER_MODEL_NAME, BASE_MODEL_NAME
 
 _ADAPTER_PREFIX = "base_model.model."  # of the names in a file of PEFT
-_WRAPPED_LAYER_NAMES = ("base_layer", "original_module")  # under which PEFT keeps the layers that it replaces
+_WRAPPED_LAYER_NAMES = ("base_layer", "original_module", "token_adapter")  # under which PEFT keeps replaced layers
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +25,7 @@ def list_model_files(model: Any) -> tuple[dict[str, str], dict[str, dict[str, st
     config = copy.deepcopy(model.config)
     config.architectures = [type(model).__name__]
     _set_dtype(config, model.dtype)
+    vars(config).pop("transformers_weights", None)  # of the checkpoint that the factory has loaded
     texts = {"generation_config.json": model.generation_config.to_json_string()} if model.can_generate() else {}
     if not (adapters := _list_active_adapters(model)):
         return texts | {"config.json": config.to_json_string()}, {}
@@ -68,11 +72,20 @@ def _split_adapter_tensors(model: Any, adapter: str) -> dict[str, dict[str, str]
         for name in state
         if model.peft_config.keys().isdisjoint(name.split("."))
     }
+    if not _list_base_names(model) <= base_names.keys():  # `from_pretrained` would draw the missing tensors
+        return None
     adapter_names = {  # PEFT loads DoRA's magnitudes with or without the suffix, and Transformers only with it.
         _ADAPTER_PREFIX + name + ".weight" * name.endswith("lora_magnitude_vector"): names[key]
         for name, key in keys.items()
     }
     return {BASE_MODEL_NAME: base_names, ADAPTER_MODEL_NAME: adapter_names}
+
+
+def _list_base_names(model: Any) -> set[str]:
+    """Return the tensors of the model without adapters, or none if its class needs further arguments."""
+    with suppress(TypeError), torch.device("meta"):
+        return set(type(model)(copy.deepcopy(model.config)).state_dict())
+    return set()
 
 
 def _encode_adapter_config(model: Any, adapter: str) -> str:

@@ -75,7 +75,8 @@ def split_model(pipeline: Pipeline, stage_count: int, batch: Batch, *, is_verifi
         blocks_name,
         template,
         # Under the user's loss the labels may not fit the model's own, which it computes whenever it gets them.
-        takes_labels=pipeline.loss is None or model.config.is_encoder_decoder or (has_own_forward and not has_row_loss),
+        takes_labels=pipeline.loss is None or model.config.is_encoder_decoder or has_own_forward,
+        has_clip_labels=has_row_loss and batch.collated_labels is not None and batch.collated_labels.ndim == 1,
         returns_loss=pipeline.loss is None,
         returns_lengths=has_row_loss and loss.kind.startswith("ctc"),
     )
@@ -181,7 +182,7 @@ def _require_same_results(
 ) -> None:
     """A model may collect values from all its blocks by hooks, as for the auxiliary loss of a mixture of experts."""
     with _disable_training([model, *stages]):
-        result = model(**(arguments := ModelInputs(model).create_arguments(features, inputs)))
+        result = model(**(arguments := ModelInputs(model).create_arguments(features, layout.restore_labels(inputs))))
         expected_outputs = select_outputs(model, layout, arguments, result)
         if names := [name for name, value in result.items() if isinstance(value, tuple)]:
             raise ConfigError(

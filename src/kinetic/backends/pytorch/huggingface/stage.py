@@ -32,8 +32,13 @@ class ModelLayout:
     blocks_name: str
     result_template: Any  # a block's result, with an empty tensor for each of its tensors
     takes_labels: bool
+    has_clip_labels: bool  # one for each clip, which a loss of rows has Kinetic repeat for each frame
     returns_loss: bool
     returns_lengths: bool  # of the logits, for the user's CTC loss
+
+    def restore_labels(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
+        labels = inputs.get("labels") if self.has_clip_labels else None
+        return inputs if labels is None else inputs | {"labels": labels.reshape(len(labels), -1)[:, 0]}
 
 
 @dataclass
@@ -119,7 +124,7 @@ class ModelStage(nn.Module):
             features = create_placeholder(source.shape[:-1], torch.float32, source.device)
         else:
             features = source
-        arguments = self._inputs.create_arguments(features, inputs)
+        arguments = self._inputs.create_arguments(features, self._layout.restore_labels(inputs))
         try:
             result = self.model(**arguments)
         except StageEnd as end:
