@@ -3,7 +3,7 @@
 **Problem.** Each addition was tuned on ten tasks with light-tailed, dense gradients. Ordinary recipes outside them ended 1.3 to 3 times above plain PyTorch, without any fault.
 
 **Result.** Nothing is clipped by default. Whitening turns a step but does not lengthen it, and pauses while the gradient's energy lies in isolated steps.
-A head has weight only when the lead exceeds the delay that the stage has measured to be tolerable.
+A head has weight only when the lead exceeds the delay that the stage has measured to be tolerable, over the root of its cosine.
 
 Numbers are final held-out losses over unclipped backpropagation's, in one process with the product's numerics, one seed and a delay of 3 unless stated.
 
@@ -50,3 +50,26 @@ Whitening only where the measured gap is large was not tried, because CTC and fi
 The mask once saved the built-in model at a second beta of 0.99, so that model keeps it. At a delay of 80 it made no difference to that case, to AdamW with 0.98 or to Lion.
 
 After an outage, the long delays raised the tolerated delay from 1.5 to 4.3, and the loss then spiked sixfold without the head. So those gradients are not measured.
+
+With both changes, these onsets of the head were compared on two seeds:
+
+| Onset | Ratings at a delay of 4; of 1 to 6 at random | With RAdam at 4; at random |
+|---|---|---|
+| The tolerated delay | 1.07, 1.16; 1.01, 0.96 | 1.08, 1.50; 1.42, 1.31 |
+| **... over the root of the cosine,** or over the cosine | **0.81, 0.81; 0.94, 0.88** | **1.08, 1.06; 1.68, 1.49** |
+
+The root departs less from the earlier rule for good heads. The last cell is open, and its cause is not known. One untested guess: a burst beyond the tolerated delay becomes a single step of RAdam.
+
+The outlier share first averaged 200 steps. A job of 1,500 steps with SGD then ended at 1.09 to 1.14 under random delays, because the detection took over 300 steps. With 100 it ends at 1.00 and 1.02.
+
+## Result on workers
+
+| Case, seeds 0 to 2 | Kinetic | Plain PyTorch |
+|---|---|---|
+| Rare class, AdamW: loss x 1,000; recall | 4.59, 4.51, 4.20; 0.55, 0.43, 0.56 | 4.21, 4.64, 4.66; 0.47, 0.34, 0.36 |
+| Rare class, SGD: loss x 1,000 | 7.37, 7.26, 7.70 | 6.85, 7.20, 7.55 |
+| Ratings: loss x 1,000 | 6.40, 5.49, 7.30 | 7.08, 7.04, 6.57 |
+| Fine-tuning: the highest loss over the earlier lowest | 1.1, 1.0, 1.1 | |
+
+The held-out tasks `adam_long` and `dense_long` ended at 0.90 and 0.81 in one process, before the last three changes. `nesterov_long` and `adamw_long` have not been run.
+The 24 built-in stages ended at 0.96 times the loss of 0.4.0, for one seed.

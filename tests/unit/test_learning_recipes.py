@@ -78,7 +78,12 @@ def test_rare_class_is_learned_as_by_unclipped_backpropagation(optimizer_name, l
     assert loss <= 1.05 * reference_loss
 
 
-@pytest.mark.parametrize(("delay_steps", "loss_ratio_max"), [(2, 1.05), (12, 1.5)])
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 821: a long lead costs a table over 5%")
+
+
+@pytest.mark.parametrize(
+    ("delay_steps", "loss_ratio_max"), [(2, 1.05), (12, 1.5), pytest.param(12, 1.05, marks=OPEN_BUG)]
+)
 def test_embeddings_reach_the_loss_of_backpropagation_beside_a_weak_head(delay_steps, loss_ratio_max):
     dataset = Ratings()
     reference_loss, loss = (
