@@ -185,8 +185,10 @@ def test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does(create
     wait_for_roster(job, machines := start_machines(job, "ab"))
     stop_job(job, machines)
     etcd.replace_data(etcd.save_data(tmp_path / "snapshot"))
+    spare = job.start_worker("spare")  # Bug 1020: it can neither believe nor confirm the stop.
+    wait_until(lambda: "may lack a later resume" in spare.read_output(), spare.read_output)
     assert api.get_status(job.job_file).state != "stopped"
-    assert job.start_worker("a").wait_for_exit() == 0
+    assert job.start_worker("a").wait_for_exit() == 0 and spare.wait_for_exit() == 0
     assert api.get_status(job.job_file).state == "stopped"
 
 

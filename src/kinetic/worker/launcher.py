@@ -41,6 +41,7 @@ from kinetic.protocol.records import JOB_KEY
 from kinetic.protocol.zones import add_zone
 from kinetic.storage.checkpoint_format import Checkpoint
 from kinetic.storage.disk import DiskReader, read_identity
+from kinetic.storage.disk_state import read_disk_state
 from kinetic.storage.files import create_directory, lock_directory, write_file
 from kinetic.storage.store import GuardedStore, Store
 from kinetic.worker.slots import SlotFinder, renew_slots
@@ -174,6 +175,8 @@ class Machine:
             _retry_store(lambda: restore_job_record(unfenced_store, directories, config.cluster.store))
             if had_outage:
                 _wait_for_job_record(unfenced_store, config)
+            if not _has_roster(directories):
+                _retry_store(lambda: _require_confirmed_stop(unfenced_store))
             checkpoint = _retry_store(open_checkpoint)  # The job record shows whether it is still needed.
             startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
             can_train = True
@@ -213,7 +216,7 @@ class Machine:
         """Tell the clients of a restarted etcd that this machine's data directories know of no later resume."""
         with suppress(KineticError):
             control = read_control(store)[0]
-            if (control.is_stopped or control.failure) and any(map(read_identity, self._list_directories())):
+            if (control.is_stopped or control.failure) and _has_roster(self._list_directories()):
                 store.confirm_stop(job.resume_id)
 
     @contextmanager
@@ -268,6 +271,23 @@ class Machine:
             create_spec(index, str(path), domain, bind_host, host, self.port + index if self.port else 0)
             for index, path in enumerate(self._list_directories())
         ]
+
+
+def _has_roster(directories: list[Path]) -> bool:
+    """Return whether one of `directories` has served a stage, unlike a spare's or a new one."""
+    return any(state and state.roster for state in map(read_disk_state, directories))
+
+
+def _require_confirmed_stop(unfenced_store: GuardedStore) -> None:
+    """Raise `StoreUnavailableError` for a stop that a restored store may have from before a resume."""
+    if not (read_control(unfenced_store)[0].is_stopped and (job := read_job(unfenced_store)[0])):
+        return
+    store = FencedStore(unfenced_store, job, is_worker=False)
+    if not (store.check_trust() or store.is_stop_confirmed(job.resume_id)):
+        raise StoreUnavailableError(
+            "The store records a stop, but has restarted and may lack a later resume. Start a machine that has "
+            "served a stage, or run `kinetic stop` or `kinetic resume`."
+        )
 
 
 def _announce_start(
