@@ -11,7 +11,7 @@ the user's code still add context, but their types no longer matter.
 | Deterministic | A non-finite value, divergence, a `ConfigError` that is one of Kinetic's own checks | The job fails. |
 | Refusal | A fenced worker; another model on one machine of a cluster | The machine exits. |
 | Resource | Memory, threads, descriptors, disk space, a GPU fault | The worker crashes. Many machines may share such a limit, so a repeat proves nothing. |
-| Outage | A connection error, a timeout, HTTP 429 or 5xx, `EIO` or `ESTALE`, in a read or a factory | The worker restarts, and repeats its build every 2 F while it serves its disk. No crash is counted. |
+| Outage | A connection error, a timeout, HTTP 429 or 5xx, `ESTALE`, in a read or a factory | The worker restarts, and repeats its build every 2 F while it serves its disk. No crash is counted. |
 | Unknown | Everything else | The worker crashes. The job fails on a repeat. |
 
 An error repeats if the store's `errors` record has one of the same type and source line, from the last 400 F of this resume, from

@@ -24,7 +24,7 @@ class Request(NamedTuple):
 
 
 class FaultProxy:
-    """`select_fault(request)` may block. It returns None, "drop_request", "drop_response", "delay_request" or "deny".
+    """`select_fault(request)` may block. It returns None or the name of a fault, such as "drop_response" or "deny".
 
     The client of a delayed request sees a closed connection, and the server gets it at `deliver_delayed_requests`.
     """
@@ -69,6 +69,8 @@ class FaultProxy:
         fault = self.select_fault(request)
         if fault == "deny":
             return 403, {}, b"" if request.method == "HEAD" else _DENIED_BODY
+        if fault == "not_implemented":
+            return 501, {}, b"<Error><Code>NotImplemented</Code><Message>Not implemented</Message></Error>"
         if fault == "delay_request":
             self._delayed_requests.append(request)
         if fault in ("drop_request", "delay_request"):

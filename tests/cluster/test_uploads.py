@@ -367,3 +367,27 @@ def test_replaced_monitor_ends_with_the_uploaded_best(server, create_job, cluste
     assert server.client.cat(f"{url}/latest") == b"final"
     names = server.client.cat(f"{url}/best").decode(), (job.directory / "second/checkpoints/best").readlink().name
     assert names[0] == names[1] != "final"
+
+
+def test_best_upload_without_a_link_is_found_before_retention(create_bucket, create_monitor):
+    first = create_monitor(bucket := create_bucket())
+    first.add_checkpoint(5, 1)
+    first.upload_changes()
+    first.add_checkpoint(10, 3)
+    first.upload_changes()
+    prefix = first._uploader._prefix
+    prefix.write_link("best", prefix.read_link("latest"))  # as a new monitor of release 0.4.0 did
+    second = create_monitor(bucket)
+    for count in (20, 21, 22):
+        second.add_checkpoint(count, 2)
+        second.upload_changes()
+    assert bucket.read_links() == (22, 5)
+
+
+def test_links_move_on_a_store_without_if_match(proxy, create_bucket, create_monitor):
+    monitor = create_monitor(bucket := create_bucket())
+    proxy.select_fault = lambda request: request.is_write and "If-Match" in request.headers and "not_implemented"
+    for count in (5, 10):
+        monitor.add_checkpoint(count, 1 / count)
+        monitor.upload_changes()
+    assert bucket.read_links() == (10, 10)

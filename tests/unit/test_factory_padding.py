@@ -150,3 +150,12 @@ def test_stacking_accepts_values_for_each_frame_without_a_constant_padding(open_
 
     batch = open_corpus(create_token_corpus(range(3, 19), collate)).read_microbatches(range(8))
     assert batch.extras["noise"].shape == batch.features.shape
+
+
+def test_stacking_keeps_the_meaning_of_an_attention_mask_whose_true_is_padding(open_corpus):
+    def collate(items):
+        batch = collate_tokens(items, -100)
+        return batch | {"attention_mask": batch["padding_mask"], "lengths": (~batch["padding_mask"]).sum(1)}
+
+    batch = open_corpus(create_token_corpus(range(3, 19), collate)).read_microbatches(range(8))
+    assert np.array_equal(batch.extras["attention_mask"], batch.features == 31)

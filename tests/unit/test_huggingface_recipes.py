@@ -383,3 +383,10 @@ def test_subclass_gets_the_labels_under_a_loss_of_rows(create_chain):
     examples = list_examples("classifier")
     chain = create_chain(build_model, examples, collate_examples, loss=functional.cross_entropy, class_count=4)
     require_plain_loss(chain, build_model(), collate_examples(examples[:3]), compute_loss)
+
+
+def test_examples_of_one_shape_stay_rows_under_a_loss_of_rows(create_chain):
+    """The heads of release 0.4.0 have the shapes that follow from that."""
+    examples = [{"input_values": torch.randn(400), "labels": index % 4} for index in range(12)]
+    chain = create_chain(partial(create_model, "classifier"), examples, loss=functional.cross_entropy, class_count=4)
+    assert not chain.model.profile.chain["has_clips"]

@@ -226,3 +226,11 @@ def test_common_class_may_lose_more_while_the_weighted_mean_falls():
     losses = np.where(STEPS < 2000, 0.01 + 20 * has_rare_example, 0.3 + 2 * has_rare_example)
     assert find_alarm_step(losses) is None
     assert 4000 < find_alarm_step(np.where(STEPS < 4000, losses, 1.4)) < 4700
+
+
+@pytest.mark.parametrize("cycle_steps", [20, 100, 500])
+def test_short_cycles_of_the_rate_hide_no_divergence(cycle_steps):
+    losses = create_rate_losses(rates := np.tile(create_cycle(cycle_steps), 6000 // cycle_steps))
+    assert observe_run(losses, rates) is None
+    losses[3000:] = 2.3
+    assert 3000 < observe_run(losses, rates) < 3700

@@ -2,7 +2,8 @@
 
 A loss rises with the rate, so a loss at a high rate is compared only with those at the same or a higher rate. The rates
 form *levels* on a logarithmic scale. An *index* counts levels down from the highest rate, and the last one includes all
-lower rates.
+lower rates. A *cycle* ends when the rate rises after a fall. A short one stays at no level for long, but its highest
+loss is a reference for its highest rate.
 """
 
 import math
@@ -19,17 +20,27 @@ class RateReferences:
         """`state` is a result of `dump_state` or `create_state`."""
         self._top_level, self._lowest_loss_top_level, *indices = state[:4]
         self._compared_index, self._recorded_index = map(int, indices)  # of the block's highest and recent lowest rate
-        self._losses = list(state[4:])
+        self._previous_level, self._cycle_level, self._ended_cycle_level, self._cycle_loss, *self._losses = state[4:]
 
     @staticmethod
     def create_state(early_loss: float, lowest_loss: float) -> list[float]:
         """Without recorded rates, assume that `early_loss` was at the highest and `lowest_loss` at the lowest."""
         last_index = LEVEL_COUNT - 1
         recorded_index = last_index if lowest_loss < math.inf else 0
-        return [-math.inf, math.inf, last_index, recorded_index, *[early_loss] * last_index, lowest_loss]
+        return [
+            -math.inf,
+            math.inf,
+            last_index,
+            recorded_index,
+            *[-math.inf] * 4,
+            *[early_loss] * last_index,
+            lowest_loss,
+        ]
 
     def dump_state(self) -> list[float]:
-        return [self._top_level, self._lowest_loss_top_level, self._compared_index, self._recorded_index, *self._losses]
+        levels = [self._top_level, self._lowest_loss_top_level, self._compared_index, self._recorded_index]
+        cycle = [self._previous_level, self._cycle_level, self._ended_cycle_level, self._cycle_loss]
+        return [*levels, *cycle, *self._losses]
 
     def observe_rate(self, rate: float, loss_scale: float, *, is_new_block: bool) -> None:
         index = LEVEL_COUNT - 1
@@ -41,14 +52,18 @@ class RateReferences:
             index = 0
         self._compared_index = index if is_new_block else min(index, self._compared_index)
         self._recorded_index = max(index, self._recorded_index)
+        self._track_cycle(self._top_level - index)
 
     def record_loss(self, loss: float) -> None:
         """Record the loss of a block that has ended."""
         if loss < self._losses[-1]:
             self._lowest_loss_top_level = self._top_level
         first_index = 0 if math.isinf(self._losses[0]) else self._recorded_index
-        self._losses[first_index:] = [min(loss, lowest) for lowest in self._losses[first_index:]]
-        self._recorded_index = int(_INDEX_DECAY * self._recorded_index)
+        self._lower_losses(first_index, loss)
+        self._recorded_index, self._cycle_loss = int(_INDEX_DECAY * self._recorded_index), max(loss, self._cycle_loss)
+        if math.isfinite(self._ended_cycle_level):
+            self._lower_losses(int(self._top_level - self._ended_cycle_level), self._cycle_loss)
+            self._ended_cycle_level, self._cycle_loss = -math.inf, loss
 
     def get_reference(self) -> float:
         """Return the lowest loss at the highest rate of the current block, or at a higher one."""
@@ -58,6 +73,14 @@ class RateReferences:
         """Return the rise above the lowest loss that the return to a rate from before that loss explains."""
         has_returned = self._top_level - self._compared_index <= self._lowest_loss_top_level
         return self.get_reference() - self._losses[-1] if has_returned and self._losses[-1] < math.inf else 0.0
+
+    def _lower_losses(self, first_index: int, loss: float) -> None:
+        self._losses[first_index:] = [min(loss, lowest) for lowest in self._losses[first_index:]]
+
+    def _track_cycle(self, level: float) -> None:
+        if self._previous_level < level and self._previous_level <= self._cycle_level - _LEVELS_PER_OCTAVE:
+            self._ended_cycle_level, self._cycle_level = self._cycle_level, level
+        self._previous_level, self._cycle_level = level, max(level, self._cycle_level)
 
     def _raise_top_level(self, level: int, loss_scale: float) -> None:
         """Noise raises a loss at most in proportion to the rate. That bound alone would hide a divergence."""

@@ -4,6 +4,7 @@ An error does not prove that a request had no effect, and a request that has tim
 of a write is read from the store, and no write depends on an earlier deletion (journal/object-storage.md).
 """
 
+import errno
 import hashlib
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
@@ -154,10 +155,12 @@ def swap_text(path: UPath, text: str, previous: ObjectInfo | None) -> str:
     with convert_storage_errors(f"write {path}"):
         try:
             path.fs.pipe_file(path.path, text.encode(), **options)
-        except Exception:
-            if list_objects(path.parent).get(path.name) == previous:
+        except Exception as error:
+            if list_objects(path.parent).get(path.name) != previous:
+                return read_text(path)
+            if getattr(error, "errno", None) != errno.ENOSYS:  # HTTP 501, from a store without `If-Match`
                 raise
-            return read_text(path)
+            path.fs.pipe_file(path.path, text.encode())
     return text
 
 

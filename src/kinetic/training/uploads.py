@@ -95,7 +95,7 @@ class Uploader:
         # before its start have 0. Those that another monitor has uploaded since are absent, and so never deleted.
         self._sequence_numbers: dict[str, int] = {}
         self._next_number = 0
-        self._initial_count = max((item.microbatch_count for item in self._list_local().values()), default=0)
+        self._list_local()
         self._next_number = 1
 
     def upload_changes(self, *, is_forced: bool = False) -> bool:
@@ -151,13 +151,15 @@ class Uploader:
         return None
 
     def _read_earlier_uploads(self) -> None:
-        """A monitor may have ended before it had evaluated its newest uploads, or moved `best` to one of them."""
+        """A monitor may have ended before it had evaluated its newest uploads, or moved `best` to one of them.
+
+        Release 0.4.0 could also leave `best` on a worse one, so none is deleted before its score is known.
+        """
         prefix, names = self._prefix, self._prefix.list_periodic_names()
-        latest, best = (prefix.read_summary(prefix.read_link(name)) for name in (LATEST_NAME, BEST_NAME))
+        latest = prefix.read_summary(prefix.read_link(LATEST_NAME))
         for name in [*names, *([latest.periodic_name] if latest else [])]:
             self._sequence_numbers.setdefault(name, 0)
-        ranked_count = max(self._initial_count, best.microbatch_count if best else 0)
-        self._unranked_names = [name for name in names if int(name.split("-")[1]) > ranked_count]
+        self._unranked_names = names
 
     def _upload_checkpoint(self, path: Path) -> tuple[str, ManifestSummary] | None:
         """Return its name in the prefix once it is verified there, or None if it is damaged or deleted."""

@@ -1,7 +1,9 @@
 """Decides what an error of a worker ends: by default only its process. See journal/worker-errors.md."""
 
+import asyncio
 import errno
 import re
+import subprocess
 import time
 import traceback
 from enum import Enum, auto
@@ -26,13 +28,14 @@ from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job
 from kinetic.job.recovery.rollback import read_commit_records
 from kinetic.job.run import read_workers
+from kinetic.network.admission import probe_process
 from kinetic.protocol.records import Control
 from kinetic.text import escape_text
 
 _SUMMARY_LENGTH_MAX = 400
 _RESOURCE_ERRNOS = {errno.EAGAIN, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC}
-# s3fs reports HTTP 503 as EBUSY and 500 as EREMOTEIO. A network file system reports EIO, ESTALE or ENOTCONN.
-_OUTAGE_ERRNOS = {errno.EBUSY, errno.EREMOTEIO, errno.EIO, errno.ESTALE, errno.ENOTCONN}
+# s3fs reports HTTP 503 as EBUSY and 500 as EREMOTEIO. A network file system reports ESTALE or ENOTCONN.
+_OUTAGE_ERRNOS = {errno.EBUSY, errno.EREMOTEIO, errno.ESTALE, errno.ENOTCONN}
 _OUTAGE_ERRNOS |= {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
 # The standard library, botocore, aiohttp, requests, urllib3 and httpx share no base class for these.
 _OUTAGE_CLASS_PATTERN = re.compile(
@@ -73,7 +76,7 @@ def _is_resource_error(error: BaseException) -> bool:
 
 
 def _is_outage_error(error: BaseException) -> bool:
-    if isinstance(error, BrokenPipeError):  # A decoder's subprocess has exited.
+    if isinstance(error, BrokenPipeError | subprocess.SubprocessError):  # A decoder has exited or timed out.
         return False
     if isinstance(error, StoreUnavailableError) or (isinstance(error, OSError) and error.errno in _OUTAGE_ERRNOS):
         return True
@@ -134,10 +137,20 @@ def confirm_error(store: FencedStore, job: Job, stages: list[int], report: Error
     hosts = add_error_report(store, job, report, is_outage=False)
     if hosts != {report.host} or not job.config.cluster.store:
         return bool(hosts)
-    members = [worker.member for worker in read_workers(store).values() if worker.stage in (None, *stages)]
+    members = [
+        worker.member
+        for worker in read_workers(store).values()
+        if worker.stage in stages or (worker.stage is None and not worker.member.is_pinned)
+    ]
     for record in read_commit_records(store, stages).values():
         members += [*record.get_members(), *record.standbys]
-    return all(member.host == report.host for member in members)
+    addresses = {member.address for member in members if member.host != report.host}
+    return not asyncio.run(_has_running_process(addresses, job.plan.failure_timeout_seconds))
+
+
+async def _has_running_process(addresses: set[str], timeout_seconds: float) -> bool:
+    """The records of workers that have left or died remain in the store."""
+    return any(await asyncio.gather(*(probe_process(address, timeout_seconds) for address in addresses)))
 
 
 def fail_job(store: FencedStore, failure: str, error: Exception) -> None:

@@ -265,13 +265,13 @@ class FactoryDataset(CorpusLayout):
             indices = self._select_examples(ids[second])[:1]
             return self._train.read_batch(self._select_examples(ids[first]) + indices, self._seed, ids[first])
 
-        if not self._train.has_collate or name == "attention_mask" or (name == "labels" and self.pads_labels):
+        if not self._train.has_collate or (name == "labels" and self.pads_labels):
             return self.padding_values.get(
                 name, name in batches[0].extras and is_padding_mask(name, batches[0].extras[name])
             )
         if (value := self._get_probed_padding(name)) is None:
             value = measure_padding(name, batches, read_joined)
-        if value is None and name != "labels" and needs_exact_padding(name, batches):
+        if value is None and name not in ("labels", "attention_mask") and needs_exact_padding(name, batches):
             raise ConfigError(f"Corpus.collate pads {name!r} with no constant value; {STACKING_REMEDY}")
         return value or 0
 

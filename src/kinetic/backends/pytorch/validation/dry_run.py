@@ -15,6 +15,7 @@ from kinetic.backends.pytorch.building.factory import report_user_errors
 from kinetic.backends.pytorch.building.parameters import compute_gradients
 from kinetic.backends.pytorch.building.splitting import measure_layer
 from kinetic.backends.pytorch.heads.frame import get_frame_shape
+from kinetic.backends.pytorch.huggingface.inputs import LENGTHS_MASK_NAME
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.losses.sums import convert_to_clips, select_label_kind
 from kinetic.backends.pytorch.passes.boundary import (
@@ -188,7 +189,8 @@ def create_chain_profile(pipeline: Pipeline, runs: Sequence[DryRun]) -> tuple[Ch
             run._replace(outputs=[*run.outputs[:-1], restore_clip_axis(run.outputs[-1], run.targets)]) for run in runs
         ]
     has_varying_time = len({run.targets.input_time for run in runs}) > 1
-    has_time = "lengths" in names[0] or has_varying_time
+    # A stage of Transformers requests the lengths and their mask, whether or not its model reads them.
+    has_time = ("lengths" in names[0] and LENGTHS_MASK_NAME not in names[0]) or has_varying_time
     ranks = range(1 if has_varying_time else 2, 3 if callable(pipeline.loss) else 4)  # the user's loss may pool frames
     if targets.lengths is None and "lengths" in targets.extras and has_time and runs[0].outputs[-1][0].ndim in ranks:
         runs = [run._replace(targets=convert_to_clips(run.targets)) for run in runs]

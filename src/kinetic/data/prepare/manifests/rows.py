@@ -54,7 +54,7 @@ def convert_rows(path: Path, rows: Sequence[Row], invalid_rows: list[str], optio
     time_columns = _find_time_columns(path, columns, rows)
     split_column = _select_split_column(columns, rows)
     if path.stem == "metadata" and "file_name" in columns and split_column not in columns:
-        rows = _add_directory_splits(rows)
+        rows = _add_path_splits(rows)
     create_clip = partial(_create_clip, label_column, split_column, time_columns, directories)
     clips = _resolve_mixed_splits(convert_items(rows, create_clip, invalid_rows), rows, split_column)
     label_type = "transcript" if label_column in OTHER_TRANSCRIPT_COLUMNS else LABEL_COLUMNS.get(label_column)
@@ -105,15 +105,19 @@ def _resolve_mixed_splits(clips: list[Clip], rows: Sequence[Row], column: str) -
     return [replace(clip, split="train") if clip.split == _MIXED_SPLIT else clip for clip in clips]
 
 
-def _add_directory_splits(rows: Sequence[Row]) -> Sequence[Row]:
-    """An AudioFolder names its splits by directories. A single such name may be a class, as `train` is in AudioSet."""
-    names = [
-        next(filter(parse_split, PurePosixPath(str(values.get("file_name"))).parts[:-1]), None) for _, values in rows
-    ]
-    if len(set(map(parse_split, filter(None, set(names))))) < 2:
-        return rows
-    pairs = zip(rows, names, strict=True)
-    return [(source, values | {"split": name} if name else values) for (source, values), name in pairs]
+def _add_path_splits(rows: Sequence[Row]) -> Sequence[Row]:
+    """An AudioFolder names its splits by directories, or else in every file's name.
+
+    A single such name may be a class, as `train` is in AudioSet.
+    """
+    paths = [PurePosixPath(str(values.get("file_name"))) for _, values in rows]
+    directory_names = [next(filter(parse_split, path.parts[:-1]), "") for path in paths]
+    file_names = [path.stem for path in paths] if all(parse_split(path.stem) for path in paths) else []
+    for names in (directory_names, file_names):
+        if len(set(map(parse_split, filter(None, names)))) > 1:
+            pairs = zip(rows, names, strict=True)
+            return [(source, values | {"split": name} if name else values) for (source, values), name in pairs]
+    return rows
 
 
 def _select_split_column(columns: list[str], rows: Sequence[Row]) -> str:
