@@ -5,6 +5,6 @@
 - **Cause:** The links were written unconditionally.
 - **Fix:** Each write has `If-Match` with the ETag that was read.
 - **Test:** `tests/cluster/test_uploads.py`: the `delay_request` cases.
-- **Cost:** An S3 server must accept `If-Match` on PUT, as it must `If-None-Match` already.
+- **Cost:** None. A store without `If-Match` lacks this protection ([1041](1041-store-without-if-match.md)).
 
 The options and the failed attempts are in [object-storage.md](../object-storage.md).
