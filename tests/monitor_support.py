@@ -133,7 +133,7 @@ class History:
 class SyntheticRun:
     """A run directory without processes. Every stage is at step 100 with feedback from step 90, and K is 100."""
 
-    def __init__(self, directory, stage_count=4, replica_count=2, **plan_fields):
+    def __init__(self, directory, stage_count=4, replica_count=2, run_id="run", **plan_fields):
         self.directory = directory
         self._store = open_embedded_store(directory / STORE_NAME)
         self.lock = lock_directory(directory, timeout_seconds=1)
@@ -144,7 +144,7 @@ class SyntheticRun:
             max_staleness_steps=100,
             **plan_fields,
         )
-        job = Job(run_id="run", config=JobConfig(), plan=plan, data_fingerprint="", import_paths=[])
+        job = Job(run_id=run_id, config=JobConfig(), plan=plan, data_fingerprint="", import_paths=[])
         self._store.swap_record(JOB_KEY, 0, msgspec.json.encode(job))
         state = StageState(step=100, feedback_step=90, applied=encode_ids(BitMap(range(200))))
         commit = Commit(CommitId(1, 1), "", (), state)

@@ -95,6 +95,8 @@ def test_store_of_another_run_gets_no_write(store, job, is_worker):
     assert fenced_store.swap_record("key", 0, b"value")
     write_job(store, replace(job, run_id="other"))
     assert_requests_fail(store, fenced_store, FencedError, "now holds run other")
+    with pytest.raises(FencedError, match="move their data directories" if is_worker else "Start the command again"):
+        fenced_store.get_records(["key"])
 
 
 def test_resume_fences_workers_and_gives_clients_the_new_job(store, job):

@@ -1,6 +1,7 @@
 """The dashboard's server, and its page in Chromium."""
 
 import re
+import shutil
 import time
 from urllib.parse import urlsplit
 
@@ -103,6 +104,18 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
     assert urllib3.request("GET", url + "metrics").data.endswith(b"kinetic_store_up 0.0\n")
     assert errors == []
     assert all(request.startswith(url) for request in requests)
+
+
+def test_page_shows_a_new_run_that_replaces_the_run_directory(run, url, page):
+    """Bug 882."""
+    page.goto(url)
+    page.wait_for_selector("#heat-map button[data-stage='3']")
+    shutil.rmtree(run.directory)
+    page.wait_for_selector("#error:has-text('out of date')")
+    with SyntheticRun(run.directory, stage_count=6, run_id="other", failure_timeout_seconds=3600):
+        page.wait_for_selector("#heat-map button[data-stage='5']")
+        assert page.inner_text("#state") == "running" and not page.is_visible("#error")
+        assert "No status" not in page.inner_text("#events")
 
 
 def create_logged_entry(seconds, entry_type, **fields):

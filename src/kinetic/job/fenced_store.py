@@ -156,10 +156,13 @@ class FencedStore:
         run_id, records = self._job.run_id, self.unfenced.get_records([JOB_KEY, STATE_KEY])
         stored = decode_job(records[JOB_KEY].value) if JOB_KEY in records else None
         if stored and stored.run_id != run_id:
+            message = f"the store now holds run {stored.run_id}, but this process belongs to run {run_id}."
+            if not self._is_worker:
+                raise FencedError(f"{message} Start the command again to use run {stored.run_id}.")
             raise FencedError(
-                f"the store now holds run {stored.run_id}, but this process belongs to run {run_id}. To continue run "
-                f"{run_id}, stop the workers of the other run, delete their data directories and the job's keys in "
-                "the store, and start a machine that has a data directory of this run first."
+                f"{message} To continue run {run_id} and discard the other, stop the workers of the other run, move "
+                "their data directories away, delete the job's keys in the store, and start a machine that has a data "
+                "directory of this run first."
             )
         if not stored or (self._is_worker and stored.resumed_at < self._job.resumed_at):
             message = f"The store has lost the job record of run {run_id}, which its workers write again."

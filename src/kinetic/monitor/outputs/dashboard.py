@@ -6,7 +6,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from kinetic.errors import ConfigError
+from kinetic.errors import ConfigError, FencedError
 from kinetic.job.run import Run
 from kinetic.monitor.outputs.checkpoint_list import (
     CHECKPOINTS_NAME,
@@ -88,6 +88,10 @@ class Curve:
 class Sampler:
     def __init__(self, run: Run, log_directory: Path | None) -> None:
         self._name, self._log_directory = run.location.name, log_directory
+        self.snapshot = self._start_sampling(run)
+
+    def _start_sampling(self, run: Run) -> Snapshot:
+        self._run, log_directory = run, self._log_directory
         self._observer, self._detector = Observer(run), TransitionDetector()
         self._reader = LogReader(log_directory / LOG_NAME, run.job.run_id) if log_directory else None
         self._curves = {"training": Curve(), "held_out": Curve()}
@@ -95,22 +99,28 @@ class Sampler:
         self._routine_events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)  # apart, so that they displace no other
         self._requested: deque[CheckpointSummary] = deque(maxlen=_EVENT_COUNT_MAX)
         self._add_entries(self._reader.read_new_entries() if self._reader else [])
-        self.snapshot = self._create_snapshot()
+        return self._create_snapshot()
+
+    def _update_snapshot(self, opened_runs: ExitStack) -> None:
+        try:
+            previous, self.snapshot = self.snapshot, self._create_snapshot()
+        except FencedError:  # Another run has replaced this one at its location.
+            self.snapshot = self._start_sampling(opened_runs.enter_context(Run(self._run.location)))
+            return
+        if previous.error:
+            self._events.append(create_entry(previous.status, "transition", message="The status is readable again"))
 
     def sample_until(self, stopped: threading.Event) -> None:
-        while not stopped.wait(_SAMPLE_SECONDS):
-            try:
-                previous, self.snapshot = self.snapshot, self._create_snapshot()
-                if previous.error:
-                    self._events.append(
-                        create_entry(previous.status, "transition", message="The status is readable again")
+        with ExitStack() as opened_runs:
+            while not stopped.wait(_SAMPLE_SECONDS):
+                try:
+                    self._update_snapshot(opened_runs)
+                except Exception as error:  # If this thread ended, the page would show the last state as current.
+                    if not self.snapshot.error:
+                        self._events.append(create_entry(self.snapshot.status, "error", message=f"No status: {error}"))
+                    self.snapshot = replace(
+                        self.snapshot, time=time.time(), error=str(error), events=_sort_entries(self._events)
                     )
-            except Exception as error:  # If this thread ended, the page would show the last state as current.
-                if not self.snapshot.error:
-                    self._events.append(create_entry(self.snapshot.status, "error", message=f"No status: {error}"))
-                self.snapshot = replace(
-                    self.snapshot, time=time.time(), error=str(error), events=_sort_entries(self._events)
-                )
 
     def _create_snapshot(self) -> Snapshot:
         status = self._observer.read_status()
